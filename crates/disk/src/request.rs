@@ -1,0 +1,80 @@
+//! I/O as data, so that the layers above can ask for it without doing it.
+
+use std::sync::Arc;
+
+use crate::{Buffer, Disk, DiskError, FileId};
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Reads `pieces` adjacent buffers of `piece_bytes` each.
+    Read {
+        file: FileId,
+        offset: u64,
+        pieces: usize,
+        piece_bytes: usize,
+    },
+    /// With `sync`, the file is synced after the write, which saves a trip through the I/O queue.
+    Write {
+        file: FileId,
+        offset: u64,
+        data: Vec<Arc<Buffer>>,
+        sync: bool,
+    },
+    Sync {
+        file: FileId,
+    },
+    Length {
+        file: FileId,
+    },
+}
+
+#[derive(Debug)]
+pub enum Outcome {
+    /// `present` counts the bytes that lay inside the file. The rest are zeros.
+    Read {
+        pieces: Vec<Buffer>,
+        present: usize,
+    },
+    Done,
+    Length(u64),
+}
+
+impl Request {
+    pub fn file(&self) -> FileId {
+        match self {
+            Self::Read { file, .. }
+            | Self::Write { file, .. }
+            | Self::Sync { file }
+            | Self::Length { file } => *file,
+        }
+    }
+
+    pub fn run(&self, disk: &dyn Disk) -> Result<Outcome, DiskError> {
+        match *self {
+            Self::Read {
+                file,
+                offset,
+                pieces,
+                piece_bytes,
+            } => {
+                let mut pieces: Vec<_> = (0..pieces).map(|_| Buffer::zeroed(piece_bytes)).collect();
+                let present = disk.read(file, offset, &mut pieces)?;
+                Ok(Outcome::Read { pieces, present })
+            }
+            Self::Write {
+                file,
+                offset,
+                ref data,
+                sync,
+            } => {
+                disk.write(file, offset, data)?;
+                if sync {
+                    disk.sync(file)?;
+                }
+                Ok(Outcome::Done)
+            }
+            Self::Sync { file } => disk.sync(file).map(|()| Outcome::Done),
+            Self::Length { file } => disk.length(file).map(Outcome::Length),
+        }
+    }
+}

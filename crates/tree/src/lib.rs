@@ -1,0 +1,1 @@
+//! B+trees, free space and large values on checked pages.
