@@ -42,3 +42,14 @@ pub trait WritePages: ReadPages {
     /// Starts the page afresh from zeros, without reading it. This works on a damaged page too.
     fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt>;
 }
+
+/// A job's own error type, through which interrupts pass.
+pub trait JobError: From<Interrupt> {
+    fn interrupt(&self) -> Option<&Interrupt>;
+}
+
+impl JobError for Interrupt {
+    fn interrupt(&self) -> Option<&Interrupt> {
+        Some(self)
+    }
+}

@@ -1,8 +1,126 @@
+use std::fmt;
+use std::ops::{Add, Sub};
+
+use candor_disk::BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PageId(pub u32);
-impl std::fmt::Display for PageId {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.fmt(f)
+
+use crate::PAGE_BYTES;
+use crate::envelope::Checksum;
+use crate::map::Digest;
+
+/// Bounds the flush map, whatever page numbers a disk or a peer comes up with.
+pub const MAX_PAGES: u32 = 1 << 27;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number!(PageId(u32));
+number!(
+    /// A byte offset in a database's endless log. It is the same on every copy.
+    Position(u64)
+);
+number!(
+    /// The term of one active copy. No two copies ever write in the same epoch.
+    Epoch(u32)
+);
+number!(
+    /// Chosen by the caller, in rising order: when memory is short, the lowest goes first.
+    JobId(u64)
+);
+number!(IoId(u64));
+number!(
+    /// Chosen by the caller, to match a read of the log with its result.
+    ReadId(u64)
+);
+
+impl PageId {
+    /// Where the page lies in the page file.
+    pub fn offset(self) -> u64 {
+        u64::from(self.0) * PAGE_BYTES as u64
     }
 }
+
+impl Position {
+    /// The first record's position. Zero is kept to mean "never written".
+    pub const START: Self = Self(BLOCK_BYTES as u64);
+
+    pub(crate) fn block_start(self) -> Self {
+        Self(self.0 - self.0 % BLOCK_BYTES as u64)
+    }
+}
+
+impl Add<u64> for Position {
+    type Output = Self;
+
+    fn add(self, bytes: u64) -> Self {
+        Self(self.0.saturating_add(bytes))
+    }
+}
+
+/// How far the first position is ahead of the second, or zero.
+impl Sub for Position {
+    type Output = u64;
+
+    fn sub(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// Names one log record for all time, and so one version of each page that the record changed.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Lsn {
+    pub epoch: Epoch,
+    pub position: Position,
+}
+
+impl Lsn {
+    /// The version of a page that was never written.
+    pub const NEVER: Self = Self {
+        epoch: Epoch(0),
+        position: Position(0),
+    };
+}
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.epoch, self.position)
+    }
+}
+
+/// The boundary after a record. It pins down the whole log and flush map up to there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPoint {
+    /// Where the next record goes.
+    pub position: Position,
+    pub last: Lsn,
+    pub hash: Checksum,
+    pub digest: Digest,
+}
+
+impl LogPoint {
+    pub const GENESIS: Self = Self {
+        position: Position::START,
+        last: Lsn::NEVER,
+        hash: Checksum::ZERO,
+        digest: Digest::EMPTY,
+    };
+}
+
+/// Random, and shared by a database's copies. It is stamped on everything that they write, so
+/// that nothing of another database passes, nor anything that a sender forged inside a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity(pub [u8; 16]);

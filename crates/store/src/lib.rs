@@ -1,9 +1,39 @@
+//! One copy of one database: checked pages, the log, the flush map and checkpoints.
+//!
+//! [`Store`] is a state machine. It owns no file, thread or clock, and it does not decide what is
+//! committed. Start at `store/mod.rs`; `pager/mod.rs` explains how pages relate to the log.
+
 mod access;
+mod cache;
+mod change;
+mod checkpoint;
+mod config;
+mod envelope;
+mod error;
 mod ids;
+mod job;
+mod log;
+mod map;
+mod outbox;
+mod page;
+mod pager;
+mod recovery;
+mod root;
+mod routine;
+pub mod sabotage;
+mod store;
+mod waiting;
 
-pub use access::{Interrupt, MAX_JOB_PAGES, ReadPages, WritePages};
-pub use ids::PageId;
-
-pub const PAGE_BYTES: usize = 16 * 1024;
-pub const PAYLOAD_BYTES: usize = PAGE_BYTES - 64;
-pub type Payload = [u8; PAYLOAD_BYTES];
+pub use access::{Interrupt, JobError, MAX_JOB_PAGES, ReadPages, WritePages};
+pub use cache::PageCache;
+pub use config::{Config, MIN_LOG_BYTES};
+pub use error::{Damage, Finding, LogError, PageFault, StoreError};
+pub use ids::{Epoch, Identity, IoId, JobId, LogPoint, Lsn, MAX_PAGES, PageId, Position, ReadId};
+pub use log::{Record, Run};
+pub use map::{MapBuilder, MapImage, MapPart, MapParts};
+pub use outbox::Event;
+pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage};
+pub use pager::Patched;
+pub use recovery::{OpenMode, Opening};
+pub use routine::{Routine, Step};
+pub use store::{CheckReport, Store};

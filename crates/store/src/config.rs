@@ -1,0 +1,61 @@
+use std::time::Duration;
+
+use candor_disk::{BLOCK_BYTES, DatabaseId, FileId, FileKind};
+
+use crate::{Identity, StoreError};
+
+pub const MIN_LOG_BYTES: u64 = 8 << 20;
+const MAX_LOG_BYTES: u64 = 1 << 40;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    pub database: DatabaseId,
+    pub identity: Identity,
+    /// The size of the log's ring. It is fixed at creation, and the same on every copy.
+    pub log_bytes: u64,
+    /// Bounds the committed changes that wait in memory for their pages to be written.
+    pub backlog_bytes: usize,
+    /// The longest that a change waits for a checkpoint.
+    pub checkpoint_interval: Duration,
+}
+
+impl Config {
+    pub fn new(database: DatabaseId, identity: Identity) -> Self {
+        Self {
+            database,
+            identity,
+            log_bytes: 256 << 20,
+            backlog_bytes: 8 << 20,
+            checkpoint_interval: Duration::from_secs(60),
+        }
+    }
+
+    pub fn file(&self, kind: FileKind) -> FileId {
+        FileId {
+            database: self.database,
+            kind,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), StoreError> {
+        let whole = self.log_bytes.is_multiple_of(BLOCK_BYTES as u64);
+        if whole && (MIN_LOG_BYTES..=MAX_LOG_BYTES).contains(&self.log_bytes) {
+            return Ok(());
+        }
+        Err(StoreError::LogSize(self.log_bytes))
+    }
+
+    /// The largest transaction, and also how much log may be uncommitted or unsynced before
+    /// writers wait.
+    ///
+    /// A restarted copy cannot checkpoint until it knows the fate of its tail, and may have to
+    /// take a peer's tail first. With these proportions the window and two tails fit in the ring.
+    pub fn max_record_bytes(&self) -> u64 {
+        (self.log_bytes / 16).min(4 << 20)
+    }
+
+    /// How far the applied log may run ahead of the checkpoint. It bounds the work of recovery.
+    pub(crate) fn window_bytes(&self) -> u64 {
+        (self.log_bytes / 2).min(64 << 20)
+    }
+}

@@ -1,0 +1,87 @@
+use candor_disk::{Cause, DatabaseId, DiskError, FileId};
+
+use crate::envelope::FORMAT;
+use crate::{Epoch, Lsn, PageId, Position};
+
+/// What is wrong with a page, a log record, a map frame or a root.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damage {
+    #[error("it is blank: the write was lost")]
+    Blank,
+    #[error("the file ends before it")]
+    Truncated,
+    #[error("its checksum does not match: it is torn or corrupt")]
+    Corrupt,
+    #[error("it belongs to another database")]
+    Foreign,
+    #[error("it belongs in another place: a write was misdirected")]
+    Misplaced,
+    #[error("it has format {found}, but this program reads format {FORMAT}; run a newer Candor")]
+    UnknownFormat { found: u32 },
+    #[error("it holds the older version {found}: a write was lost")]
+    Stale { found: Lsn },
+    #[error("it holds version {found}, which this copy's log lacks: the log's tail was lost")]
+    Ahead { found: Lsn },
+    #[error("it is left over from before: a write was lost")]
+    Leftover,
+    #[error("it cannot be read: {0}")]
+    Unreadable(Cause),
+}
+
+/// Damage, and where it is.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{file} is damaged at byte {offset}: {damage}")]
+pub struct Finding {
+    pub file: FileId,
+    pub offset: u64,
+    pub damage: Damage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("page {page} of {file} should have version {expected}, but {damage}")]
+pub struct PageFault {
+    pub file: FileId,
+    pub page: PageId,
+    pub expected: Lsn,
+    pub damage: Damage,
+}
+
+/// Why a copy cannot be opened, or has stopped.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error(transparent)]
+    Damaged(#[from] Finding),
+    #[error("there is no copy of database {0} on this disk")]
+    Absent(DatabaseId),
+    #[error("{file} has pages of {found} bytes, which this program cannot use")]
+    PageSize { file: FileId, found: u32 },
+    #[error("a log of {0} bytes is too small or too large, or not a whole number of blocks")]
+    LogSize(u64),
+    #[error(
+        "database {database}: the flush map in memory disagrees with the log at {position}. \
+         The copy has stopped; suspect this server's memory"
+    )]
+    MapDiverged {
+        database: DatabaseId,
+        position: Position,
+    },
+}
+
+/// Why the log refused a change. Nothing has happened.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    #[error("the copy has no room for more log until its writes catch up")]
+    NoRoom,
+    #[error("record {record} does not continue the log, which ends at {end}")]
+    DoesNotFollow { record: Lsn, end: Position },
+    #[error("epoch {0} is not above the log's")]
+    OldEpoch(Epoch),
+    #[error("the log ends at {end}, but was committed up to {committed}; only a peer has the rest")]
+    LostTail { end: Position, committed: Position },
+    #[error("the log cannot be cut at {0}, which is committed or inside a record")]
+    BadCut(Position),
+    #[error("the copy is leading, or has failed")]
+    NotFollowing,
+}

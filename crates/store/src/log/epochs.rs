@@ -1,0 +1,79 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Lsn, Position};
+
+/// The record that opened an epoch.
+pub(crate) type EpochStart = Lsn;
+
+/// A stretch of records that one copy holds, all of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub epoch: Epoch,
+    pub start: Position,
+    pub end: Position,
+    /// The epoch of the record before `start`.
+    pub parent: Epoch,
+}
+
+/// Where each epoch of a log began. It grows by one entry a failover.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Epochs(Vec<EpochStart>);
+
+impl Epochs {
+    /// Refuses an entry that is out of order.
+    pub fn push(&mut self, start: EpochStart) -> bool {
+        let last = self.0.last().copied().unwrap_or(Lsn::NEVER);
+        let rises = start.epoch > last.epoch && start.position > last.position;
+        if rises {
+            self.0.push(start);
+        }
+        rises
+    }
+
+    /// Notes a record, which may open an epoch.
+    pub fn observe(&mut self, record: Lsn) {
+        self.push(record);
+    }
+
+    pub fn lsn(&self, position: Position) -> Lsn {
+        let after = self.0.partition_point(|start| start.position <= position);
+        let epoch = after.checked_sub(1).map_or(Epoch(0), |at| self.0[at].epoch);
+        Lsn { epoch, position }
+    }
+
+    pub fn since(&self, position: Position) -> &[EpochStart] {
+        &self.0[self.0.partition_point(|start| start.position < position)..]
+    }
+
+    pub fn cut(&mut self, end: Position) {
+        self.0.retain(|start| start.position < end);
+    }
+
+    /// The log between two record boundaries, epoch by epoch.
+    pub fn runs(&self, mut start: Position, end: Position) -> Vec<Run> {
+        let mut runs = Vec::new();
+        while start < end {
+            let next = self
+                .since(start + 1)
+                .first()
+                .map_or(end, |next| next.position);
+            runs.push(Run {
+                epoch: self.lsn(start).epoch,
+                start,
+                end: next.min(end),
+                parent: self.lsn(Position(start.0.saturating_sub(1))).epoch,
+            });
+            start = next;
+        }
+        runs
+    }
+
+    /// Where `epoch` ends in a log that ends at `end`, if it is part of that log.
+    pub fn end_of(&self, epoch: Epoch, end: Position) -> Option<Position> {
+        let at = self
+            .0
+            .binary_search_by_key(&epoch, |start| start.epoch)
+            .ok()?;
+        Some(self.0.get(at + 1).map_or(end, |next| next.position))
+    }
+}

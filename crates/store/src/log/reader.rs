@@ -1,0 +1,150 @@
+//! Reading records back from the ring. Every record names its own place, so it can be checked
+//! without its neighbours.
+
+use bytes::{Buf, Bytes, BytesMut};
+use candor_disk::{BLOCK_BYTES, FileKind};
+
+use super::record::{ALIGNMENT, HEADER_BYTES};
+use super::{Record, Run};
+use crate::routine::Io;
+use crate::{Config, Damage, Finding, Position, envelope};
+
+const MAX_READ_BYTES: u64 = 1 << 20;
+
+/// A place in the ring, and the bytes from there on that have been read.
+pub(super) struct Cursor<'a> {
+    io: &'a Io,
+    config: &'a Config,
+    pub at: Position,
+    window: BytesMut,
+    /// Reads go at least this far, if that keeps them under the maximum.
+    read_ahead_to: Position,
+    /// The first position that was found to lie past the end of the file.
+    file_end: Option<Position>,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(io: &'a Io, config: &'a Config, at: Position, read_ahead_to: Position) -> Self {
+        Self {
+            io,
+            config,
+            at,
+            window: BytesMut::new(),
+            read_ahead_to,
+            file_end: None,
+        }
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<(), Finding> {
+        while self.window.len() < bytes {
+            let next = self.at + self.window.len() as u64;
+            let (start, ring) = (next.block_start(), self.config.log_bytes);
+            let wanted = self.read_ahead_to.max(self.at + bytes as u64) - start;
+            let length = wanted.min(MAX_READ_BYTES).min(ring - start.0 % ring) as usize;
+            let file = self.config.file(FileKind::Log);
+            let (more, present) = self.io.read(file, start.0 % ring, length).await?;
+            if present < more.len() {
+                self.file_end.get_or_insert(start + present as u64);
+            }
+            self.window
+                .extend_from_slice(&more[(next - start) as usize..]);
+        }
+        Ok(())
+    }
+
+    pub fn skip(&mut self, bytes: u64) {
+        self.window.advance(self.window.len().min(bytes as usize));
+        self.at = self.at + bytes;
+    }
+
+    pub fn finding(&self, damage: Damage) -> Finding {
+        Finding {
+            file: self.config.file(FileKind::Log),
+            offset: self.at.0 % self.config.log_bytes,
+            damage,
+        }
+    }
+
+    /// The record that lies here, if it is of this lap of the ring or a later one.
+    pub async fn record(&mut self) -> Result<Record, Finding> {
+        self.fill(HEADER_BYTES).await?;
+        let (identity, ring) = (self.config.identity, self.config.log_bytes);
+        let Some((lsn, length)) = Record::claim(&self.window, identity) else {
+            let damage = envelope::open(&self.window, envelope::RECORD, identity).err();
+            return Err(self.failure(HEADER_BYTES, damage.unwrap_or(Damage::Corrupt)));
+        };
+        if lsn.position.0 % ring != self.at.0 % ring {
+            return Err(self.finding(Damage::Misplaced));
+        }
+        if lsn.position < self.at {
+            return Err(self.finding(Damage::Stale { found: lsn }));
+        }
+        if length as u64 > self.config.max_record_bytes() {
+            return Err(self.finding(Damage::Corrupt));
+        }
+        self.fill(length).await?;
+        // A copy, so that one small record does not keep the whole window alive.
+        let mut bytes = Bytes::copy_from_slice(&self.window[..length]);
+        Record::take(&mut bytes, identity).map_err(|damage| self.failure(length, damage))
+    }
+
+    fn failure(&self, length: usize, damage: Damage) -> Finding {
+        let cut_short = self
+            .file_end
+            .is_some_and(|end| end < self.at + length as u64);
+        self.finding(if cut_short { Damage::Truncated } else { damage })
+    }
+
+    /// Moves past bytes that are no record, to the next place that may hold one.
+    pub fn skip_debris(&mut self, debris: &Finding) {
+        let ring = self.config.log_bytes;
+        if matches!(debris.damage, Damage::Unreadable(_)) {
+            self.skip(BLOCK_BYTES as u64 - self.at.0 % BLOCK_BYTES as u64);
+        } else if self.file_end.take_if(|end| *end <= self.at).is_some() {
+            self.skip(ring - self.at.0 % ring);
+        } else {
+            let last = self.window.len().saturating_sub(HEADER_BYTES);
+            let mut next = ALIGNMENT;
+            while next <= last
+                && Record::claim(&self.window[next..], self.config.identity).is_none()
+            {
+                next += ALIGNMENT;
+            }
+            self.skip(next as u64);
+        }
+    }
+}
+
+/// Reads at least one record from the start of `runs`, which say what should be there.
+/// Damage after the first record ends the batch, and is reported by the next read.
+pub(crate) async fn read(
+    io: &Io,
+    config: &Config,
+    runs: &[Run],
+    max_bytes: u64,
+) -> Result<Vec<Record>, Finding> {
+    let from = runs[0].start;
+    let until = (from + max_bytes.max(1)).min(runs[runs.len() - 1].end);
+    let mut cursor = Cursor::new(io, config, from, until);
+    let mut records = Vec::new();
+    while cursor.at < until {
+        let at = cursor.at;
+        let epoch = runs.iter().find(|run| at < run.end).map(|run| run.epoch);
+        let finding = match cursor.record().await {
+            Ok(record) if record.position() == at && Some(record.lsn().epoch) == epoch => {
+                cursor.skip(record.bytes().len() as u64);
+                records.push(record);
+                continue;
+            }
+            // A later lap, or a tail that was cut and whose overwriting was lost.
+            Ok(_) => cursor.finding(Damage::Leftover),
+            Err(finding) => finding,
+        };
+        return if records.is_empty() {
+            Err(finding)
+        } else {
+            Ok(records)
+        };
+    }
+    Ok(records)
+}

@@ -1,0 +1,191 @@
+//! A log record is one whole transaction:
+//!
+//! ```text
+//! envelope 44 | epoch 4 | position 8 | commit 8 | map digest 8 | previous hash 16
+//!             | previous epoch 4 | change count 4 | changes ... | padding to 8
+//! ```
+//!
+//! The envelope's checksum is the link of the hash chain. A record without changes opens an epoch.
+
+use bytes::Bytes;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::change::Change;
+use crate::envelope::{self, Checksum, Envelope};
+use crate::map::Digest;
+use crate::{Damage, Epoch, Identity, LogPoint, Lsn, PageId, Payload, Position, VerifiedPage};
+
+pub(super) const ALIGNMENT: usize = 8;
+pub(super) const HEADER_BYTES: usize = size_of::<Header>();
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    envelope: Envelope,
+    epoch: U32,
+    position: U64,
+    commit: U64,
+    digest: U64,
+    previous_hash: Checksum,
+    previous_epoch: U32,
+    changes: U32,
+}
+
+/// A record that is whole and well formed. Clones share its bytes.
+#[derive(Clone)]
+pub struct Record(Bytes);
+
+impl std::fmt::Debug for Record {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Record({}, {} bytes)", self.lsn(), self.0.len())
+    }
+}
+
+impl Record {
+    /// Checks the record at the front of `bytes`, and takes it off.
+    pub fn take(bytes: &mut Bytes, identity: Identity) -> Result<Self, Damage> {
+        let length = envelope::open(bytes, envelope::RECORD, identity)?.len();
+        if length < HEADER_BYTES || !length.is_multiple_of(ALIGNMENT) {
+            return Err(Damage::Corrupt);
+        }
+        let record = Self(bytes.split_to(length));
+        let sound = record.changes().count() == record.header().changes.get() as usize
+            && record.commit() <= record.position()
+            && record.position() >= Position::START
+            && record.parent() <= record.lsn().epoch;
+        sound.then_some(record).ok_or(Damage::Corrupt)
+    }
+
+    /// The version and length that the bytes claim, if they look like one of our records.
+    pub(super) fn claim(bytes: &[u8], identity: Identity) -> Option<(Lsn, usize)> {
+        let header = Header::ref_from_prefix(bytes).ok()?.0;
+        let ours =
+            header.envelope.kind == envelope::RECORD && header.envelope.identity == identity.0;
+        ours.then(|| (header.lsn(), header.envelope.length.get() as usize))
+    }
+
+    fn header(&self) -> &Header {
+        Header::ref_from_prefix(&self.0)
+            .expect("checked on the way in")
+            .0
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn lsn(&self) -> Lsn {
+        self.header().lsn()
+    }
+
+    pub fn position(&self) -> Position {
+        self.lsn().position
+    }
+
+    /// How far the log was known to be committed when this record was written.
+    pub fn commit(&self) -> Position {
+        Position(self.header().commit.get())
+    }
+
+    /// The epoch of the record before this one.
+    pub fn parent(&self) -> Epoch {
+        Epoch(self.header().previous_epoch.get())
+    }
+
+    pub fn end(&self) -> LogPoint {
+        LogPoint {
+            position: self.position() + self.0.len() as u64,
+            last: self.lsn(),
+            hash: self.header().envelope.checksum,
+            digest: Digest(self.header().digest.get()),
+        }
+    }
+
+    pub fn follows(&self, point: &LogPoint) -> bool {
+        self.position() == point.position
+            && self.header().previous_hash == point.hash
+            && self.parent() == point.last.epoch
+    }
+
+    /// The pages that the record changes.
+    pub fn pages(&self) -> impl Iterator<Item = PageId> {
+        self.changes().map(|change| change.page)
+    }
+
+    pub(crate) fn changes(&self) -> impl Iterator<Item = Change> + use<> {
+        let (mut rest, lsn) = (self.0.slice(HEADER_BYTES..), self.lsn());
+        (0..self.header().changes.get()).map_while(move |_| Change::decode(&mut rest, lsn))
+    }
+}
+
+impl Header {
+    fn lsn(&self) -> Lsn {
+        Lsn {
+            epoch: Epoch(self.epoch.get()),
+            position: Position(self.position.get()),
+        }
+    }
+}
+
+pub(crate) struct RecordBuilder {
+    bytes: Vec<u8>,
+    after: LogPoint,
+    epoch: Epoch,
+    digest: Digest,
+    changes: u32,
+}
+
+impl RecordBuilder {
+    pub fn new(after: LogPoint, epoch: Epoch, expected_bytes: usize) -> Self {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + expected_bytes);
+        bytes.resize(HEADER_BYTES, 0);
+        Self {
+            bytes,
+            after,
+            epoch,
+            digest: after.digest,
+            changes: 0,
+        }
+    }
+
+    pub fn lsn(&self) -> Lsn {
+        Lsn {
+            epoch: self.epoch,
+            position: self.after.position,
+        }
+    }
+
+    pub fn add(
+        &mut self,
+        page: PageId,
+        previous: Position,
+        before: Option<&Payload>,
+        after: &VerifiedPage,
+    ) {
+        Change::encode(&mut self.bytes, page, previous, before, after);
+        self.digest = self.digest.moved(page, previous, self.after.position);
+        self.changes += 1;
+    }
+
+    pub fn finish(mut self, identity: Identity, commit: Position) -> Record {
+        self.bytes
+            .resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);
+        let header = Header::mut_from_prefix(&mut self.bytes)
+            .expect("reserved")
+            .0;
+        header.epoch = self.epoch.0.into();
+        header.position = self.after.position.0.into();
+        header.commit = commit.0.into();
+        header.digest = self.digest.0.into();
+        header.previous_hash = self.after.hash;
+        header.previous_epoch = self.after.last.epoch.0.into();
+        header.changes = self.changes.into();
+        envelope::seal(&mut self.bytes, envelope::RECORD, identity);
+        // Memory is accounted by length, so spare capacity must not linger.
+        if self.bytes.capacity() > 2 * self.bytes.len() {
+            self.bytes.shrink_to_fit();
+        }
+        Record(self.bytes.into())
+    }
+}

@@ -1,0 +1,96 @@
+//! Finding out what the ring holds after a restart.
+//!
+//! The first break in the chain may be the end of the log, or a hole. So the scan goes on, and
+//! notes the islands of records beyond it: they prove what was committed, and may fill a hole in
+//! another copy's log.
+
+use super::reader::Cursor;
+use super::{Record, Run};
+use crate::routine::Io;
+use crate::{Config, Damage, Finding, LogPoint, Position};
+
+/// A hole longer than this looks like a lost tail, which peers must rule out anyway.
+const HORIZON_BYTES: u64 = 64 << 20;
+const MAX_ISLANDS: usize = 4096;
+
+pub(crate) struct Scan {
+    /// The unbroken chain from the checkpoint on.
+    pub records: Vec<Record>,
+    pub end: LogPoint,
+    /// What lies where the next record would.
+    pub stopped_by: Finding,
+    pub islands: Vec<Run>,
+    /// The highest commit position that the chain's records name.
+    pub chain_commit: Position,
+    /// The same over the islands too. Those may lie on another chain, so it cannot be applied.
+    pub known_commit: Position,
+    /// The record before the checkpoint should be there, and is not.
+    pub before_checkpoint: Option<Finding>,
+}
+
+pub(crate) async fn scan(io: &Io, config: &Config, from: LogPoint, expects_last: bool) -> Scan {
+    let mut before_checkpoint = None;
+    if expects_last {
+        let mut cursor = Cursor::new(io, config, from.last.position, from.position);
+        before_checkpoint = match cursor.record().await {
+            Ok(record) if record.end() == from => None,
+            Ok(_) => Some(cursor.finding(Damage::Leftover)),
+            Err(finding) => Some(finding),
+        };
+    }
+
+    let lap_end = from.position + config.log_bytes;
+    let mut cursor = Cursor::new(io, config, from.position, lap_end);
+    let (mut records, mut end, mut known_commit) = (Vec::new(), from, from.position);
+    let stopped_by = loop {
+        match cursor.record().await {
+            Ok(record) if record.follows(&end) => {
+                cursor.skip(record.bytes().len() as u64);
+                (end, known_commit) = (record.end(), known_commit.max(record.commit()));
+                records.push(record);
+            }
+            Ok(_) => break cursor.finding(Damage::Leftover),
+            Err(finding) => break finding,
+        }
+    };
+
+    let chain_commit = known_commit;
+    let (mut islands, mut last_found) = (Vec::new(), cursor.at);
+    while cursor.at < lap_end.min(last_found + HORIZON_BYTES) {
+        match cursor.record().await {
+            Ok(record) => {
+                cursor.skip(record.bytes().len() as u64);
+                last_found = cursor.at;
+                known_commit = known_commit.max(record.commit());
+                add_to_islands(&mut islands, &record);
+            }
+            Err(debris) => cursor.skip_debris(&debris),
+        }
+    }
+    Scan {
+        records,
+        end,
+        stopped_by,
+        islands,
+        chain_commit,
+        known_commit,
+        before_checkpoint,
+    }
+}
+
+fn add_to_islands(islands: &mut Vec<Run>, record: &Record) {
+    let run = Run {
+        epoch: record.lsn().epoch,
+        start: record.position(),
+        end: record.end().position,
+        parent: record.parent(),
+    };
+    match islands.last_mut() {
+        Some(last) if last.end == run.start && last.epoch == run.epoch => last.end = run.end,
+        _ => {
+            // The last island always stays, as it tells how far the log went.
+            islands.truncate(MAX_ISLANDS - 1);
+            islands.push(run);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! A map file: a snapshot, then a delta for each checkpoint, as a hash chain of frames.
+//! Each frame starts on a block, so adding one never rewrites another. The root names the end.
+
+use candor_disk::{BLOCK_BYTES, DiskError, FileKind};
+use serde::{Deserialize, Serialize};
+
+use super::{MapPart, MapParts};
+use crate::envelope::{self, Checksum};
+use crate::routine::Io;
+use crate::{Config, Damage, Finding};
+
+const READ_BYTES: u64 = 4 << 20;
+/// Below this, deltas are too few to be worth a new snapshot.
+const MIN_DELTA_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MapExtent {
+    pub file: FileKind,
+    /// Starts the chain, so that the file's earlier contents do not pass for these.
+    pub generation: u64,
+    snapshot_bytes: u64,
+    bytes: u64,
+    hash: Checksum,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Frame {
+    previous: Checksum,
+    part: MapPart,
+}
+
+impl MapExtent {
+    pub const EMPTY: Self = Self {
+        file: FileKind::MapB,
+        generation: 0,
+        snapshot_bytes: 0,
+        bytes: 0,
+        hash: Checksum::ZERO,
+    };
+
+    /// Room for a new snapshot, in the file that `current` does not use.
+    pub fn after(current: &Self, generation: u64) -> Self {
+        let file = match current.file {
+            FileKind::MapA => FileKind::MapB,
+            _ => FileKind::MapA,
+        };
+        Self {
+            file,
+            generation,
+            hash: Self::seed(generation),
+            ..Self::EMPTY
+        }
+    }
+
+    fn seed(generation: u64) -> Checksum {
+        Checksum::of(&generation.to_le_bytes())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// Deltas of half the snapshot's size keep both the writing and the loading cheap.
+    pub fn wants_snapshot(&self) -> bool {
+        let deltas = self.bytes.saturating_sub(self.snapshot_bytes);
+        self.is_empty() || deltas > (self.snapshot_bytes / 2).max(MIN_DELTA_BYTES)
+    }
+}
+
+pub(crate) async fn append(
+    io: &Io,
+    config: &Config,
+    mut extent: MapExtent,
+    parts: MapParts,
+) -> Result<MapExtent, DiskError> {
+    let (file, is_snapshot) = (config.file(extent.file), extent.is_empty());
+    for part in parts {
+        let previous = extent.hash;
+        let (bytes, hash) =
+            envelope::encode(&Frame { previous, part }, envelope::FRAME, config.identity);
+        io.write(file, extent.bytes, &bytes).await?;
+        extent.bytes += bytes.len().next_multiple_of(BLOCK_BYTES) as u64;
+        extent.hash = hash;
+    }
+    if is_snapshot {
+        extent.snapshot_bytes = extent.bytes;
+    }
+    io.sync(file).await?;
+    Ok(extent)
+}
+
+/// Passes each part to `take`, up to the first that is damaged.
+pub(crate) async fn read(
+    io: &Io,
+    config: &Config,
+    extent: MapExtent,
+    mut take: impl FnMut(MapPart) -> Result<(), Damage>,
+) -> Result<(), Finding> {
+    let file = config.file(extent.file);
+    let mut hash = MapExtent::seed(extent.generation);
+    // `window[used..]` holds the file from `offset` on.
+    let (mut window, mut used, mut offset) = (Vec::new(), 0, 0);
+    while offset < extent.bytes {
+        let found = |damage| Finding {
+            file,
+            offset,
+            damage,
+        };
+        let (held, left) = ((window.len() - used) as u64, extent.bytes - offset);
+        let length = envelope::peek(&window[used..])
+            .filter(|envelope| envelope.kind == envelope::FRAME)
+            .map_or(0, |envelope| u64::from(envelope.length.get()));
+        let needed = length.max(1).next_multiple_of(BLOCK_BYTES as u64);
+        if held < needed && needed <= left {
+            let bytes = (left - held).min(READ_BYTES) as usize;
+            let (more, present) = io.read(file, offset + held, bytes).await?;
+            if present < BLOCK_BYTES {
+                return Err(found(Damage::Truncated));
+            }
+            window.drain(..std::mem::take(&mut used));
+            window.extend_from_slice(&more[..present - present % BLOCK_BYTES]);
+            continue;
+        }
+        let whole = envelope::open(&window[used..], envelope::FRAME, config.identity);
+        let frame: Frame = whole.and_then(envelope::decode).map_err(found)?;
+        let previous = hash;
+        hash = envelope::peek(&window[used..]).map_or(hash, |envelope| envelope.checksum);
+        if frame.previous != previous || (needed == left && hash != extent.hash) {
+            return Err(found(Damage::Leftover));
+        }
+        take(frame.part).map_err(found)?;
+        used += needed as usize;
+        offset += needed;
+    }
+    Ok(())
+}

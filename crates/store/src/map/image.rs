@@ -1,0 +1,191 @@
+//! The flush map in pieces of bounded size, for a file or for a peer.
+
+use std::collections::BTreeSet;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::FlushMap;
+use crate::log::EpochStart;
+use crate::{Damage, LogPoint, MAX_PAGES, PageId, Position};
+
+const SPANS_PER_PART: usize = 1 << 16;
+
+/// The flush map as it was at one committed point.
+#[derive(Clone)]
+pub struct MapImage {
+    pub(crate) map: FlushMap,
+    pub(crate) point: LogPoint,
+    /// Pages that this copy's disk may not hold at that version.
+    pub(crate) pending: RoaringBitmap,
+}
+
+/// Adjacent pages that share a version, as the pages of a body do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Span {
+    /// Pages skipped since the last span of this part.
+    gap: u32,
+    pages: u32,
+    version: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Close {
+    point: LogPoint,
+    new_epochs: Vec<EpochStart>,
+    pending: RoaringBitmap,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapPart {
+    spans: Vec<Span>,
+    /// Set in the last part of a snapshot or delta.
+    close: Option<Close>,
+}
+
+impl MapPart {
+    pub fn is_last(&self) -> bool {
+        self.close.is_some()
+    }
+}
+
+impl MapImage {
+    pub(crate) fn genesis() -> Self {
+        Self {
+            map: FlushMap::default(),
+            point: LogPoint::GENESIS,
+            pending: RoaringBitmap::new(),
+        }
+    }
+
+    pub fn point(&self) -> LogPoint {
+        self.point
+    }
+
+    pub fn into_parts(self) -> MapParts {
+        MapParts {
+            image: self,
+            only: None,
+            since: Position(0),
+            next: Some(PageId(0)),
+        }
+    }
+
+    /// Only the pages that `changed` after `since`.
+    pub(crate) fn into_delta(self, since: Position, changed: BTreeSet<PageId>) -> MapParts {
+        MapParts {
+            only: Some(changed),
+            since,
+            ..self.into_parts()
+        }
+    }
+}
+
+pub struct MapParts {
+    image: MapImage,
+    only: Option<BTreeSet<PageId>>,
+    since: Position,
+    next: Option<PageId>,
+}
+
+impl Iterator for MapParts {
+    type Item = MapPart;
+
+    fn next(&mut self) -> Option<MapPart> {
+        let (first, map) = (self.next?, &self.image.map);
+        let spans;
+        (spans, self.next) = match &self.only {
+            Some(pages) => pack(pages.range(first..).map(|&page| (page, map.position(page)))),
+            None => pack(map.entries(first)),
+        };
+        let close = self.next.is_none().then(|| Close {
+            point: self.image.point,
+            new_epochs: map.epochs.since(self.since).to_vec(),
+            pending: std::mem::take(&mut self.image.pending),
+        });
+        Some(MapPart { spans, close })
+    }
+}
+
+/// One part's spans, and the first page that did not fit.
+fn pack(entries: impl Iterator<Item = (PageId, Position)>) -> (Vec<Span>, Option<PageId>) {
+    let (mut spans, mut end) = (Vec::<Span>::new(), 0);
+    for (page, version) in entries {
+        let full = spans.len() == SPANS_PER_PART;
+        match spans.last_mut() {
+            Some(last) if page.0 == end && last.version == version => last.pages += 1,
+            _ if full => return (spans, Some(page)),
+            _ => spans.push(Span {
+                gap: page.0 - end,
+                pages: 1,
+                version,
+            }),
+        }
+        end = page.0 + 1;
+    }
+    (spans, None)
+}
+
+/// Puts a snapshot and the deltas after it back together, checking each against its digest.
+#[derive(Default)]
+pub struct MapBuilder {
+    map: FlushMap,
+    /// The last point that was reached, and its pending pages.
+    closed: Option<(LogPoint, RoaringBitmap)>,
+    /// A delta is applied only once it is whole, so that damage leaves the checkpoint before it.
+    staged: Vec<Vec<Span>>,
+}
+
+impl MapBuilder {
+    pub fn add(&mut self, part: MapPart) -> Result<(), Damage> {
+        self.staged.push(part.spans);
+        if self.closed.is_some() && part.close.is_none() {
+            return Ok(());
+        }
+        self.closed = None;
+        for spans in std::mem::take(&mut self.staged) {
+            self.apply(&spans).ok_or(Damage::Corrupt)?;
+        }
+        let Some(close) = part.close else {
+            return Ok(());
+        };
+        let in_order = close
+            .new_epochs
+            .iter()
+            .all(|&start| self.map.epochs.push(start));
+        let in_range = close.pending.max().is_none_or(|page| page < MAX_PAGES);
+        let last = close.point.last;
+        let agrees = self.map.digest() == close.point.digest
+            && self.map.epochs.lsn(last.position) == last
+            && self.map.epochs.since(close.point.position).is_empty();
+        if !(in_order && in_range && agrees) {
+            return Err(Damage::Corrupt);
+        }
+        self.closed = Some((close.point, close.pending));
+        Ok(())
+    }
+
+    fn apply(&mut self, spans: &[Span]) -> Option<()> {
+        let mut end = 0u32;
+        for span in spans {
+            let first = end.checked_add(span.gap)?;
+            end = first
+                .checked_add(span.pages)
+                .filter(|&end| end <= MAX_PAGES)?;
+            for page in first..end {
+                self.map.set(PageId(page), span.version);
+            }
+        }
+        Some(())
+    }
+
+    /// The map at the last point that was reached whole.
+    pub fn finish(self) -> Option<MapImage> {
+        let (point, pending) = self.closed?;
+        Some(MapImage {
+            map: self.map,
+            point,
+            pending,
+        })
+    }
+}

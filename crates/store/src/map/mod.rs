@@ -1,0 +1,106 @@
+//! The flush map: the version that each page must have (I2).
+//!
+//! It is a function of the log alone, and lives in memory, so checking a page costs no I/O.
+
+mod file;
+mod image;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use file::{MapExtent, append, read};
+pub use image::{MapBuilder, MapImage, MapPart, MapParts};
+
+use crate::log::Epochs;
+use crate::{Lsn, PageId, Position};
+
+const CHUNK_PAGES: usize = 2048;
+type Chunk = [Position; CHUNK_PAGES];
+
+/// A sum over all entries, so one change updates it without looking at the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(pub(crate) u64);
+
+impl Digest {
+    pub const EMPTY: Self = Self(0);
+
+    /// The digest after the page has moved from one version to another.
+    pub(crate) fn moved(self, page: PageId, from: Position, to: Position) -> Self {
+        Self((self.0.wrapping_sub(Self::term(page, from))).wrapping_add(Self::term(page, to)))
+    }
+
+    fn term(page: PageId, version: Position) -> u64 {
+        if version == Lsn::NEVER.position {
+            return 0;
+        }
+        let entry = u128::from(page.0) << 64 | u128::from(version.0);
+        twox_hash::XxHash3_64::oneshot(&entry.to_le_bytes())
+    }
+}
+
+/// Eight bytes a page: the position. Its epoch follows from where each epoch began.
+///
+/// Clones share their chunks until one side changes them, which is how a checkpoint or a seed
+/// freezes the map without stopping writers.
+#[derive(Clone, Default)]
+pub(crate) struct FlushMap {
+    chunks: Vec<Option<Arc<Chunk>>>,
+    /// One more than the highest page that was ever written.
+    page_count: u32,
+    digest: Digest,
+    pub epochs: Epochs,
+}
+
+impl FlushMap {
+    pub fn position(&self, page: PageId) -> Position {
+        let index = page.0 as usize;
+        match self.chunks.get(index / CHUNK_PAGES) {
+            Some(Some(chunk)) => chunk[index % CHUNK_PAGES],
+            _ => Lsn::NEVER.position,
+        }
+    }
+
+    pub fn version(&self, page: PageId) -> Lsn {
+        self.epochs.lsn(self.position(page))
+    }
+
+    pub fn set(&mut self, page: PageId, position: Position) {
+        let index = page.0 as usize;
+        if self.chunks.len() <= index / CHUNK_PAGES {
+            self.chunks.resize(index / CHUNK_PAGES + 1, None);
+        }
+        let chunk = self.chunks[index / CHUNK_PAGES]
+            .get_or_insert_with(|| Arc::new([Lsn::NEVER.position; CHUNK_PAGES]));
+        let entry = &mut Arc::make_mut(chunk)[index % CHUNK_PAGES];
+        self.digest = self.digest.moved(page, *entry, position);
+        *entry = position;
+        self.page_count = self.page_count.max(page.0 + 1);
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The pages that have been written, from `first` on.
+    pub fn entries(&self, first: PageId) -> impl Iterator<Item = (PageId, Position)> {
+        (first.0..self.page_count)
+            .map(|page| (PageId(page), self.position(PageId(page))))
+            .filter(|&(_, position)| position != Lsn::NEVER.position)
+    }
+
+    /// Sums the entries afresh, to notice a map that was damaged in memory.
+    pub fn matches_its_digest(&self) -> bool {
+        let add = |sum: Digest, (page, position)| sum.moved(page, Lsn::NEVER.position, position);
+        self.entries(PageId(0)).fold(Digest::EMPTY, add) == self.digest
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let filled = self.chunks.iter().flatten().count();
+        filled * size_of::<Chunk>() + self.chunks.capacity() * size_of::<usize>()
+    }
+}

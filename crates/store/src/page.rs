@@ -1,0 +1,147 @@
+//! A page on disk:
+//!
+//! ```text
+//! envelope 44 | page 4 | epoch 4 | reserved 4 | position 8 | payload ...
+//! ```
+//!
+//! A page that was never written is all zeros, and is checked for that like any other.
+
+use std::sync::{Arc, LazyLock};
+
+use candor_disk::Buffer;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::envelope::{self, Checksum, ENVELOPE_BYTES, Envelope};
+use crate::sabotage::Sabotage;
+use crate::{Damage, Epoch, Identity, Lsn, PageId, Position};
+
+pub const PAGE_BYTES: usize = 16 * 1024;
+const HEADER_BYTES: usize = size_of::<Header>();
+pub const PAYLOAD_BYTES: usize = PAGE_BYTES - HEADER_BYTES;
+
+/// The part of a page that the layers above own.
+pub type Payload = [u8; PAYLOAD_BYTES];
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    envelope: Envelope,
+    page: U32,
+    epoch: U32,
+    reserved: U32,
+    position: U64,
+}
+
+fn header(image: &[u8]) -> &Header {
+    Header::ref_from_prefix(image).expect("a whole page").0
+}
+
+impl Header {
+    fn version(&self) -> Lsn {
+        Lsn {
+            epoch: Epoch(self.epoch.get()),
+            position: Position(self.position.get()),
+        }
+    }
+}
+
+/// Names exactly one content (I3).
+#[derive(Clone, Copy)]
+pub(crate) struct Stamp {
+    pub identity: Identity,
+    pub page: PageId,
+    pub version: Lsn,
+}
+
+impl Stamp {
+    /// Writes the whole header, with a checksum that came from the log.
+    pub fn write(self, image: &mut Buffer, checksum: Checksum) {
+        let body = &mut image[ENVELOPE_BYTES..HEADER_BYTES];
+        body.fill(0);
+        let header = Header::mut_from_prefix(image).expect("a whole page").0;
+        header.page = self.page.0.into();
+        header.epoch = self.version.epoch.0.into();
+        header.position = self.version.position.0.into();
+        envelope::stamp(image, envelope::PAGE, self.identity, checksum);
+    }
+}
+
+pub(crate) fn payload(image: &Buffer) -> &Payload {
+    image.last_chunk().expect("a whole page")
+}
+
+pub(crate) fn payload_mut(image: &mut Buffer) -> &mut Payload {
+    image.last_chunk_mut().expect("a whole page")
+}
+
+/// The version of an image that is whole and in its own place.
+pub(crate) fn identify(image: &[u8], identity: Identity, page: PageId) -> Result<Lsn, Damage> {
+    if image.len() != PAGE_BYTES {
+        return Err(Damage::Truncated);
+    }
+    match envelope::open(image, envelope::PAGE, identity) {
+        Err(Damage::Blank) => Ok(Lsn::NEVER),
+        Err(damage) => Err(damage),
+        Ok(whole) if whole.len() != PAGE_BYTES => Err(Damage::Corrupt),
+        Ok(_) if header(image).page.get() != page.0 => Err(Damage::Misplaced),
+        Ok(_) => Ok(header(image).version()),
+    }
+}
+
+/// A page that is whole, in its own place, and of the version that was asked for.
+/// Bytes from a disk or a peer become one only through [`VerifiedPage::check`].
+#[derive(Clone, Debug)]
+pub struct VerifiedPage(Arc<Buffer>);
+
+pub(crate) struct Rejected {
+    pub damage: Damage,
+    pub image: Buffer,
+}
+
+impl VerifiedPage {
+    pub(crate) fn check(image: Buffer, expected: Stamp) -> Result<Self, Rejected> {
+        let damage = match identify(&image, expected.identity, expected.page) {
+            Ok(found) if found == expected.version => return Ok(Self(Arc::new(image))),
+            Ok(_) if Sabotage::NoVersionCheck.is_on() => return Ok(Self::seal(image, expected)),
+            Ok(Lsn::NEVER) => Damage::Blank,
+            Ok(found) if found < expected.version => Damage::Stale { found },
+            Ok(found) => Damage::Ahead { found },
+            Err(damage) => damage,
+        };
+        Err(Rejected { damage, image })
+    }
+
+    /// Makes a new version of a page, from a transaction's own bytes.
+    pub(crate) fn seal(mut image: Buffer, stamp: Stamp) -> Self {
+        stamp.write(&mut image, Checksum::ZERO);
+        envelope::seal(&mut image, envelope::PAGE, stamp.identity);
+        Self(Arc::new(image))
+    }
+
+    pub(crate) fn blank() -> Self {
+        static BLANK: LazyLock<Arc<Buffer>> = LazyLock::new(|| Buffer::zeroed(PAGE_BYTES).into());
+        Self(BLANK.clone())
+    }
+
+    pub fn version(&self) -> Lsn {
+        header(&self.0).version()
+    }
+
+    pub fn payload(&self) -> &Payload {
+        payload(&self.0)
+    }
+
+    /// The page as it lies on disk.
+    pub fn image(&self) -> &Arc<Buffer> {
+        &self.0
+    }
+
+    pub(crate) fn checksum(&self) -> Checksum {
+        header(&self.0).envelope.checksum
+    }
+
+    pub(crate) fn to_buffer(&self) -> Buffer {
+        Buffer::clone(&self.0)
+    }
+}

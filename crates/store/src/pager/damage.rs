@@ -1,0 +1,164 @@
+//! Pages that wait for repair, and the check that a patch must pass (I8).
+
+use candor_disk::Buffer;
+
+use super::redo::{OnDisk, Redo};
+use super::{MAX_REDO_BYTES, Pager};
+use crate::change::Change;
+use crate::outbox::{Event, Outbox};
+use crate::page::{self, Rejected};
+use crate::{Damage, Lsn, PAGE_BYTES, PageFault, PageId, VerifiedPage};
+
+pub(super) struct Damaged {
+    fault: PageFault,
+    /// The latest changes, as far as memory allows. They bring a slightly old patch up to date.
+    recent: Redo,
+    /// A patch from further along the log, which waits for this copy's log to confirm it.
+    held_back: Option<(Lsn, Buffer)>,
+}
+
+impl Damaged {
+    fn memory_bytes(&self) -> usize {
+        self.recent.memory_bytes() - size_of::<Redo>()
+            + self.held_back.as_ref().map_or(0, |_| PAGE_BYTES)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Patched {
+    Repaired,
+    /// The patch is newer than this copy's log. `Event::Repaired` follows if the log confirms it.
+    HeldBack,
+    NotNeeded,
+    /// The patch is not the version that the log demands, and cannot be brought to it.
+    Refused(Damage),
+}
+
+impl Pager {
+    pub fn damage(&self, page: PageId) -> Option<&PageFault> {
+        self.damaged.get(&page).map(|damaged| &damaged.fault)
+    }
+
+    pub(super) fn redo_of(&self, page: PageId) -> Option<&Redo> {
+        (self.backlog.get(page)).or_else(|| Some(&self.damaged.get(&page)?.recent))
+    }
+
+    fn take_damaged(&mut self, page: PageId) -> Option<Damaged> {
+        let damaged = self.damaged.remove(&page)?;
+        self.damaged_bytes -= damaged.memory_bytes();
+        Some(damaged)
+    }
+
+    /// What is kept for a damaged page only makes its repair likelier, so it goes when memory is short.
+    fn put_damaged(&mut self, mut damaged: Damaged) {
+        let room = self.config.backlog_bytes.saturating_sub(self.damaged_bytes);
+        if damaged.memory_bytes() > room.min(2 * MAX_REDO_BYTES) {
+            damaged.recent = Redo::new(OnDisk::Bad, None);
+            damaged.held_back.take_if(|_| room < PAGE_BYTES);
+        }
+        self.damaged_bytes += damaged.memory_bytes();
+        self.damaged.insert(damaged.fault.page, damaged);
+    }
+
+    pub(super) fn mark_damaged(&mut self, fault: PageFault) {
+        let page = fault.page;
+        self.pending.insert(page.0);
+        if self.owed.remove(&page).is_some() {
+            self.defaulted.insert(page.0);
+        }
+        let damaged = match self.take_damaged(page) {
+            Some(damaged) => Damaged { fault, ..damaged },
+            None => Damaged {
+                fault,
+                recent: (self.backlog.take(page)).unwrap_or_else(|| Redo::new(OnDisk::Bad, None)),
+                held_back: None,
+            },
+        };
+        self.put_damaged(damaged);
+    }
+
+    /// Ends a page's damage, with its current image or because the disk turns out to hold that.
+    /// The image is written like any other, so the map notices if that write is lost too.
+    pub(super) fn heal(&mut self, page: PageId, image: Option<VerifiedPage>, out: &mut Outbox) {
+        self.take_damaged(page);
+        self.backlog.take(page);
+        self.pending.remove(page.0);
+        let mut redo = Redo::new(OnDisk::Bad, image);
+        redo.due = true;
+        self.backlog.put(page, redo);
+        self.healed.push(page);
+        out.push(Event::Repaired(page));
+    }
+
+    /// `image` is the page after the change, if this copy wrote it.
+    pub(super) fn apply_to_damaged(
+        &mut self,
+        change: Change,
+        image: Option<VerifiedPage>,
+        out: &mut Outbox,
+    ) {
+        let (page, wanted) = (change.page, self.wanted(change.page));
+        let mut damaged = self.take_damaged(page).expect("the caller looked");
+        damaged.recent.push(change);
+        match damaged.fault.damage {
+            Damage::Ahead { found } if found == wanted.version => {
+                return self.heal(page, None, out);
+            }
+            Damage::Ahead { found } if found > wanted.version => return self.put_damaged(damaged),
+            _ => {}
+        }
+        let reached = (damaged.held_back).take_if(|(version, _)| *version <= wanted.version);
+        let image = image
+            .or_else(|| VerifiedPage::check(reached?.1, wanted).ok())
+            .or_else(|| damaged.recent.rebuild([None; 3], wanted));
+        match image {
+            Some(image) => self.heal(page, Some(image), out),
+            None => self.put_damaged(damaged),
+        }
+    }
+
+    pub fn patch(&mut self, page: PageId, bytes: &[u8], out: &mut Outbox) -> Patched {
+        if !self.pending.contains(page.0) {
+            return Patched::NotNeeded;
+        }
+        if let Err(damage) = page::identify(bytes, self.config.identity, page) {
+            return Patched::Refused(damage);
+        }
+        let wanted = self.wanted(page);
+        let image = match VerifiedPage::check(Buffer::padded(bytes), wanted) {
+            Ok(image) => image,
+            Err(Rejected {
+                damage: Damage::Ahead { found },
+                image,
+            }) => return self.hold_back(page, found, image),
+            Err(Rejected { damage, image }) => {
+                match self
+                    .redo_of(page)
+                    .and_then(|redo| redo.replay_over(image, wanted))
+                {
+                    Some(image) => image,
+                    None => return Patched::Refused(damage),
+                }
+            }
+        };
+        self.heal(page, Some(image), out);
+        Patched::Repaired
+    }
+
+    fn hold_back(&mut self, page: PageId, found: Lsn, image: Buffer) -> Patched {
+        let has_room = self.damaged_bytes + PAGE_BYTES <= self.config.backlog_bytes;
+        let can_be_reached = found.position >= self.applied.position;
+        if has_room
+            && can_be_reached
+            && let Some(mut damaged) = self.take_damaged(page)
+        {
+            // The earliest patch is confirmed soonest. Taking each newer one could chase for ever.
+            let earlier = (damaged.held_back.take())
+                .filter(|(held, _)| *held < found && held.position >= self.applied.position);
+            damaged.held_back = earlier.or(Some((found, image)));
+            self.put_damaged(damaged);
+            return Patched::HeldBack;
+        }
+        Patched::Refused(Damage::Ahead { found })
+    }
+}

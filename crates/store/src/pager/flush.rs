@@ -1,0 +1,145 @@
+//! Writing the backlog out. Pages go in any order, since no page's redo depends on another (I4).
+
+use std::collections::BTreeSet;
+
+use candor_disk::{FileKind, Request};
+use roaring::RoaringBitmap;
+
+use super::Pager;
+use super::load::{Loaded, MAX_IO_PAGES, Purpose};
+use super::redo::OnDisk;
+use crate::outbox::{Outbox, Then};
+use crate::{PageId, VerifiedPage};
+
+const MAX_FLUSHES_IN_FLIGHT: usize = 8;
+/// Waiting for this many due pages lets adjacent bodies share a write.
+const BATCH_PAGES: usize = 32;
+
+impl Pager {
+    /// Starts writing due pages. Without `now`, a few of them may wait for more.
+    pub fn flush(&mut self, now: bool, out: &mut Outbox) {
+        let crowded = self.backlog.bytes() > self.config.backlog_bytes / 2;
+        if crowded && self.backlog.queued() == 0 && self.flushes_in_flight == 0 {
+            self.backlog.make_all_due();
+        }
+        if !(now || crowded || self.backlog.queued() >= BATCH_PAGES || !self.owed.is_empty()) {
+            return;
+        }
+        while self.flushes_in_flight < MAX_FLUSHES_IN_FLIGHT
+            && let Some(page) = self.backlog.next_due()
+        {
+            let mut run = vec![page];
+            while run.len() < MAX_IO_PAGES as usize
+                && self.backlog.is_queued(PageId(page.0 + run.len() as u32))
+            {
+                run.extend(self.backlog.next_due());
+            }
+            self.flush_run(run, out);
+        }
+    }
+
+    pub fn has_due_pages(&self) -> bool {
+        self.backlog.queued() > 0
+    }
+
+    fn flush_run(&mut self, run: Vec<PageId>, out: &mut Outbox) {
+        let (mut ready, mut to_read) = (Vec::new(), Vec::new());
+        for page in run {
+            // A busy page is queued again when its read or write ends.
+            if self.loading.contains(&page) || self.writing.contains_key(&page) {
+                continue;
+            }
+            let redo = self.backlog.get(page).expect("queued pages have redo");
+            // After a restart the disk may hold a version from beyond the log: look first.
+            let must_look = matches!(redo.on_disk, OnDisk::AtLeast(_));
+            match self.assemble(page, None).filter(|_| !must_look) {
+                Some((image, rebuilt)) => {
+                    // A follower's index pages will change again. Its bodies will not be read.
+                    if rebuilt && !redo.starts_fresh() && redo.base.is_none() {
+                        self.cache.insert(page, image.clone());
+                    }
+                    ready.push((page, image));
+                }
+                None => to_read.push(page),
+            }
+        }
+        self.flushes_in_flight += self.load(&to_read, Purpose::Flush, out);
+        self.write(&ready, out);
+    }
+
+    pub(super) fn flush_loaded(&mut self, loaded: &[Loaded], out: &mut Outbox) {
+        self.flushes_in_flight -= 1;
+        let ready: Vec<_> = (loaded.iter())
+            .filter(|loaded| self.backlog.get(loaded.page).is_some())
+            .filter_map(|loaded| Some((loaded.page, loaded.image.clone()?)))
+            .collect();
+        self.write(&ready, out);
+    }
+
+    fn write(&mut self, pages: &[(PageId, VerifiedPage)], out: &mut Outbox) {
+        for run in pages.chunk_by(|a, b| a.0.0 + 1 == b.0.0) {
+            for (page, image) in run {
+                assert_eq!(
+                    image.version(),
+                    self.map.version(*page),
+                    "only current pages are written"
+                );
+                let mut redo = self.backlog.take(*page).expect("written pages have redo");
+                redo.due = false;
+                self.backlog.put(*page, redo);
+                self.writing.insert(*page, image.clone());
+            }
+            let (first, count) = (run[0].0, run.len() as u32);
+            let request = Request::Write {
+                file: self.config.file(FileKind::Pages),
+                offset: first.offset(),
+                data: run.iter().map(|(_, image)| image.image().clone()).collect(),
+                sync: false,
+            };
+            out.submit(request, Then::PagesWritten { first, count });
+            self.flushes_in_flight += 1;
+        }
+    }
+
+    pub fn written(&mut self, first: PageId, count: u32) {
+        self.flushes_in_flight -= 1;
+        for page in (first.0..first.0 + count).map(PageId) {
+            let version = self
+                .writing
+                .remove(&page)
+                .expect("it was being written")
+                .version();
+            if self
+                .owed
+                .get(&page)
+                .is_some_and(|&owed| owed <= version.position)
+            {
+                self.owed.remove(&page);
+            }
+            self.pending.remove(page.0);
+            if let Some(mut redo) = self.backlog.take(page) {
+                redo.forget_through(version);
+                redo.on_disk = OnDisk::Exactly(version);
+                self.backlog.put(page, redo);
+            }
+        }
+    }
+
+    /// Makes every page owe its present version. Returns the pages changed since the last call.
+    pub fn begin_checkpoint(&mut self) -> BTreeSet<PageId> {
+        self.backlog.make_all_due();
+        let owed = self
+            .backlog
+            .pages()
+            .map(|page| (page, self.map.position(page)));
+        self.owed = owed.collect();
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Once nothing is owed: the pages that could not be written, because they are damaged.
+    pub fn settle_checkpoint(&mut self) -> Option<RoaringBitmap> {
+        self.owed
+            .is_empty()
+            .then(|| std::mem::take(&mut self.defaulted))
+    }
+}

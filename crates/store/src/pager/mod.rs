@@ -1,0 +1,211 @@
+//! The committed state of the pages.
+//!
+//! One rule holds throughout: *a page is its image on disk, plus its backlog*. Applying a record
+//! advances the flush map and adds the changes to the backlog, and never waits for the disk, so a
+//! slow or bad page holds up nothing else. The image is brought up to date when someone reads the
+//! page or when it is written out. The cache merely remembers such images.
+//!
+//! A page whose image on disk failed its check, and cannot be rebuilt from memory, is *damaged*
+//! until a patch arrives or the page is overwritten.
+
+mod backlog;
+mod damage;
+mod flush;
+mod load;
+mod redo;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_disk::FileKind;
+use roaring::RoaringBitmap;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use backlog::Backlog;
+use damage::Damaged;
+pub use damage::Patched;
+pub(crate) use load::Purpose;
+use redo::{OnDisk, Redo};
+
+use crate::VerifiedPage;
+use crate::cache::Tenant;
+use crate::change::Change;
+use crate::map::{FlushMap, MapImage};
+use crate::outbox::Outbox;
+use crate::page::Stamp;
+use crate::{Config, Damage, LogPoint, Lsn, PAGE_BYTES, PageFault, PageId, Position, Record};
+
+/// A page with this much redo is written without waiting for a checkpoint.
+const MAX_REDO_BYTES: usize = 4 * PAGE_BYTES;
+
+pub(crate) struct Pager {
+    config: Config,
+    cache: Tenant,
+    pub map: FlushMap,
+    pub applied: LogPoint,
+    /// The pages that the next checkpoint's delta must list.
+    changed: BTreeSet<PageId>,
+    backlog: Backlog,
+    /// A page is never read and written at once, so a read always knows what to expect.
+    loading: FxHashSet<PageId>,
+    writing: FxHashMap<PageId, VerifiedPage>,
+    flushes_in_flight: usize,
+    /// The versions that must be written before the running checkpoint can go on.
+    owed: BTreeMap<PageId, Position>,
+    /// Owed pages that turned out to be damaged.
+    defaulted: RoaringBitmap,
+    damaged: BTreeMap<PageId, Damaged>,
+    damaged_bytes: usize,
+    /// The damaged pages, and those that are probably out of date but have not been read yet.
+    pub pending: RoaringBitmap,
+    /// Pages that stopped being damaged, for the jobs that wait on them.
+    pub healed: Vec<PageId>,
+}
+
+/// The log and the map in memory disagree.
+pub(crate) struct Diverged;
+
+impl Pager {
+    pub fn new(config: Config, cache: Tenant, image: MapImage) -> Self {
+        Self {
+            config,
+            cache,
+            map: image.map,
+            applied: image.point,
+            changed: BTreeSet::new(),
+            backlog: Backlog::default(),
+            loading: FxHashSet::default(),
+            writing: FxHashMap::default(),
+            flushes_in_flight: 0,
+            owed: BTreeMap::new(),
+            defaulted: RoaringBitmap::new(),
+            damaged: BTreeMap::new(),
+            damaged_bytes: 0,
+            pending: image.pending,
+            healed: Vec::new(),
+        }
+    }
+
+    fn stamp(&self, page: PageId, version: Lsn) -> Stamp {
+        Stamp {
+            identity: self.config.identity,
+            page,
+            version,
+        }
+    }
+
+    fn wanted(&self, page: PageId) -> Stamp {
+        self.stamp(page, self.map.version(page))
+    }
+
+    fn fault(&self, page: PageId, expected: Lsn, damage: Damage) -> PageFault {
+        PageFault {
+            file: self.config.file(FileKind::Pages),
+            page,
+            expected,
+            damage,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.backlog.bytes() < self.config.backlog_bytes
+    }
+
+    /// Applies a committed record. `images` are the pages after it, if this copy wrote it.
+    /// A `recovered` record was found in the log at start, so the disk may have its changes.
+    pub fn apply(
+        &mut self,
+        record: &Record,
+        images: Vec<VerifiedPage>,
+        recovered: bool,
+        out: &mut Outbox,
+    ) -> Result<(), Diverged> {
+        self.map.epochs.observe(record.lsn());
+        let mut images = images.into_iter();
+        for change in record.changes() {
+            if self.map.position(change.page) != change.previous {
+                return Err(Diverged);
+            }
+            self.map.set(change.page, record.position());
+            self.changed.insert(change.page);
+            let image = images.next();
+            if let Some(image) = &image {
+                self.cache.insert(change.page, image.clone());
+            }
+            if self.damaged.contains_key(&change.page) {
+                self.apply_to_damaged(change, image, out);
+            } else {
+                self.add_to_backlog(change, recovered);
+            }
+        }
+        self.applied = record.end();
+        (self.map.digest() == self.applied.digest)
+            .then_some(())
+            .ok_or(Diverged)
+    }
+
+    fn add_to_backlog(&mut self, change: Change, recovered: bool) {
+        let page = change.page;
+        let mut redo = self.backlog.take(page).unwrap_or_else(|| {
+            let before = self.map.epochs.lsn(change.previous);
+            let on_disk = if recovered {
+                OnDisk::AtLeast
+            } else {
+                OnDisk::Exactly
+            };
+            Redo::new(on_disk(before), None)
+        });
+        if change.fresh && self.pending.remove(page.0) {
+            (redo.on_disk, redo.due) = (OnDisk::Bad, true);
+        }
+        // A body is written once, so nothing is gained by waiting. Small changes wait for more.
+        redo.due |= change.is_large() || redo.memory_bytes() > MAX_REDO_BYTES;
+        redo.push(change);
+        self.backlog.put(page, redo);
+    }
+
+    /// The page at the map's version, if that needs no I/O. `older` is any committed image of it.
+    pub fn current(&self, page: PageId, older: Option<&VerifiedPage>) -> Option<VerifiedPage> {
+        let (image, rebuilt) = self.assemble(page, older)?;
+        if rebuilt {
+            self.cache.insert(page, image.clone());
+        }
+        Some(image)
+    }
+
+    /// Like [`Self::current`], but leaves the cache alone, and says whether it lacks the image.
+    fn assemble(&self, page: PageId, older: Option<&VerifiedPage>) -> Option<(VerifiedPage, bool)> {
+        let position = self.map.position(page);
+        if position == Lsn::NEVER.position {
+            return Some((VerifiedPage::blank(), false));
+        }
+        let cached = match self.cache.get(page) {
+            Some(image) if image.version().position == position => return Some((image, false)),
+            other => other,
+        };
+        let known = [cached.as_ref(), older, self.writing.get(&page)];
+        Some((
+            self.backlog.get(page)?.rebuild(known, self.wanted(page))?,
+            true,
+        ))
+    }
+
+    pub fn image(&self) -> MapImage {
+        MapImage {
+            map: self.map.clone(),
+            point: self.applied,
+            pending: self.pending.clone(),
+        }
+    }
+
+    /// The pages that this copy's disk cannot be expected to hold at `other`'s versions.
+    pub fn behind(&self, other: &FlushMap) -> RoaringBitmap {
+        let pages = 0..other.page_count().max(self.map.page_count());
+        let mut behind: RoaringBitmap = pages
+            .filter(|&page| self.map.version(PageId(page)) != other.version(PageId(page)))
+            .collect();
+        behind.extend(self.backlog.pages().map(|page| page.0));
+        behind |= &self.pending;
+        behind.optimize();
+        behind
+    }
+}

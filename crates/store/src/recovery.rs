@@ -1,0 +1,183 @@
+//! Opening a copy: root, then map, then log. Nothing here reads a page, and nothing here decides
+//! where the log really ends: what lies beyond the last known commit is left for the caller to
+//! commit or cut.
+
+use std::sync::Arc;
+
+use candor_disk::{BLOCK_BYTES, FileKind};
+
+use crate::log::{self, Scan};
+use crate::map::{self, MapBuilder, MapImage};
+use crate::root::{self, Root};
+use crate::routine::{Io, Routine, Step};
+use crate::{
+    Config, Damage, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// The copy must be there.
+    Existing,
+    /// Starts a new copy if the disk has no trace of one.
+    Create,
+    /// Also opens a copy whose root or map is beyond use, as one that knows nothing yet. The
+    /// damage is reported, and peers must supply the rest. A foreign or newer copy is still refused.
+    Salvage,
+}
+
+pub type Opening = Step<Result<Store, StoreError>>;
+
+pub(crate) struct Recovered {
+    pub root: Root,
+    pub image: MapImage,
+    pub scan: Scan,
+    /// The highest position that anything on this disk says was committed.
+    pub known_commit: Position,
+    /// The map on disk is not the one in memory, so deltas cannot be added to it.
+    pub needs_snapshot: bool,
+    pub findings: Vec<Finding>,
+}
+
+impl Store {
+    pub fn open(mut config: Config, cache: Arc<PageCache>, mode: OpenMode) -> Opening {
+        Routine::start(move |io| async move {
+            let recovered = recover(&io, &mut config, mode).await?;
+            Ok(Store::new(config, cache, recovered))
+        })
+    }
+}
+
+async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recovered, StoreError> {
+    config.validate()?;
+    let mut findings = Vec::new();
+    let named = find_root(io, config, mode, &mut findings).await?;
+    let mut root = named.clone().unwrap_or_else(|| Root::genesis(config));
+    if root.page_bytes as usize != PAGE_BYTES {
+        let (file, found) = (config.file(FileKind::Pages), root.page_bytes);
+        return Err(StoreError::PageSize { file, found });
+    }
+    config.log_bytes = root.log_bytes;
+    config.validate()?;
+
+    let findings_before = findings.len();
+    let image = match load_map(io, config, &mut root, &mut findings).await {
+        Some(image) => image,
+        None if mode == OpenMode::Salvage => MapImage::genesis(),
+        None => return Err(findings.swap_remove(findings_before).into()),
+    };
+    let needs_snapshot = named.is_none() || findings.len() > findings_before;
+    root.checkpoint = image.point;
+    root.marks
+        .retain(|mark| mark.position <= image.point.position);
+
+    // A seeded copy's log starts at its checkpoint. Any other must hold the record before it.
+    let expects_last = root
+        .marks
+        .iter()
+        .any(|mark| mark.position < image.point.position);
+    let scan = log::scan(io, config, image.point, expects_last).await;
+    let known_commit = scan.known_commit.max(root.known_commit);
+    findings.extend(scan.before_checkpoint.clone());
+    if known_commit > scan.end.position {
+        findings.push(scan.stopped_by.clone());
+    }
+    Ok(Recovered {
+        root,
+        image,
+        scan,
+        known_commit,
+        needs_snapshot,
+        findings,
+    })
+}
+
+/// The newest usable root, a new one, or in salvage none.
+async fn find_root(
+    io: &Io,
+    config: &Config,
+    mode: OpenMode,
+    findings: &mut Vec<Finding>,
+) -> Result<Option<Root>, StoreError> {
+    let mut has_files = false;
+    for kind in FileKind::ALL {
+        // What a killed process wrote can be read back without being durable.
+        io.sync(config.file(kind)).await?;
+        let creation_writes = if kind == FileKind::Root {
+            BLOCK_BYTES as u64
+        } else {
+            0
+        };
+        has_files |= io.length(config.file(kind)).await? > creation_writes;
+    }
+    let (mut roots, mut bad) = (Vec::new(), Vec::new());
+    for slot in 0..root::SLOTS {
+        match Root::read(io, config, slot).await {
+            Ok(root) => roots.push(root),
+            Err(finding) => bad.push(finding),
+        }
+    }
+    let with = |test: fn(&Damage) -> bool| bad.iter().find(|bad| test(&bad.damage)).cloned();
+    if let Some(newer) = with(|damage| matches!(damage, Damage::UnknownFormat { .. })) {
+        return Err(newer.into());
+    }
+    let written = with(|damage| !matches!(damage, Damage::Blank | Damage::Truncated));
+    if let Some(root) = roots.into_iter().max_by_key(|root| root.sequence) {
+        findings.extend(if root.sequence == 0 {
+            written
+        } else {
+            bad.pop()
+        });
+        return Ok(Some(root));
+    }
+    if let Some(foreign) = with(|damage| *damage == Damage::Foreign) {
+        return Err(foreign.into());
+    }
+    match (has_files || written.is_some(), mode) {
+        (false, OpenMode::Existing) => Err(StoreError::Absent(config.database)),
+        (false, _) => {
+            let root = Root::genesis(config);
+            root.write(io, config).await?;
+            Ok(Some(root))
+        }
+        (true, OpenMode::Salvage) => {
+            findings.append(&mut bad);
+            Ok(None)
+        }
+        (true, _) => Err(written.unwrap_or_else(|| bad.swap_remove(0)).into()),
+    }
+}
+
+/// The map that the root names, or else the newest earlier one, which the log may bring forward.
+async fn load_map(
+    io: &Io,
+    config: &Config,
+    root: &mut Root,
+    findings: &mut Vec<Finding>,
+) -> Option<MapImage> {
+    for extent in [Some(root.map), root.older_map].into_iter().flatten() {
+        if extent.is_empty() && (extent != root.map || root.checkpoint == LogPoint::GENESIS) {
+            return Some(MapImage::genesis());
+        }
+        let mut builder = MapBuilder::default();
+        let read = map::read(io, config, extent, |part| builder.add(part)).await;
+        let image = builder.finish();
+        let is_named = image
+            .as_ref()
+            .is_some_and(|image| image.point == root.checkpoint);
+        match read {
+            Err(finding) => findings.push(finding),
+            Ok(()) if extent == root.map && !is_named => findings.push(Finding {
+                file: config.file(extent.file),
+                offset: 0,
+                damage: Damage::Leftover,
+            }),
+            Ok(()) => {}
+        }
+        if image.is_some() {
+            // The next snapshot goes to the other file, and so spares this one.
+            root.map = extent;
+            return image;
+        }
+    }
+    None
+}

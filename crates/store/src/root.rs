@@ -1,0 +1,98 @@
+//! The root names the last checkpoint. It alternates between two slots, so a torn write leaves
+//! the one before. Any root that was ever written describes a true state of the database; only the
+//! log and the other copies can tell whether it is the newest.
+
+use candor_disk::{BLOCK_BYTES, DiskError, FileKind};
+use serde::{Deserialize, Serialize};
+
+use crate::map::MapExtent;
+use crate::routine::Io;
+use crate::{Config, Damage, Finding, LogPoint, PAGE_BYTES, Position, envelope};
+
+pub(crate) const SLOTS: u64 = 2;
+/// Far enough apart that one stray page cannot land on both.
+const SLOT_BYTES: u64 = 2 * PAGE_BYTES as u64;
+const MAX_MARKS: u64 = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Root {
+    pub sequence: u64,
+    pub page_bytes: u32,
+    pub log_bytes: u64,
+    /// Every page on disk is at least this new, but for those that the map lists as pending.
+    pub checkpoint: LogPoint,
+    /// Beyond the checkpoint if the copy knows that it has lost committed log.
+    pub known_commit: Position,
+    pub map: MapExtent,
+    /// The map before the last snapshot, to fall back on.
+    pub older_map: Option<MapExtent>,
+    /// Earlier checkpoints that the ring may still hold, oldest first. They are the record
+    /// boundaries from which the retained log can be walked and checked.
+    pub marks: Vec<LogPoint>,
+}
+
+impl Root {
+    pub fn genesis(config: &Config) -> Self {
+        Self {
+            sequence: 0,
+            page_bytes: PAGE_BYTES as u32,
+            log_bytes: config.log_bytes,
+            checkpoint: LogPoint::GENESIS,
+            known_commit: Position::START,
+            map: MapExtent::EMPTY,
+            older_map: None,
+            marks: vec![LogPoint::GENESIS],
+        }
+    }
+
+    /// The next root, but for its map.
+    pub fn successor(&self, checkpoint: LogPoint, known_commit: Position) -> Self {
+        let mut marks = self.marks.clone();
+        marks.retain(|mark| checkpoint.position - mark.position < self.log_bytes);
+        let spacing = self.log_bytes / MAX_MARKS;
+        if (marks.last()).is_none_or(|last| checkpoint.position - last.position >= spacing) {
+            marks.push(checkpoint);
+        }
+        Self {
+            sequence: self.sequence + 1,
+            checkpoint,
+            known_commit,
+            marks,
+            ..self.clone()
+        }
+    }
+
+    /// The known record boundaries at or after `oldest`.
+    pub fn boundaries(&self, oldest: Position) -> impl Iterator<Item = LogPoint> {
+        let all = self.marks.iter().copied().chain([self.checkpoint]);
+        all.filter(move |mark| mark.position >= oldest)
+    }
+
+    pub fn offset(sequence: u64) -> u64 {
+        sequence % SLOTS * SLOT_BYTES
+    }
+
+    pub async fn write(&self, io: &Io, config: &Config) -> Result<(), DiskError> {
+        let file = config.file(FileKind::Root);
+        let (bytes, _) = envelope::encode(self, envelope::ROOT, config.identity);
+        assert!(bytes.len() <= BLOCK_BYTES, "the marks are bounded");
+        io.write(file, Self::offset(self.sequence), &bytes).await?;
+        io.sync(file).await
+    }
+
+    pub async fn read(io: &Io, config: &Config, slot: u64) -> Result<Self, Finding> {
+        let (file, offset) = (config.file(FileKind::Root), Self::offset(slot));
+        let (bytes, present) = io.read(file, offset, BLOCK_BYTES).await?;
+        envelope::open(&bytes, envelope::ROOT, config.identity)
+            .and_then(envelope::decode)
+            .map_err(|damage| Finding {
+                file,
+                offset,
+                damage: if present < BLOCK_BYTES {
+                    Damage::Truncated
+                } else {
+                    damage
+                },
+            })
+    }
+}

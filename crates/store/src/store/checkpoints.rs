@@ -1,0 +1,137 @@
+//! When to checkpoint, and the first half of one: getting its pages written.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::{Finished, Store};
+use crate::checkpoint::{self, Plan};
+use crate::outbox::Event;
+use crate::root::Root;
+use crate::routine::Routine;
+use crate::{LogPoint, MapImage, PageId};
+
+enum Stage {
+    Idle,
+    WritingPages {
+        image: MapImage,
+        changed: BTreeSet<PageId>,
+    },
+    Persisting,
+}
+
+pub(super) struct Checkpoints {
+    /// The last durable root.
+    pub root: Root,
+    stage: Stage,
+    requested: bool,
+    needs_snapshot: bool,
+    /// The root still describes the state from before a seed.
+    saving_seed: bool,
+    /// When a tick first saw changes beyond the checkpoint.
+    unsaved_since: Option<Duration>,
+}
+
+impl Checkpoints {
+    pub fn new(root: Root, needs_snapshot: bool) -> Self {
+        Self {
+            root,
+            stage: Stage::Idle,
+            requested: needs_snapshot,
+            needs_snapshot,
+            saving_seed: false,
+            unsaved_since: None,
+        }
+    }
+
+    pub fn request_snapshot(&mut self) {
+        (self.requested, self.needs_snapshot) = (true, true);
+    }
+
+    pub fn start_over(&mut self) {
+        self.request_snapshot();
+        self.stage = Stage::Idle;
+        self.saving_seed = true;
+        self.root.marks.clear();
+    }
+
+    pub fn is_saving_seed(&self) -> bool {
+        self.saving_seed
+    }
+}
+
+impl Store {
+    pub fn checkpoint(&self) -> LogPoint {
+        self.checkpoints.root.checkpoint
+    }
+
+    /// Asks for everything applied so far to be written out. That is done once
+    /// `Event::Checkpointed` has the returned number, or a higher one.
+    pub fn request_checkpoint(&mut self) -> u64 {
+        let checkpoints = &mut self.checkpoints;
+        checkpoints.requested = true;
+        checkpoints.root.sequence
+            + if matches!(checkpoints.stage, Stage::Idle) {
+                1
+            } else {
+                2
+            }
+    }
+
+    pub(super) fn checkpoint_if_old(&mut self, now: Duration) {
+        if self.applied().position > self.checkpoint().position {
+            let since = *self.checkpoints.unsaved_since.get_or_insert(now);
+            let idle = matches!(self.checkpoints.stage, Stage::Idle);
+            self.checkpoints.requested |=
+                idle && now.saturating_sub(since) >= self.config.checkpoint_interval;
+        }
+    }
+
+    pub(super) fn advance_checkpoint(&mut self) {
+        let unsaved = self.applied().position - self.checkpoint().position;
+        let checkpoints = &mut self.checkpoints;
+        if matches!(checkpoints.stage, Stage::Idle)
+            && (checkpoints.requested || unsaved >= self.config.window_bytes() / 2)
+        {
+            checkpoints.requested = false;
+            checkpoints.stage = Stage::WritingPages {
+                changed: self.pager.begin_checkpoint(),
+                image: self.pager.image(),
+            };
+        }
+        if !matches!(checkpoints.stage, Stage::WritingPages { .. }) {
+            return;
+        }
+        let Some(unwritten) = self.pager.settle_checkpoint() else {
+            return;
+        };
+        let Stage::WritingPages { mut image, changed } =
+            std::mem::replace(&mut checkpoints.stage, Stage::Persisting)
+        else {
+            unreachable!("checked above");
+        };
+        image.pending |= unwritten;
+        let last = &checkpoints.root;
+        let snapshot = std::mem::take(&mut checkpoints.needs_snapshot) || last.map.wants_snapshot();
+        let plan = Plan {
+            root: last.successor(image.point, self.known_commit),
+            parts: match snapshot {
+                true => image.into_parts(),
+                false => image.into_delta(last.checkpoint.position, changed),
+            },
+            snapshot,
+        };
+        let config = self.config;
+        self.proceed(Routine::start(move |io| async move {
+            Finished::Checkpoint(checkpoint::persist(&io, &config, plan).await)
+        }));
+    }
+
+    pub(super) fn checkpoint_done(&mut self, root: Root) {
+        self.out.push(Event::Checkpointed(root.sequence));
+        let checkpoints = &mut self.checkpoints;
+        checkpoints.root = root;
+        checkpoints.stage = Stage::Idle;
+        checkpoints.saving_seed = false;
+        checkpoints.unsaved_since = None;
+    }
+}

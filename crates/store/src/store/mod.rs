@@ -1,0 +1,327 @@
+//! The store's state, and the loop that drives it.
+//!
+//! ```text
+//!  checkpoint <= applied <= durable <= end        applied <= committed <= end
+//! ```
+//!
+//! Records enter at `end`, from a transaction (`transact.rs`) or from another copy
+//! (`replicate.rs`). The caller says what is `committed`. A record is `applied` to the pages once it
+//! is both committed and durable here, so no page is ever ahead of this copy's log (I3, I4).
+
+mod check;
+mod checkpoints;
+mod replicate;
+mod transact;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_disk::{BLOCK_BYTES, Buffer, Disk, DiskError, Operation, Outcome};
+use roaring::RoaringBitmap;
+
+use check::Check;
+pub use check::CheckReport;
+use checkpoints::Checkpoints;
+use transact::Leader;
+
+use crate::cache::Tenant;
+use crate::log::Log;
+use crate::outbox::{Event, Outbox, Then};
+use crate::pager::{Pager, Patched, Purpose};
+use crate::recovery::Recovered;
+use crate::root::Root;
+use crate::routine::Step;
+use crate::waiting::Waiting;
+use crate::{Config, Finding, IoId, LogPoint, Lsn, MapImage, PageCache, PageFault, PageId};
+use crate::{Position, ReadId, Record, StoreError};
+
+/// One copy of one database.
+///
+/// After any call, [`Store::poll`] until it returns nothing. Call [`Store::tick`] a few times a
+/// second while [`Store::wants_ticks`].
+pub struct Store {
+    config: Config,
+    cache: Arc<PageCache>,
+    out: Outbox,
+    log: Log,
+    pager: Pager,
+    waiting: Waiting,
+    checkpoints: Checkpoints,
+    leader: Option<Leader>,
+    check: Option<Check>,
+    /// May lie beyond the log's end, if the disk lost records.
+    known_commit: Position,
+    committed: Position,
+    /// Where the log ended at start. Until that much is applied or cut, the disk may rightly be
+    /// ahead of the map, so no page is read or written.
+    recovered_end: Position,
+    /// Other copies still need the records from here on.
+    keep_from: Position,
+    /// A map to start over from, once the requests in flight have ended.
+    seed: Option<MapImage>,
+    /// Due pages are written now, rather than when enough have gathered.
+    flush_now: bool,
+    failure: Option<StoreError>,
+}
+
+/// The results of the store's routines.
+pub(crate) enum Finished {
+    Checkpoint(Result<Root, DiskError>),
+    LogRead(ReadId, Result<Vec<Record>, Finding>),
+    FilesChecked(check::FileFindings),
+}
+
+impl Store {
+    pub(crate) fn new(config: Config, cache: Arc<PageCache>, recovered: Recovered) -> Self {
+        let Recovered { image, scan, .. } = recovered;
+        let mut store = Self {
+            log: Log::new(
+                image.point,
+                image.map.epochs.clone(),
+                scan.records,
+                scan.islands,
+            ),
+            pager: Pager::new(config, Tenant::new(cache.clone()), image),
+            config,
+            cache,
+            out: Outbox::default(),
+            waiting: Waiting::default(),
+            checkpoints: Checkpoints::new(recovered.root, recovered.needs_snapshot),
+            leader: None,
+            check: None,
+            known_commit: recovered.known_commit,
+            committed: Position::START,
+            recovered_end: scan.end.position,
+            keep_from: Position(u64::MAX),
+            seed: None,
+            flush_now: false,
+            failure: None,
+        };
+        for finding in recovered.findings {
+            store.out.push(Event::Finding(finding));
+        }
+        store.commit(scan.chain_commit);
+        store
+    }
+
+    pub fn poll(&mut self) -> Option<Event> {
+        self.out.pop().or_else(|| {
+            self.advance();
+            self.out.pop()
+        })
+    }
+
+    /// Starts whatever can be started. Doing this on `poll` lets a batch of calls share one write.
+    fn advance(&mut self) {
+        if self.failure.is_some() {
+            return;
+        }
+        if self.seed.is_some() && !self.adopt_seed() {
+            return;
+        }
+        self.log.write(&self.config, &mut self.out);
+        let kept = self.config.max_record_bytes();
+        let over_budget = Position(self.log.end().position.0.saturating_sub(2 * kept));
+        self.log
+            .release(self.applied().position.min(self.keep_from.max(over_budget)));
+        if self.is_recovering() {
+            return;
+        }
+        for page in std::mem::take(&mut self.pager.healed) {
+            self.waiting.page_healed(page, &mut self.out);
+            self.flush_now = true;
+        }
+        self.advance_check();
+        self.advance_checkpoint();
+        self.pager.flush(self.flush_now, &mut self.out);
+        self.flush_now &= self.pager.has_due_pages();
+        self.waiting.wake(self.has_room_to_write(), &mut self.out);
+    }
+
+    pub fn complete(&mut self, id: IoId, result: Result<Outcome, DiskError>) {
+        let Some(then) = self.out.complete(id, &result) else {
+            return;
+        };
+        if let Err(error) = &result
+            && error.operation == Operation::Sync
+        {
+            self.fail(error.clone().into());
+        }
+        if self.failure.is_some() {
+            return;
+        }
+        match then {
+            Then::PagesRead {
+                first,
+                count,
+                purpose,
+            } => {
+                for loaded in self
+                    .pager
+                    .loaded(first, count, purpose, result, &mut self.out)
+                {
+                    (self.waiting).page_loaded(loaded.page, loaded.image.as_ref(), &mut self.out);
+                    if let (Purpose::Check, Some(check)) = (purpose, &mut self.check) {
+                        check.page_read(loaded.fault);
+                    }
+                }
+            }
+            Then::PagesWritten { first, count } => self.pager.written(first, count),
+            Then::LogBlockRead(block) => {
+                // What an unreadable block held is lost already. Writing it makes it usable again.
+                let bytes = match result {
+                    Ok(Outcome::Read { mut pieces, .. }) => pieces.swap_remove(0),
+                    _ => Buffer::zeroed(BLOCK_BYTES),
+                };
+                self.log.block_read(block, bytes);
+            }
+            Then::LogWritten => {
+                self.log.written();
+                self.apply();
+            }
+            Then::Resume(routine) => self.proceed(routine.resume(result)),
+        }
+    }
+
+    fn proceed(&mut self, step: Step<Finished>) {
+        match step {
+            Step::Io(request, routine) => self.out.submit(request, Then::Resume(routine)),
+            Step::Done(Finished::Checkpoint(Ok(root))) => self.checkpoint_done(root),
+            Step::Done(Finished::Checkpoint(Err(error))) => self.fail(error.into()),
+            Step::Done(Finished::LogRead(id, result)) => self.out.push(Event::LogRead(id, result)),
+            Step::Done(Finished::FilesChecked(findings)) => self.check_done(findings),
+        }
+    }
+
+    fn apply(&mut self) {
+        let limit = self.committed.min(self.log.durable());
+        let records = self.log.records_from(self.pager.applied.position);
+        let mut diverged = None;
+        for record in records.take_while(|record| record.end().position <= limit) {
+            let images = (self.leader.as_mut()).map_or_else(Vec::new, |l| l.take_images(record));
+            let recovered = record.position() < self.recovered_end;
+            if self
+                .pager
+                .apply(record, images, recovered, &mut self.out)
+                .is_err()
+            {
+                diverged = Some(record.position());
+                break;
+            }
+        }
+        if let Some(position) = diverged {
+            let database = self.config.database;
+            self.fail(StoreError::MapDiverged { database, position });
+        }
+    }
+
+    fn fail(&mut self, error: StoreError) {
+        if self.failure.is_none() {
+            self.failure = Some(error.clone());
+            self.out.push(Event::Failed(error));
+            self.waiting.wake_all(&mut self.out);
+        }
+    }
+
+    /// `now` is the time since any fixed moment, on a clock that never goes back.
+    pub fn tick(&mut self, now: Duration) {
+        if self.failure.is_none() {
+            self.out.retry_refused();
+            self.flush_now = true;
+            self.checkpoint_if_old(now);
+        }
+    }
+
+    pub fn wants_ticks(&self) -> bool {
+        let unsaved = self.applied().position > self.checkpoint().position;
+        self.failure.is_none() && (unsaved || !self.out.is_drained() || self.pager.has_due_pages())
+    }
+
+    /// Runs the store's I/O on this thread until it has none, and returns its other events.
+    pub fn settle(&mut self, disk: &dyn Disk) -> Vec<Event> {
+        let mut events = Vec::new();
+        while let Some(event) = self.poll() {
+            match event {
+                Event::Io(id, request) => self.complete(id, request.run(disk)),
+                other => events.push(other),
+            }
+        }
+        events
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn end(&self) -> LogPoint {
+        self.log.end()
+    }
+
+    pub fn durable(&self) -> Position {
+        self.log.durable()
+    }
+
+    pub fn committed(&self) -> Position {
+        self.committed
+    }
+
+    /// Reads see everything up to here. Its digest is the flush map's.
+    pub fn applied(&self) -> LogPoint {
+        self.pager.applied
+    }
+
+    /// The log that was found at start has not all been committed or cut yet. Jobs must wait.
+    pub fn is_recovering(&self) -> bool {
+        self.applied().position < self.recovered_end
+    }
+
+    pub fn failure(&self) -> Option<&StoreError> {
+        self.failure.as_ref()
+    }
+
+    /// A write that the disk refuses. It is tried again at each tick, and nothing is lost
+    /// meanwhile: reads go on, and writers wait once memory is full.
+    pub fn refused_write(&self) -> Option<&DiskError> {
+        self.out.refusal()
+    }
+
+    /// No request is waiting for its result.
+    pub fn is_idle(&self) -> bool {
+        self.out.is_idle()
+    }
+
+    /// One more than the highest page that was ever written.
+    pub fn page_count(&self) -> u32 {
+        self.pager.map.page_count()
+    }
+
+    pub fn version(&self, page: PageId) -> Lsn {
+        self.pager.map.version(page)
+    }
+
+    pub fn map_memory_bytes(&self) -> usize {
+        self.pager.map.memory_bytes()
+    }
+
+    /// The pages that are damaged, or probably out of date. Reading one settles which.
+    pub fn pending(&self) -> &RoaringBitmap {
+        &self.pager.pending
+    }
+
+    pub fn damage(&self, page: PageId) -> Option<&PageFault> {
+        self.pager.damage(page)
+    }
+
+    /// The damaged pages that jobs are waiting for, once for each job.
+    pub fn awaited_repairs(&self) -> impl Iterator<Item = PageId> {
+        self.waiting.awaited_repairs()
+    }
+
+    /// Offers an image of a pending page, from a source of any trustworthiness.
+    pub fn patch(&mut self, page: PageId, image: &[u8]) -> Patched {
+        if self.failure.is_some() || self.is_recovering() {
+            return Patched::NotNeeded;
+        }
+        self.pager.patch(page, image, &mut self.out)
+    }
+}

@@ -1,0 +1,200 @@
+//! What replication needs: to read this copy's log, to feed it another's, and to say what counts.
+
+use candor_disk::{BLOCK_BYTES, FileKind};
+
+use super::{Finished, Store};
+use crate::cache::Tenant;
+use crate::log::{self, Log};
+use crate::outbox::Event;
+use crate::pager::Pager;
+use crate::routine::Routine;
+use crate::{Damage, Epoch, Finding, LogError, MapImage, Position, ReadId, Record, Run};
+
+impl Store {
+    /// Declares this copy's log committed up to `position`, or to its end if that is less.
+    pub fn commit(&mut self, position: Position) {
+        if self.failure.is_none() && position > self.committed {
+            self.committed = self.log.boundary(position).position;
+            self.known_commit = self.known_commit.max(self.committed);
+            self.apply();
+        }
+    }
+
+    /// The highest position that this copy has reason to believe committed. If it lies beyond
+    /// the end of the log, the disk has lost records, and the copy cannot lead without them.
+    pub fn known_commit(&self) -> Position {
+        self.known_commit
+    }
+
+    /// Whether [`Store::append`] would take a record now.
+    pub fn has_room_to_append(&self) -> bool {
+        // A recovering copy cannot make room, and may need more log to learn what is committed.
+        self.end().position - self.durable() < self.config.max_record_bytes()
+            && (self.is_recovering() || self.has_room_to_apply())
+            && self.seed.is_none()
+            && !self.checkpoints.is_saving_seed()
+    }
+
+    pub(super) fn has_room_to_apply(&self) -> bool {
+        let unsaved = self.applied().position - self.checkpoint().position;
+        self.pager.has_room() && unsaved < self.config.window_bytes()
+    }
+
+    /// Root before log reuse: nothing after the durable checkpoint is ever overwritten.
+    pub(super) fn fits_in_ring(&self, record: &Record) -> bool {
+        let needed = record.end().position - self.checkpoint().last.position.max(self.log_start());
+        needed + 2 * BLOCK_BYTES as u64 <= self.config.log_bytes
+            && self.seed.is_none()
+            && !self.checkpoints.is_saving_seed()
+    }
+
+    /// Adds another copy's record to the log. What the record says is committed, is.
+    pub fn append(&mut self, record: Record) -> Result<(), LogError> {
+        if self.failure.is_some() || self.leader.is_some() {
+            return Err(LogError::NotFollowing);
+        }
+        let is_oversized = record.bytes().len() as u64 > self.config.max_record_bytes();
+        if !record.follows(&self.end()) || is_oversized {
+            let (record, end) = (record.lsn(), self.end().position);
+            return Err(LogError::DoesNotFollow { record, end });
+        }
+        if !self.has_room_to_append() || !self.fits_in_ring(&record) {
+            return Err(LogError::NoRoom);
+        }
+        let commit = record.commit();
+        self.log.push(record);
+        self.commit(commit);
+        Ok(())
+    }
+
+    /// Drops the uncommitted records from `position` on, which another epoch has replaced.
+    pub fn cut(&mut self, position: Position) -> Result<(), LogError> {
+        if self.failure.is_some() || self.leader.is_some() {
+            return Err(LogError::NotFollowing);
+        }
+        let end = self.log.boundary(position);
+        if position < self.committed || end.position != position {
+            return Err(LogError::BadCut(position));
+        }
+        self.log.cut(end);
+        self.recovered_end = self.recovered_end.min(position);
+        Ok(())
+    }
+
+    /// The oldest record boundary from which the ring should hold the log.
+    pub fn log_start(&self) -> Position {
+        self.retained_boundaries()
+            .next()
+            .unwrap_or(self.checkpoint().position)
+    }
+
+    pub(super) fn retained_boundaries(&self) -> impl Iterator<Item = Position> {
+        let overwritten = self.log.reach().0 + BLOCK_BYTES as u64;
+        let oldest = Position(overwritten.saturating_sub(self.config.log_bytes));
+        self.checkpoints
+            .root
+            .boundaries(oldest)
+            .map(|mark| mark.position)
+    }
+
+    /// The unbroken log from `start` on, epoch by epoch.
+    pub fn runs_from(&self, start: Position) -> Vec<Run> {
+        self.log.epochs.runs(start, self.end().position)
+    }
+
+    /// Records that this copy holds beyond a hole at the end of its log.
+    pub fn islands(&self) -> &[Run] {
+        self.log.islands()
+    }
+
+    /// Where `epoch` ends in this copy's log, if it is part of it.
+    pub fn end_of_epoch(&self, epoch: Epoch) -> Option<Position> {
+        self.log.epochs.end_of(epoch, self.end().position)
+    }
+
+    /// Keeps the records from `position` on in memory, within a bound.
+    pub fn keep_in_memory_from(&mut self, position: Position) {
+        self.keep_from = position;
+    }
+
+    /// The records from `position` on, if they are in memory.
+    pub fn recent_records(&self, position: Position) -> Option<impl Iterator<Item = &Record>> {
+        let in_memory = self.log.boundary(position).position == position;
+        in_memory.then(|| self.log.records_from(position))
+    }
+
+    /// Reads about `max_bytes` of records, and at least one, from the log or an island.
+    /// The result comes as `Event::LogRead`.
+    pub fn read_log(&mut self, id: ReadId, from: Position, max_bytes: u64) {
+        let until = from + max_bytes.max(1);
+        let recent = self.recent_records(from).into_iter().flatten();
+        let recent: Vec<_> = recent
+            .take_while(|r| r.position() < until)
+            .cloned()
+            .collect();
+        if !recent.is_empty() {
+            return self.out.push(Event::LogRead(id, Ok(recent)));
+        }
+        let mut runs = self.log.epochs.runs(from, self.log.tail_start());
+        let island = self
+            .islands()
+            .iter()
+            .filter(|run| (run.start..run.end).contains(&from));
+        runs.extend(island.max_by_key(|run| run.epoch).map(|run| Run {
+            start: from,
+            ..*run
+        }));
+        if runs.is_empty() || self.failure.is_some() {
+            let absent = Finding {
+                file: self.config.file(FileKind::Log),
+                offset: from.0 % self.config.log_bytes,
+                damage: Damage::Truncated,
+            };
+            return self.out.push(Event::LogRead(id, Err(absent)));
+        }
+        let config = self.config;
+        self.proceed(Routine::start(move |io| async move {
+            Finished::LogRead(id, log::read(&io, &config, &runs, max_bytes).await)
+        }));
+    }
+
+    /// The applied flush map, frozen, for another copy to start from.
+    pub fn map_image(&self) -> MapImage {
+        let mut image = self.pager.image();
+        image.pending.clear();
+        image
+    }
+
+    /// Starts over from another copy's map, when the log up to it is not to be had. Pages whose
+    /// version differs become pending. The copy takes records again once the map is saved.
+    pub fn seed(&mut self, image: MapImage) -> Result<(), LogError> {
+        if self.failure.is_some() || self.leader.is_some() {
+            return Err(LogError::NotFollowing);
+        }
+        if image.point.position < self.committed {
+            return Err(LogError::BadCut(image.point.position));
+        }
+        self.seed = Some(image);
+        self.waiting.wake_all(&mut self.out);
+        Ok(())
+    }
+
+    pub fn is_seeding(&self) -> bool {
+        self.seed.is_some() || self.checkpoints.is_saving_seed()
+    }
+
+    pub(super) fn adopt_seed(&mut self) -> bool {
+        let Some(mut image) = self.seed.take_if(|_| self.out.is_drained()) else {
+            return false;
+        };
+        let point = image.point;
+        image.pending = self.pager.behind(&image.map);
+        self.log = Log::new(point, image.map.epochs.clone(), Vec::new(), Vec::new());
+        self.pager = Pager::new(self.config, Tenant::new(self.cache.clone()), image);
+        (self.committed, self.recovered_end) = (point.position, point.position);
+        self.known_commit = self.known_commit.max(point.position);
+        self.checkpoints.start_over();
+        self.restart_check();
+        true
+    }
+}
