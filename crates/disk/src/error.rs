@@ -49,3 +49,13 @@ impl From<io::Error> for Cause {
         }
     }
 }
+
+impl DiskError {
+    pub(crate) fn new(file: FileId, operation: Operation, cause: impl Into<Cause>) -> Self {
+        Self {
+            file,
+            operation,
+            cause: cause.into(),
+        }
+    }
+}

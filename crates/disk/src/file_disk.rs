@@ -1,0 +1,166 @@
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use crate::block::Span;
+use crate::handle::Handle;
+use crate::{Buffer, DatabaseId, Disk, DiskError, FileId, Operation};
+
+/// Real files below one folder, with direct I/O where the file system allows it.
+pub struct FileDisk {
+    folder: PathBuf,
+    /// The folders above `folder` whose entries may be new, innermost first.
+    outer_folders: Vec<PathBuf>,
+    files: RwLock<FxHashMap<FileId, Arc<OpenFile>>>,
+    direct: AtomicBool,
+}
+
+struct OpenFile {
+    handle: Handle,
+    /// Starts false for an existing file too: whoever created it may have died before syncing.
+    entries_are_durable: AtomicBool,
+}
+
+impl FileDisk {
+    /// Creates nothing. The folder, if absent, appears with the first write.
+    pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        if folder.try_exists()? && !folder.is_dir() {
+            let message = format!("{} is not a folder", folder.display());
+            return Err(io::Error::new(ErrorKind::NotADirectory, message));
+        }
+        let mut outer_folders = Vec::new();
+        for outer in folder.ancestors().skip(1) {
+            outer_folders.push(outer.to_owned());
+            if outer.try_exists()? {
+                break;
+            }
+        }
+        Ok(Self {
+            folder,
+            outer_folders,
+            files: RwLock::default(),
+            direct: true.into(),
+        })
+    }
+
+    /// True until the file system has refused direct I/O, which only a read or a write can reveal.
+    pub fn is_direct(&self) -> bool {
+        self.direct.load(Ordering::Relaxed)
+    }
+
+    /// Drops the database's handles. Calls under way finish, and a later call opens its file again.
+    pub fn close(&self, database: DatabaseId) {
+        let closing: Vec<_> = self
+            .files
+            .write()
+            .extract_if(|file, _| file.database == database)
+            .collect();
+        // Only now, with the lock released, do the descriptors close.
+        drop(closing);
+    }
+
+    fn path(&self, file: FileId) -> PathBuf {
+        self.folder.join(file.to_string())
+    }
+
+    fn opened(&self, file: FileId, create: bool) -> io::Result<Arc<OpenFile>> {
+        if let Some(open) = self.files.read().get(&file) {
+            return Ok(open.clone());
+        }
+        let path = self.path(file);
+        if create && let Some(parent) = path.parent() {
+            fs::create_dir_all(parent)?;
+        }
+        let open = Arc::new(OpenFile {
+            handle: Handle::open(&path, create)?,
+            entries_are_durable: false.into(),
+        });
+        let shared = self
+            .files
+            .write()
+            .entry(file)
+            .or_insert_with(|| open.clone())
+            .clone();
+        Ok(shared)
+    }
+
+    /// Only a write creates the file. Any other operation on an absent one yields the default.
+    fn run<T: Default>(
+        &self,
+        file: FileId,
+        operation: Operation,
+        work: impl FnOnce(&OpenFile) -> io::Result<T>,
+    ) -> Result<T, DiskError> {
+        let create = operation == Operation::Write;
+        let open = match self.opened(file, create) {
+            Err(error) if !create && error.kind() == ErrorKind::NotFound => return Ok(T::default()),
+            open => open.map_err(|error| DiskError::new(file, Operation::Open, error))?,
+        };
+        let result = work(&open);
+        if !open.handle.is_direct() {
+            self.direct.store(false, Ordering::Relaxed);
+        }
+        result.map_err(|error| DiskError::new(file, operation, error))
+    }
+
+    fn sync_entries(&self, file: FileId) -> io::Result<()> {
+        let path = self.path(file);
+        for folder in path
+            .ancestors()
+            .skip(1)
+            .take_while(|folder| folder.starts_with(&self.folder))
+        {
+            File::open(folder)?.sync_all()?;
+        }
+        for folder in &self.outer_folders {
+            match File::open(folder) {
+                // An operator's folder, which we may only pass through.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                folder => folder?.sync_all()?,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Disk for FileDisk {
+    fn read(&self, file: FileId, offset: u64, into: &mut [Buffer]) -> Result<usize, DiskError> {
+        Span::of_read(file, offset, into)?;
+        let present = self.run(file, Operation::Read, |open| open.handle.read(offset, into))?;
+        let mut left = present;
+        for buffer in into {
+            let filled = left.min(buffer.len());
+            buffer[filled..].fill(0);
+            left -= filled;
+        }
+        Ok(present)
+    }
+
+    fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError> {
+        Span::of_write(file, offset, from)?;
+        self.run(file, Operation::Write, |open| {
+            open.handle.write(offset, from)
+        })
+    }
+
+    fn sync(&self, file: FileId) -> Result<(), DiskError> {
+        self.run(file, Operation::Sync, |open| {
+            open.handle.sync()?;
+            if !open.entries_are_durable.load(Ordering::Acquire) {
+                self.sync_entries(file)?;
+                open.entries_are_durable.store(true, Ordering::Release);
+            }
+            Ok(())
+        })
+    }
+
+    fn length(&self, file: FileId) -> Result<u64, DiskError> {
+        self.run(file, Operation::Read, |open| open.handle.length())
+    }
+}

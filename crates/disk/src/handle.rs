@@ -1,0 +1,158 @@
+//! One open file, and the quirks of the system calls on it.
+
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::fs::{Advice, Mode, OFlags};
+use rustix::io::{Errno, retry_on_intr};
+
+use crate::{BLOCK_BYTES, Buffer};
+
+/// The kernel's IOV_MAX.
+const MOST_SLICES: usize = 1024;
+
+pub(crate) struct Handle {
+    file: File,
+    direct: AtomicBool,
+}
+
+impl Handle {
+    pub fn open(path: &Path, create: bool) -> io::Result<Self> {
+        let mut flags = OFlags::RDWR | OFlags::CLOEXEC;
+        flags.set(OFlags::CREATE, create);
+        let open = |flags| retry_on_intr(|| rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR));
+        let (descriptor, direct) = match open(flags | OFlags::DIRECT) {
+            Err(Errno::INVAL) => (open(flags)?, false),
+            opened => (opened?, true),
+        };
+        let handle = Self {
+            file: descriptor.into(),
+            direct: direct.into(),
+        };
+        if !direct {
+            handle.drop_cached_pages()?;
+        }
+        Ok(handle)
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.direct.load(Ordering::Acquire)
+    }
+
+    /// Returns how many bytes lay inside the file. What follows them in the buffers is undefined.
+    pub fn read(&self, offset: u64, into: &mut [Buffer]) -> io::Result<usize> {
+        let mut slices: Vec<_> = into
+            .iter_mut()
+            .map(|buffer| IoSliceMut::new(buffer))
+            .collect();
+        let mut left = slices.as_mut_slice();
+        // Leading empty buffers could fill a whole call, whose 0 would pass for the end of the file.
+        IoSliceMut::advance_slices(&mut left, 0);
+        let mut done = 0;
+        while !left.is_empty() {
+            let batch = left.len().min(MOST_SLICES);
+            let position = offset + done as u64;
+            let read =
+                self.transfer(|| rustix::io::preadv(&self.file, &mut left[..batch], position))?;
+            done += read;
+            // Reading on from a ragged end would be an unaligned call, which direct I/O may refuse.
+            if read == 0
+                || (!done.is_multiple_of(BLOCK_BYTES) && offset + done as u64 >= self.length()?)
+            {
+                break;
+            }
+            IoSliceMut::advance_slices(&mut left, read);
+        }
+        Ok(done)
+    }
+
+    pub fn write(&self, mut offset: u64, from: &[Arc<Buffer>]) -> io::Result<()> {
+        let mut slices: Vec<_> = from.iter().map(|buffer| IoSlice::new(buffer)).collect();
+        let mut left = slices.as_mut_slice();
+        IoSlice::advance_slices(&mut left, 0);
+        while !left.is_empty() {
+            let batch = &left[..left.len().min(MOST_SLICES)];
+            let written = self.transfer(|| rustix::io::pwritev(&self.file, batch, offset))?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            offset += written as u64;
+            IoSlice::advance_slices(&mut left, written);
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    pub fn length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    /// Some file systems accept O_DIRECT at open, and only refuse the reads and writes.
+    fn transfer(&self, mut call: impl FnMut() -> Result<usize, Errno>) -> io::Result<usize> {
+        loop {
+            // Sampled first: another thread may fall back while this call is being refused.
+            let was_direct = self.is_direct();
+            match retry_on_intr(&mut call) {
+                Err(Errno::INVAL) if was_direct => self.fall_back_to_buffered()?,
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    fn fall_back_to_buffered(&self) -> io::Result<()> {
+        self.drop_cached_pages()?;
+        let flags = rustix::fs::fcntl_getfl(&self.file)?;
+        rustix::fs::fcntl_setfl(&self.file, flags - OFlags::DIRECT)?;
+        self.direct.store(false, Ordering::Release);
+        Ok(())
+    }
+
+    /// After a failed sync Linux marks the unwritten pages clean, and goes on serving them.
+    fn drop_cached_pages(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn handle_that_meets(mut errors: Vec<Errno>) -> (Handle, io::Result<usize>) {
+        let folder = tempfile::tempdir().unwrap();
+        let handle = Handle::open(&folder.path().join("file"), true).unwrap();
+        handle.direct.store(true, Ordering::Release);
+        let result = handle.transfer(|| errors.pop().map_or(Ok(7), Err));
+        (handle, result)
+    }
+
+    #[test]
+    fn an_interrupted_call_is_repeated() {
+        let (handle, result) = handle_that_meets(vec![Errno::INTR; 3]);
+        assert_eq!(result.unwrap(), 7);
+        assert!(handle.is_direct());
+    }
+
+    #[test]
+    fn refused_direct_io_is_repeated_buffered() {
+        let (handle, result) = handle_that_meets(vec![Errno::INVAL]);
+        assert_eq!(result.unwrap(), 7);
+        assert!(!handle.is_direct());
+        assert!(
+            !rustix::fs::fcntl_getfl(&handle.file)
+                .unwrap()
+                .contains(OFlags::DIRECT)
+        );
+    }
+
+    #[test]
+    fn refused_buffered_io_is_an_error() {
+        let (_, result) = handle_that_meets(vec![Errno::INVAL; 2]);
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+}

@@ -1,0 +1,88 @@
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use crate::block::{BLOCK_STRIDE, SharedBlock, Span, blocks_mut};
+use crate::{Buffer, Disk, DiskError, FileId};
+
+/// An honest, sparse disk in memory. It keeps the buffers that it is given instead of copying them.
+///
+/// A clone is an independent disk, which shares each block until one of the two overwrites it.
+#[derive(Default)]
+pub struct MemoryDisk {
+    files: RwLock<FxHashMap<FileId, Arc<Contents>>>,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    blocks: FxHashMap<u64, SharedBlock>,
+    length: u64,
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Sets the file's length, which need not be whole blocks.
+    pub fn truncate(&self, file: FileId, length: u64) {
+        let mut files = self.files.write();
+        let contents = Arc::make_mut(files.entry(file).or_default());
+        contents.length = length;
+        contents
+            .blocks
+            .retain(|number, _| number * BLOCK_STRIDE < length);
+        if let Some(last) = contents.blocks.get_mut(&(length / BLOCK_STRIDE)) {
+            *last = SharedBlock::copy_of(&last[..(length % BLOCK_STRIDE) as usize]);
+        }
+    }
+}
+
+impl Clone for MemoryDisk {
+    fn clone(&self) -> Self {
+        Self {
+            files: RwLock::new(self.files.read().clone()),
+        }
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn read(&self, file: FileId, offset: u64, into: &mut [Buffer]) -> Result<usize, DiskError> {
+        let span = Span::of_read(file, offset, into)?;
+        let files = self.files.read();
+        let contents = files.get(&file);
+        for (number, block) in span.blocks().zip(blocks_mut(into)) {
+            match contents.and_then(|contents| contents.blocks.get(&number)) {
+                Some(stored) => block.copy_from_slice(stored),
+                None => block.fill(0),
+            }
+        }
+        Ok(contents.map_or(0, |contents| span.bytes_within(contents.length)))
+    }
+
+    fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError> {
+        let span = Span::of_write(file, offset, from)?;
+        if span.count > 0 {
+            let mut files = self.files.write();
+            let contents = Arc::make_mut(files.entry(file).or_default());
+            contents
+                .blocks
+                .extend(span.blocks().zip(SharedBlock::split(from)));
+            contents.length = contents.length.max(span.end_offset());
+        }
+        Ok(())
+    }
+
+    fn sync(&self, _: FileId) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    fn length(&self, file: FileId) -> Result<u64, DiskError> {
+        Ok(self
+            .files
+            .read()
+            .get(&file)
+            .map_or(0, |contents| contents.length))
+    }
+}

@@ -1,0 +1,151 @@
+use std::fs;
+use std::sync::Arc;
+
+use candor_disk::*;
+
+use crate::support::*;
+
+fn on_honest_disks(test: impl Fn(&dyn Disk)) {
+    let folder = tempfile::tempdir().unwrap();
+    test(&FileDisk::open(folder.path()).unwrap());
+    test(&MemoryDisk::new());
+    on_both_disks(|disk| test(disk));
+}
+
+#[test]
+fn holes_and_the_space_past_the_end_read_as_zeros() {
+    on_honest_disks(|disk| {
+        assert_eq!(read(disk, PAGES, 0, PAGE_BYTES), (page(0), 0));
+        let far = 200 << 30;
+        write(disk, PAGES, far, &page(7)).unwrap();
+        let expected = [page(0), page(7), page(0)].concat();
+        assert_eq!(
+            read(disk, PAGES, far - PAGE, 3 * PAGE_BYTES),
+            (expected, 2 * PAGE_BYTES)
+        );
+        assert_eq!(disk.length(PAGES), Ok(far + PAGE));
+        assert_eq!(disk.length(LOG), Ok(0));
+    });
+}
+
+#[test]
+fn a_call_may_have_more_buffers_than_the_kernel_takes() {
+    on_honest_disks(|disk| {
+        let from: Vec<_> = (0..2500u32)
+            .map(|number| Arc::new(Buffer::padded(&number.to_le_bytes())))
+            .collect();
+        disk.write(LOG, BLOCK, &from).unwrap();
+        let mut into = vec![Buffer::zeroed(BLOCK_BYTES); 2500];
+        assert_eq!(disk.read(LOG, BLOCK, &mut into), Ok(2500 * BLOCK_BYTES));
+        assert!(
+            from.iter()
+                .zip(&into)
+                .all(|(from, into)| from[..] == into[..])
+        );
+    });
+}
+
+#[test]
+fn an_impossible_offset_is_an_error() {
+    on_honest_disks(|disk| {
+        for offset in [1, 1 << 63, u64::MAX - BLOCK + 1] {
+            assert!(write(disk, PAGES, offset, &page(1)).is_err());
+            assert!(disk.read(PAGES, offset, &mut [Buffer::zeroed(1)]).is_err());
+        }
+    });
+}
+
+#[test]
+fn a_file_cut_inside_a_block_reads_up_to_the_cut() {
+    let folder = tempfile::tempdir().unwrap();
+    let (files, memory) = (FileDisk::open(folder.path()).unwrap(), MemoryDisk::new());
+    put(&files, PAGES, 0, 7);
+    put(&memory, PAGES, 0, 7);
+    let was_direct = files.is_direct();
+    let path = folder.path().join("db1/pages");
+    fs::File::options()
+        .write(true)
+        .open(path)
+        .unwrap()
+        .set_len(5000)
+        .unwrap();
+    memory.truncate(PAGES, 5000);
+
+    let mut expected = page(7);
+    expected[5000..].fill(0);
+    for disk in [&files as &dyn Disk, &memory] {
+        assert_eq!(read(disk, PAGES, 0, PAGE_BYTES), (expected.clone(), 5000));
+        put(disk, PAGES, 1, 8);
+        assert_eq!(
+            read(disk, PAGES, 0, PAGE_BYTES),
+            (expected.clone(), PAGE_BYTES)
+        );
+    }
+    assert_eq!(files.is_direct(), was_direct);
+}
+
+#[test]
+fn only_a_write_creates_files_and_folders() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = folder.path().join("node/data");
+    let disk = FileDisk::open(&data).unwrap();
+    get(&disk, PAGES, 0);
+    disk.sync(PAGES).unwrap();
+    disk.length(PAGES).unwrap();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    put(&disk, PAGES, 0, 7);
+    disk.sync(PAGES).unwrap();
+    assert_eq!(fs::read(data.join("db1/pages")).unwrap(), page(7));
+    assert!(FileDisk::open(data.join("db1/pages")).is_err());
+}
+
+#[test]
+fn closing_a_database_drops_only_its_handles() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    for file in [PAGES, FOREIGN] {
+        put(&disk, file, 0, 7);
+        fs::remove_file(folder.path().join(file.to_string())).unwrap();
+    }
+    disk.close(PAGES.database);
+    assert_eq!(disk.length(PAGES), Ok(0));
+    assert_eq!(disk.length(FOREIGN), Ok(PAGE));
+}
+
+#[test]
+fn a_cloned_memory_disk_is_independent() {
+    let disk = MemoryDisk::new();
+    put(&disk, PAGES, 0, 1);
+    let copy = disk.clone();
+    put(&disk, PAGES, 0, 2);
+    put(&copy, PAGES, 1, 3);
+    assert_eq!(get(&copy, PAGES, 0), page(1));
+    assert_eq!(disk.length(PAGES), Ok(PAGE));
+}
+
+#[test]
+fn io_is_counted_by_kind_of_file() {
+    let disk = CountingDisk::new(MemoryDisk::new());
+    put(&disk, PAGES, 0, 1);
+    put(&disk, LOG, 0, 1);
+    read(&disk, LOG, 0, BLOCK_BYTES);
+    disk.sync(LOG).unwrap();
+    let log = IoCounts {
+        reads: 1,
+        writes: 1,
+        syncs: 1,
+        bytes_read: BLOCK,
+        bytes_written: PAGE,
+    };
+    assert_eq!(disk.counts(FileKind::Log), log);
+    assert_eq!(
+        disk.total(),
+        IoCounts {
+            writes: 2,
+            bytes_written: 2 * PAGE,
+            ..log
+        }
+    );
+    disk.reset();
+    assert_eq!(disk.total(), IoCounts::default());
+}

@@ -1,0 +1,5 @@
+mod exactness;
+mod faults;
+mod honest;
+mod support;
+mod threads;
