@@ -1,0 +1,71 @@
+//! A B+tree of byte keys and values.
+//!
+//! 1. The root never moves, so whatever refers to a tree never has to change.
+//! 2. Each child is exactly one level below its parent, and leaves are at level 0.
+//! 3. Only the root may be empty.
+//! 4. Nodes don't point at their siblings, so a split changes just a node, its new half and their
+//!    parent.
+
+mod check;
+mod cursor;
+mod destroy;
+mod insert;
+mod node;
+mod node_mut;
+mod path;
+mod range;
+mod remove;
+
+use candor_store::{PAYLOAD_BYTES, PageId, ReadPages, WritePages};
+
+use crate::error::Result;
+use crate::space;
+pub use cursor::Cursor;
+pub use node::Entry;
+use path::{Path, Target};
+pub use range::KeyRange;
+pub use remove::Deleted;
+
+pub const MAX_KEY_BYTES: usize = 1200;
+pub const MAX_VALUE_BYTES: usize = PAYLOAD_BYTES / 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Tree {
+    root: PageId,
+}
+
+impl Tree {
+    /// The list of large values that are unfinished or discarded. Only [`crate::value`] changes it.
+    pub const DRAFTS: Self = Self::at(space::DRAFTS_ROOT);
+
+    /// One of the four trees that every database has from the start.
+    ///
+    /// # Panics
+    /// If `number` is 4 or more.
+    pub const fn fixed(number: usize) -> Self {
+        Self::at(space::FIXED_ROOTS[number])
+    }
+
+    pub const fn at(root: PageId) -> Self {
+        Self { root }
+    }
+
+    pub fn create(pages: &mut (impl WritePages + ?Sized)) -> Result<Self> {
+        let root = space::allocate(pages)?;
+        pages.overwrite(root)?;
+        Ok(Self { root })
+    }
+
+    pub const fn root(self) -> PageId {
+        self.root
+    }
+
+    pub fn get<'p>(
+        self,
+        pages: &'p mut (impl ReadPages + ?Sized),
+        key: &[u8],
+    ) -> Result<Option<&'p [u8]>> {
+        let leaf = Path::find(pages, self, Target::At(key))?.read_leaf(pages)?;
+        Ok(leaf.search(key)?.1)
+    }
+}

@@ -1,0 +1,6 @@
+mod btree;
+mod garbage;
+mod memory;
+mod ownership;
+mod space;
+mod value;
