@@ -182,7 +182,9 @@ fn discarding_is_a_small_change_and_nothing_touches_the_body() {
     memory.run(|pages| large.discard(pages));
     assert!(memory.cost.edited_pages == 1 && memory.cost.changed_bytes < 64);
     memory.run(|pages| small.discard(pages));
-    assert_eq!(memory.usage().allocated as usize, body[0].len());
+    assert_eq!(drafts(memory), [(TREE, large.key.to_vec())]);
+    assert_eq!(body_pages(memory, large), body[0]);
+    assert_all_owned_once(memory, &[TREE], &[]);
     memory.run_steps(|pages| reclaim_drafts(pages, 0, usize::MAX));
     assert_eq!(memory.usage().allocated, 0);
     assert_eq!(memory.damaged.len(), body.concat().len());
