@@ -58,7 +58,9 @@ impl Request {
                 piece_bytes,
             } => {
                 let mut pieces: Vec<_> = (0..pieces).map(|_| Buffer::zeroed(piece_bytes)).collect();
-                let present = disk.read(file, offset, &mut pieces)?;
+                let mut read = || disk.read(file, offset, &mut pieces);
+                // Most read errors pass. One that comes three times in a row is taken as damage.
+                let present = read().or_else(|_| read()).or_else(|_| read())?;
                 Ok(Outcome::Read { pieces, present })
             }
             Self::Write {

@@ -1,4 +1,4 @@
-use candor_store::{Interrupt, PageId};
+use candor_store::{Interrupt, JobError, PageId};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TreeError {
@@ -51,5 +51,14 @@ pub(crate) fn check_value_length(value: &[u8], limit: usize) -> Result<()> {
     match value.len() {
         length if length > limit => Err(TreeError::ValueTooLong { length, limit }),
         _ => Ok(()),
+    }
+}
+
+impl JobError for TreeError {
+    fn interrupt(&self) -> Option<&Interrupt> {
+        match self {
+            Self::Interrupted(interrupt) => Some(interrupt),
+            _ => None,
+        }
     }
 }
