@@ -89,7 +89,12 @@ pub fn open(bytes: &[u8], kind: Kind, identity: Identity) -> Result<&[u8], Damag
     let envelope = peek(bytes).ok_or(Damage::Truncated)?;
     let length = envelope.length.get() as usize;
     if length < ENVELOPE_BYTES || ![PAGE, RECORD, FRAME, ROOT].contains(&envelope.kind) {
-        let blank = bytes.iter().take(crate::PAGE_BYTES).all(|&byte| byte == 0);
+        // A page or root comes alone. After a record's or frame's envelope, its neighbours follow.
+        let own = match kind {
+            PAGE | ROOT => bytes,
+            _ => &bytes[..ENVELOPE_BYTES],
+        };
+        let blank = own.iter().all(|&byte| byte == 0);
         return Err(if blank {
             Damage::Blank
         } else {

@@ -74,7 +74,7 @@ impl<'a> Cursor<'a> {
             return Err(self.failure(HEADER_BYTES, damage.unwrap_or(Damage::Corrupt)));
         };
         if lsn.position.0 % ring != self.at.0 % ring {
-            return Err(self.finding(Damage::Misplaced));
+            return Err(self.failure(HEADER_BYTES, Damage::Misplaced));
         }
         if lsn.position < self.at {
             return Err(self.finding(Damage::Stale { found: lsn }));
