@@ -59,6 +59,12 @@ pub struct Envelope {
     pub length: U32,
 }
 
+impl Envelope {
+    pub fn has_known_format(&self) -> bool {
+        self.format.get() == FORMAT
+    }
+}
+
 /// Fills in the envelope at the start of `bytes`, with a checksum that is already known.
 pub fn stamp(bytes: &mut [u8], kind: Kind, identity: Identity, checksum: Checksum) {
     let envelope = Envelope {

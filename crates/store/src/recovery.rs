@@ -60,7 +60,9 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     config.validate()?;
 
     let findings_before = findings.len();
-    let image = match load_map(io, config, &mut root, &mut findings).await {
+    let image = load_map(io, config, &mut root, &mut findings).await;
+    refuse_newer_format(&findings)?;
+    let image = match image {
         Some(image) => image,
         None if mode == OpenMode::Salvage => MapImage::genesis(),
         None => return Err(findings.swap_remove(findings_before).into()),
@@ -76,6 +78,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         .iter()
         .any(|mark| mark.position < image.point.position);
     let scan = log::scan(io, config, image.point, expects_last).await;
+    refuse_newer_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
     let known_commit = scan.known_commit.max(root.known_commit);
     findings.extend(scan.before_checkpoint.clone());
     if known_commit > scan.end.position {
@@ -89,6 +92,12 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         needs_snapshot,
         findings,
     })
+}
+
+/// What a newer program wrote is not damage. Working around it would end in overwriting it.
+fn refuse_newer_format<'a>(findings: impl IntoIterator<Item = &'a Finding>) -> Result<(), Finding> {
+    let is_newer = |finding: &&Finding| matches!(finding.damage, Damage::UnknownFormat { .. });
+    (findings.into_iter().find(is_newer)).map_or(Ok(()), |newer| Err(newer.clone()))
 }
 
 /// The newest usable root, a new one, or in salvage none.
@@ -116,10 +125,8 @@ async fn find_root(
             Err(finding) => bad.push(finding),
         }
     }
+    refuse_newer_format(&bad)?;
     let with = |test: fn(&Damage) -> bool| bad.iter().find(|bad| test(&bad.damage)).cloned();
-    if let Some(newer) = with(|damage| matches!(damage, Damage::UnknownFormat { .. })) {
-        return Err(newer.into());
-    }
     let written = with(|damage| !matches!(damage, Damage::Blank | Damage::Truncated));
     if let Some(root) = roots.into_iter().max_by_key(|root| root.sequence) {
         findings.extend(if root.sequence == 0 {

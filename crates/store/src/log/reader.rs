@@ -6,8 +6,9 @@ use candor_disk::{BLOCK_BYTES, FileKind};
 
 use super::record::{ALIGNMENT, HEADER_BYTES};
 use super::{Record, Run};
+use crate::envelope::{self, Envelope};
 use crate::routine::Io;
-use crate::{Config, Damage, Finding, Position, envelope};
+use crate::{Config, Damage, Finding, Position};
 
 const MAX_READ_BYTES: u64 = 1 << 20;
 
@@ -73,10 +74,12 @@ impl<'a> Cursor<'a> {
             let damage = envelope::open(&self.window, envelope::RECORD, identity).err();
             return Err(self.failure(HEADER_BYTES, damage.unwrap_or(Damage::Corrupt)));
         };
-        if lsn.position.0 % ring != self.at.0 % ring {
+        // Another format may keep its position elsewhere, so only its envelope is judged.
+        let names_place = envelope::peek(&self.window).is_some_and(Envelope::has_known_format);
+        if names_place && lsn.position.0 % ring != self.at.0 % ring {
             return Err(self.failure(HEADER_BYTES, Damage::Misplaced));
         }
-        if lsn.position < self.at {
+        if names_place && lsn.position < self.at {
             return Err(self.finding(Damage::Stale { found: lsn }));
         }
         if length as u64 > self.config.max_record_bytes() {
