@@ -81,7 +81,12 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     refuse_newer_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
     let known_commit = scan.known_commit.max(root.known_commit);
     findings.extend(scan.before_checkpoint.clone());
-    if known_commit > scan.end.position {
+    // A log that simply ends is followed by debris, but not by either of these.
+    let is_odd_end = matches!(
+        scan.stopped_by.damage,
+        Damage::Foreign | Damage::Unreadable(_)
+    );
+    if known_commit > scan.end.position || is_odd_end {
         findings.push(scan.stopped_by.clone());
     }
     Ok(Recovered {
