@@ -79,7 +79,11 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         .any(|mark| mark.position < image.point.position);
     let scan = log::scan(io, config, image.point, expects_last).await;
     refuse_newer_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
-    let known_commit = scan.known_commit.max(root.known_commit);
+    let mut known_commit = scan.known_commit.max(root.known_commit);
+    // Pages hold only committed changes. Without this, the next root could call the copy new.
+    if named.is_none() && io.length(config.file(FileKind::Pages)).await? > 0 {
+        known_commit = known_commit.max(Position::START + 1);
+    }
     findings.extend(scan.before_checkpoint.clone());
     // A log that simply ends is followed by debris, but not by either of these.
     let is_odd_end = matches!(
