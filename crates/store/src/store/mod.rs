@@ -33,7 +33,7 @@ use crate::root::Root;
 use crate::routine::Step;
 use crate::waiting::Waiting;
 use crate::{Config, Finding, IoId, LogPoint, Lsn, MapImage, PageCache, PageFault, PageId};
-use crate::{Position, ReadId, Record, StoreError};
+use crate::{Damage, Position, ReadId, Record, StoreError};
 
 /// One copy of one database.
 ///
@@ -161,6 +161,9 @@ impl Store {
                     .loaded(first, count, purpose, result, &mut self.out)
                 {
                     (self.waiting).page_loaded(loaded.page, loaded.image.as_ref(), &mut self.out);
+                    if let Some(fault) = &loaded.fault {
+                        self.note_lost_tail(fault);
+                    }
                     if let (Purpose::Check, Some(check)) = (purpose, &mut self.check) {
                         check.page_read(loaded.fault);
                     }
@@ -180,6 +183,15 @@ impl Store {
                 self.apply();
             }
             Then::Resume(routine) => self.proceed(routine.resume(result)),
+        }
+    }
+
+    /// Only committed changes reach a page (I3), so one from beyond the log proves a commit.
+    fn note_lost_tail(&mut self, fault: &PageFault) {
+        if let Damage::Ahead { found } = fault.damage
+            && found > self.end().last
+        {
+            self.known_commit = self.known_commit.max(found.position + 1);
         }
     }
 
