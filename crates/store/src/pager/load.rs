@@ -41,22 +41,25 @@ impl Pager {
         let runs = pages.chunk_by(|a, b| a.0 + 1 == b.0);
         let mut requests = 0;
         for run in runs.flat_map(|run| run.chunks(MAX_IO_PAGES as usize)) {
-            let (first, count) = (run[0], run.len() as u32);
-            let request = Request::Read {
-                file: self.config.file(FileKind::Pages),
-                offset: first.offset(),
-                pieces: run.len(),
-                piece_bytes: PAGE_BYTES,
-            };
-            let then = Then::PagesRead {
-                first,
-                count,
-                purpose,
-            };
-            out.submit(request, then);
+            self.read(run[0], run.len() as u32, purpose, out);
             requests += 1;
         }
         requests
+    }
+
+    fn read(&self, first: PageId, count: u32, purpose: Purpose, out: &mut Outbox) {
+        let request = Request::Read {
+            file: self.config.file(FileKind::Pages),
+            offset: first.offset(),
+            pieces: count as usize,
+            piece_bytes: PAGE_BYTES,
+        };
+        let then = Then::PagesRead {
+            first,
+            count,
+            purpose,
+        };
+        out.submit(request, then);
     }
 
     pub fn loaded(
@@ -70,6 +73,14 @@ impl Pager {
         let (pieces, present, error) = match result {
             Ok(Outcome::Read { pieces, present }) => (pieces, present, None),
             Ok(other) => unreachable!("a read ended in {other:?}"),
+            // One bad sector fails the whole request, so narrow it down before blaming a page.
+            Err(_) if count > 1 => {
+                let half = count / 2;
+                self.read(first, half, purpose, out);
+                self.read(PageId(first.0 + half), count - half, purpose, out);
+                self.flushes_in_flight += usize::from(purpose == Purpose::Flush);
+                return Vec::new();
+            }
             Err(error) => (Vec::new(), 0, Some(Damage::Unreadable(error.cause))),
         };
         let mut pieces = pieces.into_iter();
