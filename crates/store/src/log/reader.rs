@@ -22,6 +22,8 @@ pub(super) struct Cursor<'a> {
     read_ahead_to: Position,
     /// The first position that was found to lie past the end of the file.
     file_end: Option<Position>,
+    /// A long read failed somewhere before here, so reads are single blocks until then.
+    suspect_until: Position,
 }
 
 impl<'a> Cursor<'a> {
@@ -33,6 +35,7 @@ impl<'a> Cursor<'a> {
             window: BytesMut::new(),
             read_ahead_to,
             file_end: None,
+            suspect_until: Position(0),
         }
     }
 
@@ -41,9 +44,18 @@ impl<'a> Cursor<'a> {
             let next = self.at + self.window.len() as u64;
             let (start, ring) = (next.block_start(), self.config.log_bytes);
             let wanted = self.read_ahead_to.max(self.at + bytes as u64) - start;
-            let length = wanted.min(MAX_READ_BYTES).min(ring - start.0 % ring) as usize;
+            let length = match start < self.suspect_until {
+                true => BLOCK_BYTES,
+                false => wanted.min(MAX_READ_BYTES).min(ring - start.0 % ring) as usize,
+            };
             let file = self.config.file(FileKind::Log);
-            let (more, present) = self.io.read(file, start.0 % ring, length).await?;
+            let (more, present) = match self.io.read(file, start.0 % ring, length).await {
+                Err(_) if length > BLOCK_BYTES => {
+                    self.suspect_until = start + length as u64;
+                    continue;
+                }
+                result => result?,
+            };
             if present < more.len() {
                 self.file_end.get_or_insert(start + present as u64);
             }
