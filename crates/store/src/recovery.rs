@@ -69,14 +69,10 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     };
     let needs_snapshot = named.is_none() || findings.len() > findings_before;
     root.checkpoint = image.point;
-    root.marks
-        .retain(|mark| mark.position <= image.point.position);
+    root.marks.retain(|&mark| mark <= image.point.position);
 
     // A seeded copy's log starts at its checkpoint. Any other must hold the record before it.
-    let expects_last = root
-        .marks
-        .iter()
-        .any(|mark| mark.position < image.point.position);
+    let expects_last = root.marks.iter().any(|&mark| mark < image.point.position);
     let scan = log::scan(io, config, image.point, expects_last).await;
     refuse_newer_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
     let mut known_commit = scan.known_commit.max(root.known_commit);

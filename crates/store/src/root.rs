@@ -2,7 +2,7 @@
 //! the one before. Any root that was ever written describes a true state of the database; only the
 //! log and the other copies can tell whether it is the newest.
 
-use candor_disk::{BLOCK_BYTES, DiskError, FileKind};
+use candor_disk::{BLOCK_BYTES, DiskError, FileKind, SECTOR_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::map::MapExtent;
@@ -28,7 +28,7 @@ pub(crate) struct Root {
     pub older_map: Option<MapExtent>,
     /// Earlier checkpoints that the ring may still hold, oldest first. They are the record
     /// boundaries from which the retained log can be walked and checked.
-    pub marks: Vec<LogPoint>,
+    pub marks: Vec<Position>,
 }
 
 impl Root {
@@ -41,17 +41,17 @@ impl Root {
             known_commit: Position::START,
             map: MapExtent::EMPTY,
             older_map: None,
-            marks: vec![LogPoint::GENESIS],
+            marks: vec![Position::START],
         }
     }
 
     /// The next root, but for its map.
     pub fn successor(&self, checkpoint: LogPoint, known_commit: Position) -> Self {
         let mut marks = self.marks.clone();
-        marks.retain(|mark| checkpoint.position - mark.position < self.log_bytes);
+        marks.retain(|&mark| checkpoint.position - mark < self.log_bytes);
         let spacing = self.log_bytes / MAX_MARKS;
-        if (marks.last()).is_none_or(|last| checkpoint.position - last.position >= spacing) {
-            marks.push(checkpoint);
+        if (marks.last()).is_none_or(|&last| checkpoint.position - last >= spacing) {
+            marks.push(checkpoint.position);
         }
         Self {
             sequence: self.sequence + 1,
@@ -63,9 +63,9 @@ impl Root {
     }
 
     /// The known record boundaries at or after `oldest`.
-    pub fn boundaries(&self, oldest: Position) -> impl Iterator<Item = LogPoint> {
-        let all = self.marks.iter().copied().chain([self.checkpoint]);
-        all.filter(move |mark| mark.position >= oldest)
+    pub fn boundaries(&self, oldest: Position) -> impl Iterator<Item = Position> {
+        let all = self.marks.iter().copied().chain([self.checkpoint.position]);
+        all.filter(move |&mark| mark >= oldest)
     }
 
     pub fn offset(sequence: u64) -> u64 {
@@ -75,7 +75,8 @@ impl Root {
     pub async fn write(&self, io: &Io, config: &Config) -> Result<(), DiskError> {
         let file = config.file(FileKind::Root);
         let (bytes, _) = envelope::encode(self, envelope::ROOT, config.identity);
-        assert!(bytes.len() <= BLOCK_BYTES, "the marks are bounded");
+        // Within one sector a power cut cannot tear it, and so cannot pass for damage.
+        assert!(bytes.len() <= SECTOR_BYTES, "the marks are bounded");
         io.write(file, Self::offset(self.sequence), &bytes).await?;
         io.sync(file).await
     }

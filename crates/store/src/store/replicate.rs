@@ -91,10 +91,7 @@ impl Store {
     pub(super) fn retained_boundaries(&self) -> impl Iterator<Item = Position> {
         let overwritten = self.log.reach().0 + BLOCK_BYTES as u64;
         let oldest = Position(overwritten.saturating_sub(self.config.log_bytes));
-        self.checkpoints
-            .root
-            .boundaries(oldest)
-            .map(|mark| mark.position)
+        self.checkpoints.root.boundaries(oldest)
     }
 
     /// The unbroken log from `start` on, epoch by epoch.
