@@ -89,7 +89,9 @@ impl Store {
     }
 
     pub(super) fn retained_boundaries(&self) -> impl Iterator<Item = Position> {
-        let overwritten = self.log.reach().0 + BLOCK_BYTES as u64;
+        // A tail that was cut, or torn by a power cut, has overwritten the last lap beyond the
+        // log's present end. It held two records' worth at most, and the records that open epochs.
+        let overwritten = self.log.reach().0 + 3 * self.config.max_record_bytes();
         let oldest = Position(overwritten.saturating_sub(self.config.log_bytes));
         self.checkpoints.root.boundaries(oldest)
     }
