@@ -116,8 +116,9 @@ impl Store {
             .map(|pair| self.log.epochs.runs(pair[0], pair[1]));
         let runs = stretches.flatten().collect();
         let (config, root) = (self.config, self.checkpoints.root.clone());
+        let is_amended = self.checkpoints.root_is_amended;
         self.proceed(Routine::start(move |io| async move {
-            Finished::FilesChecked(read_files(&io, &config, root, runs).await)
+            Finished::FilesChecked(read_files(&io, &config, root, is_amended, runs).await)
         }));
     }
 
@@ -152,7 +153,13 @@ impl Store {
     }
 }
 
-async fn read_files(io: &Io, config: &Config, root: Root, runs: Vec<Run>) -> FileFindings {
+async fn read_files(
+    io: &Io,
+    config: &Config,
+    root: Root,
+    is_amended: bool,
+    runs: Vec<Run>,
+) -> FileFindings {
     let mut in_log = Vec::new();
     for mut run in runs {
         while run.start < run.end {
@@ -170,7 +177,7 @@ async fn read_files(io: &Io, config: &Config, root: Root, runs: Vec<Run>) -> Fil
     }
     let in_map = map::read(io, config, root.map, |_| Ok(())).await.err();
     let in_root = match Root::read(io, config, root.sequence).await {
-        Ok(found) if found == root => None,
+        Ok(found) if found == root || (is_amended && found.sequence == root.sequence) => None,
         Ok(_) => Some(Finding {
             file: config.file(FileKind::Root),
             offset: Root::offset(root.sequence),

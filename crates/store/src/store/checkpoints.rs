@@ -22,6 +22,8 @@ enum Stage {
 pub(super) struct Checkpoints {
     /// The last durable root.
     pub root: Root,
+    /// Recovery fell back on an earlier map, so `root` is no longer just what the disk holds.
+    pub root_is_amended: bool,
     stage: Stage,
     requested: bool,
     needs_snapshot: bool,
@@ -35,6 +37,7 @@ impl Checkpoints {
     pub fn new(root: Root, needs_snapshot: bool) -> Self {
         Self {
             root,
+            root_is_amended: needs_snapshot,
             stage: Stage::Idle,
             requested: needs_snapshot,
             needs_snapshot,
@@ -130,6 +133,7 @@ impl Store {
         self.out.push(Event::Checkpointed(root.sequence));
         let checkpoints = &mut self.checkpoints;
         checkpoints.root = root;
+        checkpoints.root_is_amended = false;
         checkpoints.stage = Stage::Idle;
         checkpoints.saving_seed = false;
         checkpoints.unsaved_since = None;
