@@ -3,7 +3,7 @@
 use candor_disk::Buffer;
 
 use super::redo::{OnDisk, Redo};
-use super::{MAX_REDO_BYTES, Pager};
+use super::{MAX_REDO_BYTES, Pager, Purpose};
 use crate::change::Change;
 use crate::outbox::{Event, Outbox};
 use crate::page::{self, Rejected};
@@ -100,13 +100,11 @@ impl Pager {
         let (page, wanted) = (change.page, self.wanted(change.page));
         let mut damaged = self.take_damaged(page).expect("the caller looked");
         damaged.recent.push(change);
-        match damaged.fault.damage {
-            Damage::Ahead { found } if found == wanted.version => {
-                return self.heal(page, None, out);
-            }
+        let seen_on_disk = match damaged.fault.damage {
             Damage::Ahead { found } if found > wanted.version => return self.put_damaged(damaged),
-            _ => {}
-        }
+            Damage::Ahead { found } => found == wanted.version,
+            _ => false,
+        };
         let reached = (damaged.held_back).take_if(|(version, _)| *version <= wanted.version);
         let image = image
             .or_else(|| VerifiedPage::check(reached?.1, wanted).ok())
@@ -114,6 +112,10 @@ impl Pager {
         match image {
             Some(image) => self.heal(page, Some(image), out),
             None => self.put_damaged(damaged),
+        }
+        // The log has reached what the disk once held. Only a read shows that it still does.
+        if seen_on_disk && self.damaged.contains_key(&page) {
+            self.load(&[page], Purpose::Job, out);
         }
     }
 
