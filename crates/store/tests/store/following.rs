@@ -1,0 +1,88 @@
+//! A second store that is fed only the log ends up identical.
+
+use std::sync::Arc;
+
+use candor_disk::{Disk, FileDisk, FileKind};
+use candor_store::{MIN_LOG_BYTES, PAGE_BYTES, PageCache, PageId};
+use candor_tree::{Tree, TreeError};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::{CACHE_BYTES, Node, config, file, new_disk};
+use crate::tampering::contents;
+
+const TREE: Tree = Tree::fixed(0);
+const BATCH_KEYS: u32 = 16;
+
+fn value_of(key: u32) -> Vec<u8> {
+    (key | 0x0101_0101)
+        .to_le_bytes()
+        .repeat(500 + key as usize % 400)
+}
+
+fn assert_follower_is_identical<D: Disk>(disks: [D; 2], batches: u32) -> [Node<D>; 2] {
+    let cache = PageCache::new(CACHE_BYTES);
+    let [mut leader, mut follower] =
+        disks.map(|disk| Node::create(Arc::new(disk), config(1), cache.clone()));
+    leader.open_epoch(1);
+    let (mut random, mut keys) = (ChaCha8Rng::seed_from_u64(1), Vec::<u32>::new());
+    let mut most_resident = 0;
+    for batch in 0..batches {
+        let new: Vec<u32> = (0..BATCH_KEYS).map(|_| random.random()).collect();
+        keys.extend(&new);
+        let gone = keys.swap_remove(random.random_range(0..keys.len()));
+        let change = leader.propose(|pages| {
+            for &key in &new {
+                TREE.put(pages, &key.to_be_bytes(), &value_of(key))?;
+            }
+            TREE.delete(pages, &gone.to_be_bytes()).map(drop)
+        });
+        change.unwrap();
+        leader.commit_all();
+        if batch == batches / 2 {
+            follower.restart();
+            leader.restart();
+            leader.open_epoch(2);
+        }
+        follower.feed(&std::mem::take(&mut leader.history));
+        most_resident = most_resident.max(cache.resident_bytes());
+    }
+    assert!((1..=CACHE_BYTES).contains(&most_resident));
+
+    for node in [&mut leader, &mut follower] {
+        node.assert_sound();
+        for &key in &keys {
+            let is_right = node.query(|pages| {
+                let found = TREE.get(pages, &key.to_be_bytes())?;
+                Ok::<_, TreeError>(found == Some(&value_of(key)[..]))
+            });
+            assert_eq!(is_right, Ok(true));
+            assert!(cache.resident_bytes() <= CACHE_BYTES);
+        }
+        assert_eq!((node.faults(), node.findings()), (vec![], vec![]));
+    }
+    // The point includes the map's digest.
+    assert_eq!(follower.applied(), leader.applied());
+    for page in (0..leader.page_count()).map(PageId) {
+        assert_eq!(follower.version(page), leader.version(page));
+    }
+    let pages = file(FileKind::Pages);
+    assert!(contents(&*follower.disk, pages) == contents(&*leader.disk, pages));
+    [leader, follower]
+}
+
+#[test]
+fn a_follower_ends_with_the_same_pages_and_map() {
+    assert_follower_is_identical([new_disk(0), new_disk(1)], 40);
+}
+
+#[test]
+fn a_follower_ends_the_same_on_real_files_with_a_small_shared_cache() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let disks = folders.each_ref().map(|f| FileDisk::open(f).unwrap());
+    let [leader, _] = assert_follower_is_identical(disks, 400);
+    assert!(leader.page_count() as usize * PAGE_BYTES > 4 * CACHE_BYTES);
+    assert!(leader.end().position.0 > 2 * MIN_LOG_BYTES);
+    assert_eq!(leader.disk.length(file(FileKind::Log)), Ok(MIN_LOG_BYTES));
+    assert!(leader.cache.resident_bytes() > CACHE_BYTES / 2);
+}

@@ -1,0 +1,84 @@
+//! Format 1, byte for byte. If this fails, existing disks can no longer be read: undo the change,
+//! or raise the format's number and keep reading this one.
+
+use std::fmt::Write;
+
+use candor_disk::FileKind;
+use candor_store::{Interrupt, PageId};
+
+use crate::harness::Node;
+
+const GOLDEN: &str = include_str!("format-1.txt");
+const LINE_BYTES: usize = 32;
+
+/// Two epochs, a snapshot and a delta, a pending page, and a record beyond the checkpoint.
+fn sample() -> Node {
+    let mut node = Node::follower();
+    node.open_epoch(1);
+    let fresh = node.propose(|pages| {
+        pages.overwrite(PageId(0))?[..5].copy_from_slice(b"first");
+        pages.overwrite(PageId(1))?[1000..1006].copy_from_slice(b"second");
+        Ok::<_, Interrupt>(())
+    });
+    fresh.unwrap();
+    node.commit_all();
+    node.save();
+    node.restart();
+    node.open_epoch(2);
+    node.edit(3, 1);
+    node.flip_bit(FileKind::Pages, 100);
+    assert!(node.get_from_disk(0).is_err());
+    node.save();
+    node.edit(3, 2);
+    node
+}
+
+/// Each file's name and length, then those of its lines that are not all zeros.
+fn dump(node: &Node) -> String {
+    let mut text = String::new();
+    for kind in FileKind::ALL {
+        let bytes = node.contents(kind);
+        writeln!(text, "{} {}", kind.name(), bytes.len()).unwrap();
+        for (index, line) in bytes.chunks(LINE_BYTES).enumerate() {
+            if line.iter().any(|&byte| byte != 0) {
+                let hex: String = line.iter().map(|byte| format!("{byte:02x}")).collect();
+                writeln!(text, "{:>7} {hex}", index * LINE_BYTES).unwrap();
+            }
+        }
+    }
+    text
+}
+
+fn golden_file(kind: FileKind) -> Vec<u8> {
+    let mut lines = GOLDEN.lines();
+    let length = lines.find_map(|line| line.strip_prefix(kind.name()));
+    let mut bytes = vec![0; length.unwrap().trim().parse().unwrap()];
+    for line in lines.take_while(|line| line.starts_with(' ')) {
+        let (offset, hex) = line.trim().split_once(' ').unwrap();
+        let place = &mut bytes[offset.parse().unwrap()..][..LINE_BYTES];
+        for (index, byte) in place.iter_mut().enumerate() {
+            *byte = u8::from_str_radix(&hex[2 * index..][..2], 16).unwrap();
+        }
+    }
+    bytes
+}
+
+#[test]
+fn format_1_is_written_byte_for_byte() {
+    let written = dump(&sample());
+    assert!(written == GOLDEN, "the files now hold:\n{written}");
+}
+
+#[test]
+fn files_of_format_1_are_read() {
+    let mut node = Node::follower();
+    for kind in FileKind::ALL {
+        node.replace(kind, &golden_file(kind));
+    }
+    node.restart();
+    let expected = sample();
+    assert_eq!((node.findings(), node.end()), (vec![], expected.end()));
+    assert_eq!(node.pending().iter().collect::<Vec<_>>(), [0]);
+    assert_eq!(node.get(1).unwrap()[1000..1006], *b"second");
+    assert!(node.get(3).unwrap() == expected.model[&3]);
+}

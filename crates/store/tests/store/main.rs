@@ -1,0 +1,16 @@
+//! One named test for each way in which a disk can lie to a store, and for what replication needs.
+
+mod bad_files;
+mod commit;
+mod crashes;
+mod following;
+mod format;
+mod garbage;
+mod harness;
+mod log_damage;
+mod lost_writes;
+mod misdirected;
+mod patches;
+mod refusals;
+mod tampering;
+mod trees;
