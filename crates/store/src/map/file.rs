@@ -9,7 +9,8 @@ use crate::envelope::{self, Checksum};
 use crate::routine::Io;
 use crate::{Config, Damage, Finding};
 
-const READ_BYTES: u64 = 4 << 20;
+/// Loading holds about three times this on top of the map itself.
+const READ_BYTES: u64 = 256 << 10;
 /// Below this, deltas are too few to be worth a new snapshot.
 const MIN_DELTA_BYTES: u64 = 256 << 10;
 

@@ -9,7 +9,8 @@ use super::FlushMap;
 use crate::log::EpochStart;
 use crate::{Damage, LogPoint, MAX_PAGES, PageId, Position};
 
-const SPANS_PER_PART: usize = 1 << 16;
+/// About 128 KiB on disk, and twice that in memory.
+const SPANS_PER_PART: usize = 1 << 14;
 
 /// The flush map as it was at one committed point.
 #[derive(Clone)]
