@@ -84,4 +84,6 @@ pub enum LogError {
     BadCut(Position),
     #[error("the copy is leading, or has failed")]
     NotFollowing,
+    #[error("the copy is following, or has failed")]
+    NotLeading,
 }

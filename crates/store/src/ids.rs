@@ -109,6 +109,8 @@ pub struct LogPoint {
     pub last: Lsn,
     pub hash: Checksum,
     pub digest: Digest,
+    /// The last number that was given to `Store::mark`.
+    pub mark: u64,
 }
 
 impl LogPoint {
@@ -117,6 +119,7 @@ impl LogPoint {
         last: Lsn::NEVER,
         hash: Checksum::ZERO,
         digest: Digest::EMPTY,
+        mark: 0,
     };
 }
 

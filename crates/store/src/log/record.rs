@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! envelope 44 | epoch 4 | position 8 | commit 8 | map digest 8 | previous hash 16
-//!             | previous epoch 4 | change count 4 | changes ... | padding to 8
+//!             | previous epoch 4 | change count 4 | mark 8 | changes ... | padding to 8
 //! ```
 //!
-//! The envelope's checksum is the link of the hash chain. A record without changes opens an epoch.
+//! The envelope's checksum is the link of the hash chain. A record without changes opens an epoch,
+//! or sets the mark.
 
 use bytes::Bytes;
 use zerocopy::little_endian::{U32, U64};
@@ -30,6 +31,7 @@ struct Header {
     previous_hash: Checksum,
     previous_epoch: U32,
     changes: U32,
+    mark: U64,
 }
 
 /// A record that is whole and well formed. Clones share its bytes.
@@ -99,6 +101,7 @@ impl Record {
             last: self.lsn(),
             hash: self.header().envelope.checksum,
             digest: Digest(self.header().digest.get()),
+            mark: self.header().mark.get(),
         }
     }
 
@@ -181,6 +184,7 @@ impl RecordBuilder {
         header.previous_hash = self.after.hash;
         header.previous_epoch = self.after.last.epoch.0.into();
         header.changes = self.changes.into();
+        header.mark = self.after.mark.into();
         envelope::seal(&mut self.bytes, envelope::RECORD, identity);
         // Memory is accounted by length, so spare capacity must not linger.
         if self.bytes.capacity() > 2 * self.bytes.len() {

@@ -33,6 +33,10 @@ impl Pager {
             || (self.backlog.get(page)).is_some_and(|redo| redo.on_disk == OnDisk::Bad)
     }
 
+    pub fn is_being_written(&self, page: PageId) -> bool {
+        self.writing.contains_key(&page)
+    }
+
     /// Starts reading the `pages`, which are in rising order. Those being written are left out,
     /// as `current` has them. Returns the number of requests.
     pub fn load(&mut self, pages: &[PageId], purpose: Purpose, out: &mut Outbox) -> usize {

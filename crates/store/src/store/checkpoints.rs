@@ -135,7 +135,8 @@ impl Store {
         checkpoints.root = root;
         checkpoints.root_is_amended = false;
         checkpoints.stage = Stage::Idle;
-        checkpoints.saving_seed = false;
+        // The seed may have cut short a checkpoint that someone was counting on.
+        checkpoints.requested |= std::mem::take(&mut checkpoints.saving_seed);
         checkpoints.unsaved_since = None;
     }
 }

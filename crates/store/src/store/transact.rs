@@ -6,7 +6,7 @@ use super::Store;
 use crate::job::{Images, Transaction, View};
 use crate::log::RecordBuilder;
 use crate::{Epoch, Interrupt, JobError, JobId, LogError, PageId, Position, ReadPages, Record};
-use crate::{VerifiedPage, WritePages};
+use crate::{LogPoint, VerifiedPage, WritePages};
 
 /// Writers wait while this many page images are uncommitted.
 const MAX_UNCOMMITTED_PAGES: usize = 1024;
@@ -53,17 +53,31 @@ impl Store {
             let (end, committed) = (end.position, self.known_commit);
             return Err(LogError::LostTail { end, committed });
         }
-        let record = RecordBuilder::new(end, epoch, 0).finish(self.config.identity, self.committed);
-        if !self.fits_in_ring(&record) {
-            return Err(LogError::NoRoom);
-        }
-        self.log.push(record);
+        self.push_empty(end, epoch)?;
         self.leader = Some(Leader {
             epoch,
             opened: self.end().position,
             newest: Images::default(),
             queue: VecDeque::new(),
         });
+        Ok(())
+    }
+
+    /// Appends a record that changes no page, but carries `mark`. So does every record after it,
+    /// in later epochs too, which lets any copy read the mark off the end of its log.
+    pub fn mark(&mut self, mark: u64) -> Result<(), LogError> {
+        let leader = self.leader.as_ref().filter(|_| self.failure.is_none());
+        let epoch = leader.ok_or(LogError::NotLeading)?.epoch;
+        self.push_empty(LogPoint { mark, ..self.end() }, epoch)
+    }
+
+    fn push_empty(&mut self, after: LogPoint, epoch: Epoch) -> Result<(), LogError> {
+        let record =
+            RecordBuilder::new(after, epoch, 0).finish(self.config.identity, self.committed);
+        if !self.fits_in_ring(&record) {
+            return Err(LogError::NoRoom);
+        }
+        self.log.push(record);
         Ok(())
     }
 
@@ -108,6 +122,23 @@ impl Store {
             };
             pages.iter().map(image).collect()
         })
+    }
+
+    /// A job that reads those of the pages that are pending from the disk, whatever is in memory.
+    /// Afterwards each is sound or damaged. A damaged page can hold back a patch that is too new.
+    pub fn examine(&mut self, job: JobId, pages: &[PageId]) -> Result<(), Interrupt> {
+        self.view(job, |_| Ok::<_, Interrupt>(()))?;
+        let mut unread = pages.to_vec();
+        unread.retain(|&page| self.pending().contains(page.0) && self.damage(page).is_none());
+        unread.retain(|&page| !self.pager.is_being_written(page));
+        if unread.is_empty() {
+            return Ok(());
+        }
+        unread.sort_unstable();
+        unread.dedup();
+        let (held, wanted) = (Images::default(), unread);
+        self.park(job, Stopped::NeedsPages { held, wanted });
+        Err(Interrupt::Wait)
     }
 
     fn view<T, E: JobError>(

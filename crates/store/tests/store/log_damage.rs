@@ -94,7 +94,7 @@ const EVEN_RECORD_BYTES: u64 = 8192;
 const RECORDS_PER_LAP: u64 = MIN_LOG_BYTES / EVEN_RECORD_BYTES;
 
 fn write_record(node: &mut Node, bytes: u64) {
-    const HEADERS_BYTES: usize = 96 + 32 + 4;
+    const HEADERS_BYTES: usize = 104 + 32 + 4;
     let (start, value) = (node.end().position, (node.history.len() % 255) as u8 + 1);
     node.propose(|pages| {
         pages.overwrite(PageId(9))?[..bytes as usize - HEADERS_BYTES].fill(value);
@@ -124,7 +124,7 @@ fn whole_records_of_an_old_lap_are_not_replayed() {
 
     let mut peer = node.peer();
     peer.open_epoch(2);
-    write_record(&mut peer, EVEN_RECORD_BYTES - 96);
+    write_record(&mut peer, EVEN_RECORD_BYTES - 104);
     write_even_records(&mut peer, 3);
     (node.faulty()).script(Rule::new(Fault::Drop, file(FileKind::Log)).times(2));
     node.feed(&peer.history);
