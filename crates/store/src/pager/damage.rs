@@ -100,11 +100,15 @@ impl Pager {
         let (page, wanted) = (change.page, self.wanted(change.page));
         let mut damaged = self.take_damaged(page).expect("the caller looked");
         damaged.recent.push(change);
-        let seen_on_disk = match damaged.fault.damage {
-            Damage::Ahead { found } if found > wanted.version => return self.put_damaged(damaged),
-            Damage::Ahead { found } => found == wanted.version,
-            _ => false,
-        };
+        if let Damage::Ahead { found } = damaged.fault.damage
+            && found >= wanted.version
+        {
+            // The log has reached what the disk once held. Only a read shows that it still does.
+            if found == wanted.version {
+                self.load(&[page], Purpose::Job, out);
+            }
+            return self.put_damaged(damaged);
+        }
         let reached = (damaged.held_back).take_if(|(version, _)| *version <= wanted.version);
         let image = image
             .or_else(|| VerifiedPage::check(reached?.1, wanted).ok())
@@ -112,10 +116,6 @@ impl Pager {
         match image {
             Some(image) => self.heal(page, Some(image), out),
             None => self.put_damaged(damaged),
-        }
-        // The log has reached what the disk once held. Only a read shows that it still does.
-        if seen_on_disk && self.damaged.contains_key(&page) {
-            self.load(&[page], Purpose::Job, out);
         }
     }
 
