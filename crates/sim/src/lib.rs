@@ -1,0 +1,9 @@
+//! Seeded simulations. A seed decides everything about a run, so any failure can be repeated.
+//!
+//! A broken promise is a panic, like one in the product itself. [`Simulation::run`] turns either
+//! into a [`Failure`] that names the seed.
+
+mod runner;
+pub mod store;
+
+pub use runner::{Failure, Simulation};

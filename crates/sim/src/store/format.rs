@@ -1,0 +1,45 @@
+//! The little that the simulation knows of bytes on disk: the envelope, whose layout is fixed for
+//! all time. It is read here without the store's help, so that the store does not judge itself.
+
+use std::ops::Range;
+
+use candor_disk::{BLOCK_BYTES, Buffer, Disk, FileId};
+use twox_hash::XxHash3_128;
+
+const CHECKSUM: Range<usize> = 0..16;
+const IDENTITY: Range<usize> = 24..40;
+const LENGTH: Range<usize> = 40..44;
+
+/// The length of the thing that starts here, without its padding.
+pub(super) fn length(bytes: &[u8]) -> usize {
+    u32::from_le_bytes(bytes[LENGTH].try_into().expect("four bytes")) as usize
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 16] {
+    XxHash3_128::oneshot(&bytes[CHECKSUM.end..]).to_le_bytes()
+}
+
+/// Whether something with a good checksum starts here.
+pub(super) fn is_whole(bytes: &[u8]) -> bool {
+    let whole = bytes.get(..length(bytes).max(LENGTH.end));
+    whole.is_some_and(|whole| whole[CHECKSUM] == checksum(whole))
+}
+
+pub(super) fn is_torn(page: &[u8]) -> bool {
+    !is_whole(page) && page.iter().any(|&byte| byte != 0)
+}
+
+/// Turns a page into another database's, with the same number and version and a good checksum.
+pub(super) fn make_foreign(page: &mut [u8]) {
+    page[IDENTITY.start] ^= 1;
+    let checksum = checksum(page);
+    page[CHECKSUM].copy_from_slice(&checksum);
+}
+
+/// Whole blocks, from a disk that is not failing just now.
+pub(super) fn read(disk: &dyn Disk, file: FileId, offset: u64, bytes: usize) -> Buffer {
+    let mut buffers = [Buffer::zeroed(bytes.max(BLOCK_BYTES))];
+    disk.read(file, offset, &mut buffers).expect("no faults");
+    let [buffer] = buffers;
+    buffer
+}
