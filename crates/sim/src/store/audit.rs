@@ -187,6 +187,7 @@ impl World {
         );
         assert_eq!(self.subject.applied(), self.witness.store.applied());
         self.evidence.outdated.clear();
+        self.evidence.right_by_luck.clear();
         self.evidence.beyond_lost_tail.clear();
         self.totals.hit(Path::RepairedToIdentical);
         Ok(())
@@ -223,7 +224,8 @@ impl World {
         let wrong: BTreeSet<_> = offsets.map(page_at).collect();
         let damaged: BTreeSet<_> = self.damaged_blocks(file).into_iter().map(page_at).collect();
         for page in wrong.difference(&damaged) {
-            let is_known = self.subject.pending().contains(page.0);
+            let is_known = self.subject.pending().contains(page.0)
+                || self.evidence.right_by_luck.contains(page);
             assert!(
                 is_known,
                 "lost data: the store itself left page {page} wrong"

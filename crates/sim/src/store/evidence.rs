@@ -15,6 +15,9 @@ pub(super) struct Evidence {
     pub beyond_lost_tail: BTreeSet<PageId>,
     /// Pages with a write that a lost tail, a power cut or a failed sync has ever put in doubt.
     pub ever_undone: BTreeSet<PageId>,
+    /// Undone pages that passed their check while the ledger listed them. A late write can then
+    /// spoil one just as an honest disk would have, which takes it off the ledger.
+    pub right_by_luck: BTreeSet<PageId>,
     /// Pages that the store may have been unable to keep up to date: faulty or seeded ones.
     pub outdated: BTreeSet<PageId>,
     /// The pages that the running store has reported, and not repaired.
@@ -39,7 +42,8 @@ impl Evidence {
 
     /// `expected` says that the store knew the page to be out of date.
     pub fn page_reported(&mut self, page: PageId, expected: bool, what: &dyn std::fmt::Debug) {
-        let is_justified = self.just_misread.contains(&page)
+        let is_justified = self.just_misread.remove(&page)
+            || self.right_by_luck.contains(&page)
             || self.beyond_lost_tail.contains(&page)
             || (expected && self.outdated.contains(&page));
         assert!(is_justified, "false alarm: {what:?}");

@@ -252,6 +252,7 @@ impl World {
             self.evidence.just_misread = bad_blocks.into_iter().map(page_at).collect();
             (self.evidence.just_misread).extend(&self.device.undone_pages);
         }
+        let succeeded = result.is_ok();
         self.subject.complete(id, result);
         self.poll();
         let has_failed = self.subject.failure().is_some();
@@ -260,7 +261,11 @@ impl World {
             "a failed sync was ignored"
         );
         let misread = std::mem::take(&mut self.evidence.just_misread);
-        for page in pages_of(&request).filter(|_| reads_pages && !has_failed) {
+        for page in pages_of(&request).filter(|_| reads_pages && succeeded && !has_failed) {
+            let passed = misread.contains(&page) && !self.evidence.reported.contains(&page);
+            if passed && self.evidence.ever_undone.contains(&page) {
+                self.evidence.right_by_luck.insert(page);
+            }
             if self.evidence.torn.remove(&page) && !misread.contains(&page) {
                 self.totals.hit(Path::TornPageRedone);
             }
