@@ -5,6 +5,12 @@
 pub enum Sabotage {
     /// A whole page in its own place is accepted, whatever its version.
     NoVersionCheck,
+    /// A commit needs only the active's own disk.
+    AckBeforePassive,
+    /// A copy is trusted from its start, which makes failover plain two-of-three voting.
+    TrustRestartedDisk,
+    /// The active answers reads without asking whether it still is the active.
+    ReadWithoutProof,
 }
 
 #[cfg(feature = "sabotage")]

@@ -1,0 +1,117 @@
+//! Whose acknowledgements count (I6), and keeping the coordinator's record of that true.
+//!
+//! A failover looks for commits only on the copies that the record lists. So the counted passives
+//! must always be among the listed ones, even while the outcome of a swap is unknown: one counts
+//! only after it is listed, and stops counting before it is taken off.
+
+use std::collections::BTreeMap;
+
+use candor_store::Position;
+
+use super::Active;
+use crate::context::Context;
+use crate::{Assignment, NodeId, Notice};
+
+#[derive(Default)]
+pub(super) struct Ackers {
+    /// Each acker counts once it has synced the record that marks its joining. So whichever two
+    /// copies hold a commit also hold the version of the assignment that allowed it.
+    marks: BTreeMap<NodeId, Position>,
+}
+
+impl Active {
+    /// The passives that count now, and what they last said.
+    pub(super) fn counted(&self, cx: &Context) -> impl Iterator<Item = crate::message::Ack> {
+        let proposal = cx.coordinator.proposal();
+        self.ackers.marks.iter().filter_map(move |(node, &mark)| {
+            let stays = proposal.is_none_or(|proposal| proposal.ackers.contains(node));
+            self.feeds
+                .get(node)?
+                .ack
+                .filter(|ack| stays && ack.durable >= mark)
+        })
+    }
+
+    pub fn swapped(&mut self, cx: &mut Context, assignment: Assignment) {
+        if !self.is_published() {
+            cx.trusted = true;
+            cx.notice(Notice::Published(assignment.epoch));
+        } else if assignment.ackers != self.assignment.ackers {
+            cx.notice(Notice::Ackers(assignment.ackers.clone()));
+        }
+        self.ackers
+            .marks
+            .retain(|node, _| assignment.ackers.contains(node));
+        self.assignment = assignment;
+    }
+
+    pub(super) fn mark_ackers(&mut self, cx: &mut Context) {
+        let (listed, marks) = (&self.assignment.ackers, &mut self.ackers.marks);
+        if self.assignment.serving().is_some()
+            && listed.len() > marks.len()
+            && cx.store.mark(self.assignment.version).is_ok()
+        {
+            for &node in listed {
+                marks.entry(node).or_insert(cx.store.end().position);
+            }
+        }
+    }
+
+    /// Proposes the next change to the record, if one is due and none is in flight.
+    pub(super) fn revise(&mut self, cx: &mut Context) {
+        if cx.coordinator.proposal().is_some() {
+            return;
+        }
+        if cx.coordinator.known.as_ref() != Some(&self.assignment) {
+            // The coordinator went backwards under a working active, which knows better.
+            return cx.coordinator.propose(self.assignment.successor());
+        }
+        let Some(ackers) = self.wanted_ackers(cx) else {
+            return;
+        };
+        // A passive is lost as an acker until its removal is settled, so don't start that while
+        // the coordinator is down.
+        let removes = self.is_published() && ackers.len() < self.assignment.ackers.len();
+        if removes && !cx.coordinator.is_fresh(cx.now) {
+            return cx.coordinator.refresh();
+        }
+        cx.coordinator.propose(Assignment {
+            published_epoch: self.assignment.epoch,
+            active: cx.me,
+            ackers,
+            doubted: false,
+            ..self.assignment.successor()
+        });
+    }
+
+    pub(super) fn wanted_ackers(&self, cx: &Context) -> Option<Vec<NodeId>> {
+        let holding = |position| {
+            let feeds = self.feeds.iter();
+            feeds.filter(move |(_, feed)| feed.durable() >= Some(position))
+        };
+        if !self.is_published() {
+            let ready: Vec<_> = holding(self.opened).map(|(&node, _)| node).collect();
+            return (!ready.is_empty() && cx.store.durable() >= self.opened).then_some(ready);
+        }
+        let listed = &self.assignment.ackers;
+        let is_sound = |node: &NodeId| self.feeds.get(node).is_some_and(|feed| feed.is_sound(cx));
+        if let Some(&node) =
+            (self.feeds.keys()).find(|node| !listed.contains(node) && is_sound(node))
+        {
+            return Some(listed.iter().copied().chain([node]).collect());
+        }
+        // Whoever stays must hold every commit, since those who leave will no longer be asked.
+        let has_all =
+            holding(cx.store.committed()).any(|(node, _)| listed.contains(node) && is_sound(node));
+        let is_settling_in = cx.since(self.began) < super::SETTLING_IN;
+        let must_leave =
+            |node: &NodeId| !is_sound(node) && !(is_settling_in && cx.up.contains(node));
+        (has_all && listed.iter().any(must_leave)).then(|| {
+            listed
+                .iter()
+                .copied()
+                .filter(|node| !must_leave(node))
+                .collect()
+        })
+    }
+}

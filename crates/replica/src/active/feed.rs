@@ -1,0 +1,305 @@
+//! The active's side of one passive: greeting it, seeding it if need be, and shipping the log.
+//!
+//! Each passive has its own place and window, and is fed from the ring once it falls out of the
+//! log's tail. So a slow one costs the others nothing.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_store::{Epoch, MapParts, Position, ReadId, Record};
+
+use crate::context::{BATCH_BYTES, Context, Reader};
+use crate::message::{Ack, Append, Session};
+use crate::standing::{Standing, common_end};
+use crate::{Message, NodeId, Notice};
+
+/// The most log that a passive may have been sent and not have synced.
+pub(crate) const WINDOW_BYTES: u64 = 8 << 20;
+const GREET_EVERY: Duration = Duration::from_millis(250);
+/// Without an answer for this long, a message may have been lost.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// A passive that owes an acknowledgement for this long is silent.
+const SILENT_AFTER: Duration = Duration::from_secs(2);
+const SEED_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(super) struct Feed {
+    node: NodeId,
+    stage: Stage,
+    /// The passive's last word, in this session.
+    pub ack: Option<Ack>,
+    /// When it last synced more, or owed nothing.
+    pub progressed: Duration,
+    asked_at: Option<Duration>,
+}
+
+enum Stage {
+    Greeting,
+    Seeding {
+        session: Session,
+        index: u32,
+        parts: Box<MapParts>,
+    },
+    Streaming(Stream),
+}
+
+struct Stream {
+    session: Session,
+    /// Where the window starts, until the first acknowledgement.
+    start: Position,
+    next: Position,
+    reading: Option<ReadId>,
+    told: Option<News>,
+}
+
+/// What every append tells the passive, beside the records.
+#[derive(Clone, Copy)]
+pub(super) struct News {
+    pub commit: Position,
+    pub published: bool,
+    pub probe: u64,
+}
+
+impl Feed {
+    pub fn new(node: NodeId, now: Duration) -> Self {
+        Self {
+            node,
+            stage: Stage::Greeting,
+            ack: None,
+            progressed: now,
+            asked_at: None,
+        }
+    }
+
+    /// Ends the session. A new one is offered, but not faster than greetings go.
+    pub fn restart(&mut self) {
+        (self.stage, self.ack) = (Stage::Greeting, None);
+    }
+
+    pub fn greet_now(&mut self) {
+        self.restart();
+        self.asked_at = None;
+    }
+
+    pub fn session(&self) -> Option<Session> {
+        match &self.stage {
+            Stage::Greeting => None,
+            Stage::Seeding { session, .. } | Stage::Streaming(Stream { session, .. }) => {
+                Some(*session)
+            }
+        }
+    }
+
+    pub fn durable(&self) -> Option<Position> {
+        self.ack.map(|ack| ack.durable)
+    }
+
+    /// Trusted, and keeping up its end.
+    pub fn is_sound(&self, cx: &Context) -> bool {
+        self.ack.is_some_and(|ack| ack.caught_up) && cx.since(self.progressed) < SILENT_AFTER
+    }
+
+    pub fn follow(&mut self, cx: &mut Context, session: Session, standing: &Standing) {
+        if self.session() == Some(session) {
+            return;
+        }
+        self.restart();
+        self.asked_at = Some(cx.now);
+        let at = common_end(&cx.store.runs_from(Position::START), &standing.runs);
+        if at < cx.store.log_start() {
+            return self.start_seed(cx, session);
+        }
+        cx.send(self.node, Message::Resume { session, at });
+        self.stage = Stage::Streaming(Stream {
+            session,
+            start: at,
+            next: at,
+            reading: None,
+            told: None,
+        });
+    }
+
+    fn start_seed(&mut self, cx: &mut Context, session: Session) {
+        cx.notice(Notice::Seeding(self.node));
+        let (index, parts) = (0, Box::new(cx.store.map_image().into_parts()));
+        self.ack = None;
+        self.stage = Stage::Seeding {
+            session,
+            index,
+            parts,
+        };
+        self.seed_taken(cx, session, None);
+    }
+
+    pub fn seed_taken(&mut self, cx: &mut Context, of: Session, taken: Option<u32>) {
+        if let Stage::Seeding {
+            session,
+            index,
+            parts,
+        } = &mut self.stage
+            && (*session, index.checked_sub(1)) == (of, taken)
+            && let Some(part) = parts.next()
+        {
+            let session = *session;
+            cx.send(
+                self.node,
+                Message::Seed {
+                    session,
+                    index: *index,
+                    part,
+                },
+            );
+            *index += 1;
+            (self.progressed, self.asked_at) = (cx.now, Some(cx.now));
+        }
+    }
+
+    pub fn acknowledged(&mut self, cx: &Context, mut ack: Ack) {
+        let Stage::Streaming(stream) = &self.stage else {
+            return;
+        };
+        if ack.session != stream.session || ack.durable > stream.next {
+            return;
+        }
+        if Some(ack.durable) > self.durable() {
+            (self.progressed, self.asked_at) = (cx.now, Some(cx.now));
+        }
+        if let Some(last) = self.ack {
+            ack.durable = ack.durable.max(last.durable);
+            ack.probe = ack.probe.max(last.probe);
+            ack.caught_up |= last.caught_up;
+        }
+        self.ack = Some(ack);
+    }
+
+    pub fn log_read(
+        &mut self,
+        cx: &mut Context,
+        id: ReadId,
+        records: Option<Vec<Record>>,
+        news: News,
+    ) {
+        let Stage::Streaming(stream) = &mut self.stage else {
+            return;
+        };
+        if stream.reading.take_if(|reading| *reading == id).is_none() {
+            return;
+        }
+        match records {
+            Some(records) => {
+                let records = records
+                    .iter()
+                    .map(|record| record.bytes().clone())
+                    .collect();
+                stream.send(cx, self.node, records, news);
+            }
+            // This disk has lost that part of the log, but the pages have its effect.
+            None => {
+                let session = stream.session;
+                self.start_seed(cx, session);
+            }
+        }
+    }
+
+    /// Whether the passive has something to answer, and has not for a while.
+    pub fn is_overdue(&mut self, cx: &Context, news: News) -> bool {
+        let overdue = matches!(self.stage, Stage::Streaming(_))
+            && self.is_owing(cx, news)
+            && self
+                .asked_at
+                .is_none_or(|at| cx.since(at) >= ASK_AGAIN_AFTER);
+        if overdue {
+            self.asked_at = Some(cx.now);
+        }
+        overdue
+    }
+
+    fn is_owing(&self, cx: &Context, news: News) -> bool {
+        self.ack.is_none_or(|ack| {
+            ack.durable < cx.store.end().position
+                || ack.probe < news.probe
+                || (news.published && !ack.caught_up)
+        })
+    }
+
+    pub fn is_settled(&self, cx: &Context, news: News) -> bool {
+        let told = matches!(&self.stage, Stage::Streaming(stream)
+            if stream.told.is_some_and(|told| told.commit == news.commit));
+        !cx.up.contains(&self.node) || (told && !self.is_owing(cx, news))
+    }
+
+    /// A new commit position usually rides on the next records. With `tell_commit` it goes now.
+    pub fn advance(&mut self, cx: &mut Context, epoch: Epoch, news: News, tell_commit: bool) {
+        let waited = self.asked_at.map(|at| cx.since(at));
+        let had_all = self.durable();
+        match &mut self.stage {
+            Stage::Greeting if waited.is_none_or(|waited| waited >= GREET_EVERY) => {
+                self.asked_at = Some(cx.now);
+                cx.send(self.node, Message::Lead { epoch });
+            }
+            Stage::Seeding { .. } if waited > Some(SEED_PATIENCE) => self.greet_now(),
+            Stage::Streaming(stream) => {
+                let told_probe = stream.told.map(|told| told.probe);
+                if had_all == Some(stream.next) {
+                    // Its time to answer starts with whatever is sent next.
+                    self.progressed = cx.now;
+                    if self
+                        .ack
+                        .is_some_and(|ack| ack.caught_up && Some(ack.probe) == told_probe)
+                    {
+                        self.asked_at = Some(cx.now);
+                    }
+                }
+                stream.ship(cx, self.node, had_all.unwrap_or(stream.start), news);
+                let is_news = stream.told.is_none_or(|told| {
+                    (told.probe, told.published) != (news.probe, news.published)
+                        || (tell_commit && told.commit != news.commit)
+                });
+                if is_news {
+                    stream.send(cx, self.node, Vec::new(), news);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Stream {
+    fn ship(&mut self, cx: &mut Context, node: NodeId, durable: Position, news: News) {
+        while self.reading.is_none()
+            && self.next < cx.store.end().position
+            && self.next - durable < WINDOW_BYTES
+        {
+            let until = self.next + BATCH_BYTES;
+            let batch = cx.store.recent_records(self.next).map(|records| {
+                let batch = records.take_while(|record| record.position() < until);
+                batch.map(|record| record.bytes().clone()).collect()
+            });
+            match batch {
+                Some(records) => self.send(cx, node, records, news),
+                None => {
+                    self.reading = cx.read_log(Reader::Feed(node), self.next);
+                    return;
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, node: NodeId, records: Vec<Bytes>, news: News) {
+        let from = self.next;
+        self.next = from
+            + records
+                .iter()
+                .map(|record| record.len() as u64)
+                .sum::<u64>();
+        self.told = Some(news);
+        let append = Append {
+            session: self.session,
+            from,
+            records,
+            commit: news.commit,
+            published_end: news.published.then(|| cx.store.end().position),
+            probe: news.probe,
+        };
+        cx.send(node, Message::Append(append));
+    }
+}

@@ -1,0 +1,240 @@
+//! The copy that leads an epoch: it ships the log, and decides what is committed.
+
+mod ackers;
+mod feed;
+mod lag;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, Position, ReadId, Record};
+
+use ackers::Ackers;
+pub(crate) use feed::WINDOW_BYTES;
+use feed::{Feed, News};
+use lag::LagClock;
+
+use crate::context::Context;
+use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
+
+/// An unpublished active whose passives make no progress for this long lets another copy try.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// The first ackers become trusted a round trip after publishing. They are not dropped meanwhile.
+const SETTLING_IN: Duration = Duration::from_secs(1);
+const HAND_OVER_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) struct Active {
+    /// The record as this copy last wrote it.
+    pub assignment: Assignment,
+    /// The end of the record that opened the epoch.
+    opened: Position,
+    began: Duration,
+    feeds: BTreeMap<NodeId, Feed>,
+    ackers: Ackers,
+    lag: LagClock,
+    probe: u64,
+    wants_probe: bool,
+    /// The highest probe that a counted acker has echoed.
+    proven: u64,
+    pub tell_commit: bool,
+    handed_over_at: Option<Duration>,
+}
+
+impl Active {
+    pub fn new(cx: &Context, claim: Assignment) -> Self {
+        let feed = |node| (node, Feed::new(node, cx.now));
+        Self {
+            assignment: claim,
+            opened: cx.store.end().position,
+            began: cx.now,
+            feeds: cx.peers().into_iter().map(feed).collect(),
+            ackers: Ackers::default(),
+            lag: LagClock::new(cx.now),
+            probe: 0,
+            wants_probe: false,
+            proven: 0,
+            tell_commit: false,
+            handed_over_at: None,
+        }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.assignment.epoch
+    }
+
+    pub fn is_published(&self) -> bool {
+        self.assignment.serving().is_some()
+    }
+
+    /// Once the opening record is applied, so is everything that any earlier active committed.
+    pub fn is_serving(&self, cx: &Context) -> bool {
+        self.is_published() && cx.store.applied().position >= self.opened
+    }
+
+    /// A later active must first have fenced this copy or every acker. So an acker that echoes a
+    /// probe shows that there was none when the probe was sent. No clock is involved.
+    pub fn request_proof(&mut self) -> Proof {
+        self.wants_probe = true;
+        Proof(self.probe + 1)
+    }
+
+    pub fn is_proven(&self, proof: Proof) -> bool {
+        proof.0 <= self.proven || Sabotage::ReadWithoutProof.is_on()
+    }
+
+    fn news(&self, cx: &Context) -> News {
+        News {
+            commit: cx.store.committed(),
+            published: self.is_published(),
+            probe: self.probe,
+        }
+    }
+
+    pub fn greet(&mut self, node: NodeId) {
+        self.feeds.get_mut(&node).map(Feed::greet_now);
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+        let Some(feed) = self.feeds.get_mut(&from) else {
+            return;
+        };
+        match message {
+            Message::Follow {
+                epoch,
+                session,
+                standing,
+            } if epoch == self.assignment.epoch => {
+                feed.follow(cx, session, &standing);
+            }
+            Message::Ack(ack) if ack.probe <= self.probe => feed.acknowledged(cx, ack),
+            Message::SeedTaken { session, index } => feed.seed_taken(cx, session, Some(index)),
+            Message::Lost { session } if feed.session() == Some(session) => feed.restart(),
+            Message::Leaderless(_) | Message::Closed => feed.restart(),
+            _ => {}
+        }
+    }
+
+    pub fn log_read(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        id: ReadId,
+        read: Option<Vec<Record>>,
+    ) {
+        let news = self.news(cx);
+        if let Some(feed) = self.feeds.get_mut(&node) {
+            feed.log_read(cx, id, read, news);
+        }
+    }
+
+    /// The new active fences this one and fetches its tail, so mail flows until the last moment.
+    pub fn hand_over(&mut self, cx: &mut Context, to: NodeId) {
+        if self.feeds.get(&to).is_some_and(|feed| feed.is_sound(cx)) {
+            self.handed_over_at = Some(cx.now);
+            cx.send(
+                to,
+                Message::TakeOver {
+                    epoch: self.epoch(),
+                },
+            );
+        }
+    }
+
+    /// Returns false if the activation has got stuck.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        self.mark_ackers(cx);
+        self.commit(cx);
+        self.lag.observe(cx.store.end().position, cx.now);
+        self.ship(cx);
+        self.revise(cx);
+        if !cx.disk_works() {
+            self.leave_bad_disk(cx);
+        }
+        let progressed = self
+            .feeds
+            .values()
+            .filter(|feed| feed.durable() < Some(self.opened));
+        let progressed = progressed
+            .map(|feed| feed.progressed)
+            .fold(self.began, Duration::max);
+        self.is_published() || cx.since(progressed) < GIVE_UP_AFTER
+    }
+
+    /// I6: synced here, and on a passive that counts.
+    fn commit(&mut self, cx: &mut Context) {
+        let (mut on_acker, mut proven) = (Position(0), self.proven);
+        for ack in self.counted(cx) {
+            (on_acker, proven) = (on_acker.max(ack.durable), proven.max(ack.probe));
+        }
+        self.proven = proven;
+        if Sabotage::AckBeforePassive.is_on() && self.is_published() {
+            on_acker = cx.store.durable();
+        }
+        cx.store.commit(on_acker.min(cx.store.durable()));
+    }
+
+    fn ship(&mut self, cx: &mut Context) {
+        let news = self.news(cx);
+        // A fresh probe makes an overdue passive answer, or show that it has missed something.
+        let overdue = self
+            .feeds
+            .values_mut()
+            .map(|feed| feed.is_overdue(cx, news));
+        if overdue.filter(|&overdue| overdue).count() > 0 || self.wants_probe {
+            (self.probe, self.wants_probe) = (self.probe + 1, false);
+        }
+        let (news, tell_commit) = (self.news(cx), std::mem::take(&mut self.tell_commit));
+        for feed in self.feeds.values_mut() {
+            feed.advance(cx, self.assignment.epoch, news, tell_commit);
+        }
+        let needed = self
+            .feeds
+            .values()
+            .map(|feed| feed.durable().unwrap_or_default());
+        cx.store
+            .keep_in_memory_from(needed.min().unwrap_or_default());
+    }
+
+    fn leave_bad_disk(&mut self, cx: &mut Context) {
+        let is_better =
+            |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(|ack| ack.disk_works);
+        if self
+            .handed_over_at
+            .is_none_or(|at| cx.since(at) >= HAND_OVER_EVERY)
+            && let Some((&node, _)) = self.feeds.iter().find(|(_, feed)| is_better(feed))
+        {
+            cx.notice(Notice::HandingOver(node));
+            self.hand_over(cx, node);
+        }
+    }
+
+    /// Nothing will happen until a client or a peer does something.
+    pub fn is_settled(&self, cx: &Context) -> bool {
+        let news = self.news(cx);
+        self.is_published()
+            && cx.since(self.began) >= SETTLING_IN
+            && self.feeds.values().all(|feed| feed.is_settled(cx, news))
+    }
+
+    pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
+        let is_alone = self.is_published() && self.counted(cx).next().is_none();
+        is_alone.then(|| Waiting {
+            reason: WaitReason::NoSecondCopy,
+            nodes: self.feeds.keys().copied().collect(),
+        })
+    }
+
+    pub fn passives(&self, cx: &Context) -> Vec<PassiveStatus> {
+        let status = |(&node, feed): (&NodeId, &Feed)| {
+            let durable = feed.durable()?;
+            Some(PassiveStatus {
+                node,
+                lag_bytes: cx.store.end().position - durable,
+                lag: self.lag.lag(durable, cx.now),
+                is_acker: feed.is_sound(cx) && self.assignment.ackers.contains(&node),
+            })
+        };
+        self.feeds.iter().filter_map(status).collect()
+    }
+}

@@ -1,0 +1,63 @@
+use std::fmt;
+
+use candor_store::Epoch;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The coordinator's record of one database. It changes only by compare-and-swap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Rises with every change. Copies remember it, and so notice a restored coordinator.
+    pub version: u64,
+    /// The highest epoch that any copy has claimed, and the copy that did.
+    pub epoch: Epoch,
+    pub candidate: NodeId,
+    /// The last epoch in which mail was taken, and the copy that took it.
+    pub published_epoch: Epoch,
+    pub active: NodeId,
+    /// The passives whose acknowledgements may have counted towards a commit.
+    pub ackers: Vec<NodeId>,
+    /// In order of preference for being active.
+    pub copies: Vec<NodeId>,
+    /// The coordinator was seen to go backwards, so `active` and `ackers` prove nothing.
+    pub doubted: bool,
+}
+
+impl Assignment {
+    /// For a new database, whose first activation hears from every copy.
+    ///
+    /// # Panics
+    /// If there are no copies.
+    pub fn new(copies: Vec<NodeId>) -> Self {
+        Self {
+            version: 1,
+            epoch: Epoch(0),
+            candidate: copies[0],
+            published_epoch: Epoch(0),
+            active: copies[0],
+            ackers: copies[1..].to_vec(),
+            copies,
+            doubted: false,
+        }
+    }
+
+    /// The copy that takes mail, unless an activation has begun since.
+    pub fn serving(&self) -> Option<NodeId> {
+        (self.epoch == self.published_epoch && self.epoch > Epoch(0)).then_some(self.active)
+    }
+
+    pub(crate) fn successor(&self) -> Self {
+        Self {
+            version: self.version.saturating_add(1),
+            ..self.clone()
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! What a copy is and knows, whatever role it has.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, IoId, JobId, LogError, Position, ReadId, Record, Store};
+
+use crate::coordinator::Coordinator;
+use crate::standing::Standing;
+use crate::{Action, Message, NodeId, Notice};
+
+/// A disk that has sat on a request for this long counts as hung.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
+/// How many committed epochs a standing lists. A copy that is further behind cannot be a candidate.
+const EPOCHS_LISTED: usize = 64;
+const MAX_LOG_READS: usize = 16;
+/// About how much log goes into one message.
+pub(crate) const BATCH_BYTES: u64 = 512 << 10;
+
+/// Who is waiting for a read of the log.
+#[derive(Clone, Copy)]
+pub(crate) enum Reader {
+    Feed(NodeId),
+    Peer(NodeId),
+    Candidate,
+}
+
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub store: Store,
+    pub coordinator: Coordinator,
+    pub now: Duration,
+    pub up: BTreeSet<NodeId>,
+    pub actions: VecDeque<Action>,
+    /// No epoch below this is obeyed, and this one only from the node named. It is taken from the
+    /// coordinator at start, never from the disk alone (I7).
+    promised: (Epoch, Option<NodeId>),
+    pub highest_version: u64,
+    pub trusted: bool,
+    pub unwilling_until: Duration,
+    pub io_started: BTreeMap<IoId, Duration>,
+    pub log_reads: BTreeMap<ReadId, (Reader, Position)>,
+    next_id: u64,
+    /// Random for each run of the process.
+    pub nonce: u64,
+}
+
+impl Context {
+    pub fn new(me: NodeId, store: Store, nonce: u64) -> Self {
+        Self {
+            me,
+            promised: (store.end().last.epoch, None),
+            highest_version: store.end().mark,
+            store,
+            coordinator: Coordinator::default(),
+            now: Duration::ZERO,
+            up: BTreeSet::new(),
+            actions: VecDeque::new(),
+            trusted: Sabotage::TrustRestartedDisk.is_on(),
+            unwilling_until: Duration::ZERO,
+            io_started: BTreeMap::new(),
+            log_reads: BTreeMap::new(),
+            next_id: 0,
+            nonce,
+        }
+    }
+
+    pub fn next_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    pub fn new_job(&mut self) -> JobId {
+        JobId(self.next_id())
+    }
+
+    pub fn since(&self, then: Duration) -> Duration {
+        self.now.saturating_sub(then)
+    }
+
+    pub fn promised(&self) -> Epoch {
+        self.promised.0
+    }
+
+    /// Promises `epoch` to `node`, unless that would break an earlier promise.
+    pub fn promise(&mut self, epoch: Epoch, node: NodeId) -> bool {
+        let (promised, to) = self.promised;
+        let keeps = epoch > promised || (epoch == promised && to.is_none_or(|to| to == node));
+        if keeps {
+            self.promised = (epoch, Some(node));
+        }
+        keeps
+    }
+
+    /// The other copies.
+    pub fn peers(&self) -> Vec<NodeId> {
+        let copies = self
+            .coordinator
+            .known
+            .iter()
+            .flat_map(|known| &known.copies);
+        copies.copied().filter(|&node| node != self.me).collect()
+    }
+
+    pub fn is_peer(&self, node: NodeId) -> bool {
+        let known = self.coordinator.known.as_ref();
+        node != self.me && known.is_some_and(|known| known.copies.contains(&node))
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if self.up.contains(&to) {
+            self.actions.push_back(Action::Send(to, message));
+        }
+    }
+
+    pub fn broadcast(&mut self, message: &Message) {
+        for peer in self.peers() {
+            self.send(peer, message.clone());
+        }
+    }
+
+    pub fn notice(&mut self, notice: Notice) {
+        self.actions.push_back(Action::Notice(notice));
+    }
+
+    pub fn disk_works(&self) -> bool {
+        let oldest = self.io_started.values().next();
+        self.store.refused_write().is_none()
+            && oldest.is_none_or(|&started| self.since(started) < DISK_PATIENCE)
+    }
+
+    pub fn standing(&self) -> Standing {
+        let store = &self.store;
+        let mut runs = store.runs_from(Position::START);
+        let committed_runs = runs.partition_point(|run| run.end < store.committed());
+        runs.drain(..committed_runs.saturating_sub(EPOCHS_LISTED));
+        Standing {
+            promised: self.promised(),
+            version: self.highest_version.max(store.end().mark),
+            trusted: self.trusted,
+            disk_works: self.disk_works(),
+            willing: self.now >= self.unwilling_until && !store.is_seeding(),
+            has_pending_pages: !store.pending().is_empty(),
+            runs,
+            islands: store.islands().to_vec(),
+            log_start: store.log_start(),
+            committed: store.committed(),
+            known_commit: store.known_commit(),
+        }
+    }
+
+    /// Starts a read of the log, unless too many are under way.
+    pub fn read_log(&mut self, reader: Reader, from: Position) -> Option<ReadId> {
+        if self.log_reads.len() >= MAX_LOG_READS {
+            return None;
+        }
+        let id = ReadId(self.next_id());
+        self.log_reads.insert(id, (reader, from));
+        self.store.read_log(id, from, BATCH_BYTES);
+        Some(id)
+    }
+
+    /// A peer's records, up to the first that is not sound.
+    pub fn parse(&self, records: Vec<Bytes>) -> impl Iterator<Item = Record> + use<> {
+        let identity = self.store.config().identity;
+        (records.into_iter()).map_while(move |mut bytes| Record::take(&mut bytes, identity).ok())
+    }
+
+    /// Appends as many of the records as there is room for.
+    pub fn append(&mut self, records: &mut VecDeque<Record>) -> Result<(), LogError> {
+        while let Some(record) = records.front() {
+            match self.store.append(record.clone()) {
+                Ok(()) => drop(records.pop_front()),
+                Err(LogError::NoRoom) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn cut(&mut self, at: Position) -> Result<(), LogError> {
+        let bytes = self.store.end().position - at;
+        self.store.cut(at)?;
+        if bytes > 0 {
+            self.notice(Notice::Cut { at, bytes });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! A copy's view of its database's record in the coordinator.
+//!
+//! One request is out at a time, and only its answers are believed. Watches merely prompt a read,
+//! since they may arrive out of order. So an answer that is older than the last really does mean
+//! that the coordinator went backwards.
+
+use std::time::Duration;
+
+use candor_store::Position;
+
+use crate::Assignment;
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+const FRESH_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub enum CoordinatorRequest {
+    Read,
+    /// Stores `new` if the record equals `expected`. Doing it twice is harmless.
+    Swap {
+        expected: Assignment,
+        new: Assignment,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorReply {
+    /// The record as it was at some moment after the request was made, and after any swap.
+    pub assignment: Assignment,
+    /// The highest commit position that the database's nodes have noted.
+    pub noted_commit: Position,
+}
+
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    pub known: Option<Assignment>,
+    pub noted_commit: Position,
+    /// A swap whose outcome is not known yet.
+    proposal: Option<(Assignment, Assignment)>,
+    wants_read: bool,
+    in_flight: Option<CoordinatorRequest>,
+    not_before: Duration,
+    answered_at: Option<Duration>,
+}
+
+impl Coordinator {
+    pub fn refresh(&mut self) {
+        self.wants_read = true;
+    }
+
+    pub fn proposal(&self) -> Option<&Assignment> {
+        self.proposal.as_ref().map(|(_, new)| new)
+    }
+
+    /// Proposes to replace the known record. The swap is repeated until it is answered.
+    pub fn propose(&mut self, new: Assignment) {
+        assert!(self.proposal.is_none(), "one change is in flight at a time");
+        self.proposal = self.known.clone().map(|expected| (expected, new));
+    }
+
+    /// Stops repeating the swap. It may still have happened, or happen yet.
+    pub fn withdraw(&mut self) {
+        self.wants_read |= self.proposal.take().is_some();
+    }
+
+    pub fn is_fresh(&self, now: Duration) -> bool {
+        self.answered_at.is_some_and(|at| now < at + FRESH_FOR)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.known.is_none() || self.wants_read || self.proposal.is_some()
+    }
+
+    pub fn next_request(&mut self, now: Duration) -> Option<CoordinatorRequest> {
+        if self.in_flight.is_some() || now < self.not_before || !self.has_work() {
+            return None;
+        }
+        self.wants_read = false;
+        self.in_flight = Some(match self.proposal.clone() {
+            Some((expected, new)) => CoordinatorRequest::Swap { expected, new },
+            None => CoordinatorRequest::Read,
+        });
+        self.in_flight.clone()
+    }
+
+    /// Takes the answer to the request in flight.
+    pub fn answered(&mut self, reply: Option<CoordinatorReply>, now: Duration) -> Answer {
+        let Some(request) = self.in_flight.take() else {
+            return Answer::Failed;
+        };
+        let Some(reply) = reply else {
+            (self.wants_read, self.not_before) = (true, now + RETRY_AFTER);
+            self.answered_at = None;
+            return Answer::Failed;
+        };
+        self.answered_at = Some(now);
+        self.noted_commit = self.noted_commit.max(reply.noted_commit);
+        self.known = Some(reply.assignment.clone());
+        match request {
+            CoordinatorRequest::Swap { new, .. } => {
+                let ours = self.proposal.take_if(|(_, proposed)| *proposed == new);
+                if ours.is_some() && reply.assignment == new {
+                    return Answer::Swapped(new);
+                }
+                Answer::Current(reply.assignment)
+            }
+            CoordinatorRequest::Read => Answer::Current(reply.assignment),
+        }
+    }
+}
+
+pub(crate) enum Answer {
+    Failed,
+    /// The proposal is now the record.
+    Swapped(Assignment),
+    Current(Assignment),
+}

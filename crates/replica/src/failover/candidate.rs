@@ -1,0 +1,220 @@
+//! A copy that has claimed an epoch: it fences the others, and gathers the best log.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use candor_store::{Epoch, LogError, Position, Record, Run};
+
+use super::{Heard, Waiting, rule};
+use crate::context::{Context, Reader};
+use crate::standing::{Standing, common_end, end_of};
+use crate::{Assignment, Message, NodeId};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// How long the third copy gets to answer, when the rule rests on two restarted disks.
+const GRACE: Duration = Duration::from_secs(2);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+
+pub(crate) struct Candidate {
+    pub claim: Assignment,
+    heard: Heard,
+    began: Duration,
+    progressed: Duration,
+    fenced_at: Option<Duration>,
+    fetching: Option<Fetch>,
+    fetched: VecDeque<Record>,
+    /// Copies that said they cannot produce the record at a position.
+    lacking: BTreeSet<(NodeId, Position)>,
+    /// Records that no copy could produce. Islands end there, whatever they claim.
+    dead_ends: Vec<(Epoch, Position)>,
+    pub waiting: Option<Waiting>,
+}
+
+struct Fetch {
+    source: NodeId,
+    from: Position,
+    /// The chain that the records must lie on.
+    chain: Vec<Run>,
+    asked_at: Duration,
+}
+
+pub(crate) enum Outcome {
+    Working,
+    /// The store now leads, and its log ends with the record that opens the epoch.
+    Opened,
+    GaveUp(&'static str),
+}
+
+impl Candidate {
+    pub fn new(cx: &Context, claim: Assignment) -> Self {
+        Self {
+            claim,
+            heard: Heard::new(),
+            began: cx.now,
+            progressed: cx.now,
+            fenced_at: None,
+            fetching: None,
+            fetched: VecDeque::new(),
+            lacking: BTreeSet::new(),
+            dead_ends: Vec::new(),
+            waiting: None,
+        }
+    }
+
+    pub fn fenced(&mut self, node: NodeId, standing: Standing) {
+        self.heard.entry(node).or_insert(standing);
+    }
+
+    pub fn fetched(&mut self, source: NodeId, from: Position, records: Vec<Record>) {
+        let Some(fetch) = self
+            .fetching
+            .take_if(|it| (it.source, it.from) == (source, from))
+        else {
+            return;
+        };
+        let mut next = from;
+        for record in records {
+            if record.position() != next || epoch_at(&fetch.chain, next) != Some(record.lsn().epoch)
+            {
+                break;
+            }
+            next = record.end().position;
+            self.fetched.push_back(record);
+        }
+        if next == from {
+            self.lacking.insert((source, from));
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Outcome {
+        self.fence(cx);
+        let end = cx.store.end();
+        if cx.append(&mut self.fetched).is_err() {
+            return Outcome::GaveUp("the log that it fetched does not continue its own");
+        }
+        if cx.store.end() != end {
+            self.progressed = cx.now;
+        }
+        if cx.since(self.progressed) > GIVE_UP_AFTER {
+            return Outcome::GaveUp("the other copies did not answer");
+        }
+        // Silence is never taken to mean that a record is gone: only the source can say that.
+        self.fetching
+            .take_if(|fetch| cx.since(fetch.asked_at) > 4 * ASK_AGAIN_AFTER);
+        if self.fetching.is_some() || !self.fetched.is_empty() {
+            return Outcome::Working;
+        }
+        let knows_more = |its: &Standing| {
+            its.version > self.claim.version || its.log_end().0 >= self.claim.epoch
+        };
+        if self.heard.values().any(knows_more) {
+            return Outcome::GaveUp("another copy has seen a newer record than the coordinator's");
+        }
+        self.adopt(cx)
+    }
+
+    fn fence(&mut self, cx: &mut Context) {
+        if self
+            .fenced_at
+            .is_none_or(|at| cx.since(at) >= ASK_AGAIN_AFTER)
+        {
+            self.fenced_at = Some(cx.now);
+            let epoch = self.claim.epoch;
+            for peer in cx.peers() {
+                if !self.heard.contains_key(&peer) {
+                    cx.send(peer, Message::Fence { epoch });
+                }
+            }
+        }
+    }
+
+    /// Takes the next step towards holding the best log.
+    fn adopt(&mut self, cx: &mut Context) -> Outcome {
+        self.heard.insert(cx.me, cx.standing());
+        for island in self
+            .heard
+            .values_mut()
+            .flat_map(|standing| &mut standing.islands)
+        {
+            for &(epoch, position) in &self.dead_ends {
+                if covers(island, epoch, position) {
+                    island.end = position;
+                }
+            }
+        }
+        for standing in self.heard.values_mut() {
+            standing.islands.retain(|island| island.start < island.end);
+        }
+        let verdict = rule::judge(&self.claim, cx.coordinator.noted_commit, &self.heard);
+        self.waiting = verdict.as_ref().err().cloned();
+        let chain = match verdict {
+            Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit.chain,
+            _ => return Outcome::Working,
+        };
+
+        let next = common_end(&chain, &self.heard[&cx.me].runs);
+        let is_described = chain.first().is_none_or(|first| first.start <= next);
+        if !is_described || cx.cut(next).is_err() {
+            return Outcome::GaveUp("its log is too far behind the best");
+        }
+        let Some(epoch) = epoch_at(&chain, next) else {
+            assert_eq!(cx.store.end().position, end_of(&chain).1);
+            return match cx.store.lead(self.claim.epoch) {
+                Ok(()) => Outcome::Opened,
+                Err(LogError::NoRoom) => Outcome::Working,
+                Err(_) => Outcome::GaveUp("its store cannot lead"),
+            };
+        };
+        self.fetch(cx, chain, epoch, next)
+    }
+
+    fn fetch(
+        &mut self,
+        cx: &mut Context,
+        chain: Vec<Run>,
+        epoch: Epoch,
+        from: Position,
+    ) -> Outcome {
+        let holds = |runs: &[Run]| runs.iter().any(|run| covers(run, epoch, from));
+        let sources = self.heard.iter().filter(|&(&node, its)| {
+            !self.lacking.contains(&(node, from)) && (holds(&its.runs) || holds(&its.islands))
+        });
+        let source = sources
+            .map(|(&node, _)| node)
+            .max_by_key(|node| cx.up.contains(node));
+        let Some(source) = source else {
+            // A copy whose unbroken log goes further has applied those records, and can lead.
+            if self.heard.values().any(|its| holds(&its.runs)) {
+                return Outcome::GaveUp("no copy can send it the log that it lacks");
+            }
+            if self.dead_ends.contains(&(epoch, from)) {
+                return Outcome::GaveUp("the copies' logs contradict each other");
+            }
+            self.dead_ends.push((epoch, from));
+            return Outcome::Working;
+        };
+        if source == cx.me {
+            cx.read_log(Reader::Candidate, from);
+        } else {
+            cx.send(source, Message::FetchLog { from });
+        }
+        self.fetching = Some(Fetch {
+            source,
+            from,
+            chain,
+            asked_at: cx.now,
+        });
+        Outcome::Working
+    }
+}
+
+fn covers(run: &Run, epoch: Epoch, position: Position) -> bool {
+    run.epoch == epoch && (run.start..run.end).contains(&position)
+}
+
+fn epoch_at(chain: &[Run], position: Position) -> Option<Epoch> {
+    let run = chain
+        .iter()
+        .find(|run| (run.start..run.end).contains(&position));
+    run.map(|run| run.epoch)
+}

@@ -1,0 +1,172 @@
+//! A copy without an active: it says so, and claims the next epoch if it is the one to.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_store::Epoch;
+
+use super::{Heard, WaitReason, Waiting, rule};
+use crate::context::Context;
+use crate::standing::Standing;
+use crate::{Assignment, Message, NodeId};
+
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
+const FORGET_AFTER: Duration = Duration::from_secs(1);
+const REFRESH_EVERY: Duration = Duration::from_secs(2);
+/// How long a better placed copy, or one that has just claimed an epoch, is left to get on with it.
+const PATIENCE: Duration = Duration::from_millis(700);
+/// A copy that would have to fetch more log than this leaves the activation to another.
+const NEAR_BYTES: u64 = 16 << 20;
+
+pub(crate) struct Canvass {
+    others: BTreeMap<NodeId, (Standing, Duration)>,
+    announced_at: Option<Duration>,
+    refreshed_at: Duration,
+    /// The epoch that could be replaced, and since when.
+    possible_since: Option<(Epoch, Duration)>,
+    pub waiting: Option<Waiting>,
+}
+
+impl Canvass {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            others: BTreeMap::new(),
+            announced_at: None,
+            refreshed_at: cx.now,
+            possible_since: None,
+            waiting: None,
+        }
+    }
+
+    pub fn heard(&mut self, cx: &mut Context, node: NodeId, standing: Standing) {
+        let last = self.others.get(&node).map(|(last, _)| last.version);
+        let known = cx.coordinator.known.as_ref().map(|known| known.version);
+        if Some(standing.version) > last.max(known) {
+            cx.coordinator.refresh();
+        }
+        if last.is_none() {
+            self.announce_again();
+        }
+        self.others.insert(node, (standing, cx.now));
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.others.remove(&node);
+    }
+
+    pub fn announce_again(&mut self) {
+        self.announced_at = None;
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let Some(known) = cx.coordinator.known.clone() else {
+            self.waiting = Some(Waiting {
+                reason: WaitReason::NoCoordinator,
+                nodes: Vec::new(),
+            });
+            return;
+        };
+        if self
+            .announced_at
+            .is_none_or(|at| cx.since(at) >= ANNOUNCE_EVERY)
+        {
+            self.announced_at = Some(cx.now);
+            cx.broadcast(&Message::Leaderless(cx.standing()));
+        }
+        if cx.since(self.refreshed_at) >= REFRESH_EVERY {
+            self.refreshed_at = cx.now;
+            cx.coordinator.refresh();
+        }
+
+        self.others
+            .retain(|_, (_, at)| cx.since(*at) < FORGET_AFTER);
+        let others = (self.others.iter()).map(|(&node, (standing, _))| (node, standing.clone()));
+        let heard: Heard = others.chain([(cx.me, cx.standing())]).collect();
+        let Some(claim) = claim(cx.me, &known, heard.values()) else {
+            return;
+        };
+        self.waiting = rule::judge(&claim, cx.coordinator.noted_commit, &heard).err();
+        let working = heard
+            .values()
+            .filter(|standing| standing.disk_works)
+            .count();
+        let rank = rank(cx.me, &known, &heard).filter(|_| self.waiting.is_none() && working >= 2);
+        let Some(rank) = rank else {
+            self.possible_since = None;
+            return;
+        };
+
+        self.possible_since
+            .take_if(|(epoch, _)| *epoch != known.epoch);
+        let (_, since) = *self.possible_since.get_or_insert((known.epoch, cx.now));
+        let is_under_way = cx.up.contains(&known.candidate)
+            && (heard.get(&known.candidate)).is_none_or(|its| its.promised < known.epoch);
+        let delay = PATIENCE * (rank + u32::from(is_under_way));
+        if cx.since(since) >= delay && cx.coordinator.proposal().is_none() {
+            cx.coordinator.propose(claim);
+        }
+        if cx.since(since) > delay + FORGET_AFTER && !cx.coordinator.is_fresh(cx.now) {
+            self.waiting = Some(Waiting {
+                reason: WaitReason::NoCoordinator,
+                nodes: Vec::new(),
+            });
+        }
+    }
+
+    /// Claims the next epoch because the active asked this copy to, while it goes on following.
+    pub fn take_over(cx: &mut Context) {
+        let standing = cx.standing();
+        if let Some(known) = &cx.coordinator.known
+            && let Some(claim) = claim(cx.me, known, [&standing].into_iter())
+            && cx.coordinator.proposal().is_none()
+            && standing.willing
+        {
+            cx.coordinator.propose(claim);
+        }
+    }
+}
+
+/// The record with the next epoch claimed by `me`.
+///
+/// A copy that has seen more than `known` holds may mean that `known` is out of date. Then the swap
+/// fails. If it succeeds, the coordinator went backwards, and the claim says so.
+fn claim<'a>(
+    me: NodeId,
+    known: &Assignment,
+    standings: impl Iterator<Item = &'a Standing>,
+) -> Option<Assignment> {
+    let (mut version, mut epoch) = (known.version, known.epoch);
+    for standing in standings {
+        version = version.max(standing.version);
+        epoch = epoch.max(standing.promised);
+    }
+    Some(Assignment {
+        version: version.checked_add(1)?,
+        epoch: Epoch(epoch.0.checked_add(1)?),
+        candidate: me,
+        doubted: known.doubted || version > known.version || epoch > known.epoch,
+        ..known.clone()
+    })
+}
+
+/// How many copies are better placed to activate than `me`, if `me` can at all.
+fn rank(me: NodeId, known: &Assignment, heard: &Heard) -> Option<u32> {
+    let best = heard.values().max_by_key(|standing| standing.log_end())?;
+    let merit = |node: NodeId| {
+        let standing = heard
+            .get(&node)
+            .filter(|its| its.disk_works && its.willing)?;
+        let end = standing.log_end().1;
+        let is_near = end >= best.log_start && best.log_end().1 - end <= NEAR_BYTES;
+        let preference = known.copies.iter().position(|&copy| copy == node)?;
+        Some((is_near, !standing.has_pending_pages, Reverse(preference)))
+    };
+    let mine = merit(me)?;
+    Some(
+        heard
+            .keys()
+            .filter(|&&node| merit(node) > Some(mine))
+            .count() as u32,
+    )
+}

@@ -1,0 +1,25 @@
+//! Getting from no active copy to one (I7).
+//!
+//! 1. `canvass`: leaderless copies tell each other how they stand. If the `rule` would be met, the
+//!    best placed one raises the epoch. Until then nothing is disturbed, so a copy that is merely
+//!    cut off cannot depose a working active, and a waiting database leaves the coordinator alone.
+//! 2. `candidate`: it fences the others, applies the `rule` to their answers, which now bind them,
+//!    and gathers the best `chain` of log.
+//! 3. It opens the epoch, and goes on as an active that publishes itself once a passive has that.
+
+mod candidate;
+mod canvass;
+mod chain;
+mod rule;
+
+pub(crate) use candidate::{Candidate, Outcome};
+pub(crate) use canvass::Canvass;
+pub use rule::{WaitReason, Waiting};
+
+use std::collections::BTreeMap;
+
+use crate::NodeId;
+use crate::standing::Standing;
+
+/// The copies that have been heard from, this one included.
+type Heard = BTreeMap<NodeId, Standing>;

@@ -1,0 +1,87 @@
+//! When it is safe to activate.
+//!
+//! Every commit was on the old active and on one acker. Two of three is not enough to find it
+//! again: one of that pair may have come back with an old disk, and the third copy never knew.
+
+use candor_store::{Position, Run};
+use serde::{Deserialize, Serialize};
+
+use super::{Heard, chain};
+use crate::standing::end_of;
+use crate::{Assignment, NodeId};
+
+/// Why a database has no active copy, and who could change that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub reason: WaitReason,
+    pub nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum WaitReason {
+    #[error("mail is saved only once two copies have it")]
+    NoSecondCopy,
+    #[error("the newest mail may be on that copy alone")]
+    MayHoldNewestMail,
+    #[error("the copies that answer have lost committed log")]
+    LostLog,
+    #[error("the coordinator was restored from a backup, so every copy must answer")]
+    CoordinatorRestored,
+    #[error("the coordinator does not answer")]
+    NoCoordinator,
+}
+
+pub(super) struct Permit {
+    /// The log to adopt.
+    pub chain: Vec<Run>,
+    /// It rests on two restarted disks, which may have lied together, and a copy is still unheard.
+    pub wants_third: bool,
+}
+
+pub(super) fn judge(
+    assignment: &Assignment,
+    noted_commit: Position,
+    heard: &Heard,
+) -> Result<Permit, Waiting> {
+    let unheard = |nodes: &[NodeId]| -> Vec<NodeId> {
+        (nodes.iter().copied())
+            .filter(|node| !heard.contains_key(node))
+            .collect()
+    };
+    let silent = unheard(&assignment.copies);
+    let wait = |reason, nodes| Err(Waiting { reason, nodes });
+    if assignment.doubted && !silent.is_empty() {
+        return wait(WaitReason::CoordinatorRestored, silent);
+    }
+
+    let is_trusted = |node: &NodeId| heard.get(node).is_some_and(|standing| standing.trusted);
+    let pairs = assignment
+        .ackers
+        .iter()
+        .map(|&acker| [assignment.active, acker]);
+    let untrusted: Vec<_> = pairs.filter(|pair| !pair.iter().any(is_trusted)).collect();
+    // A log that has opened a later epoch was adopted under this same rule, and nothing has been
+    // committed since. So an interrupted activation can be resumed.
+    let resumes =
+        (heard.values()).any(|standing| standing.log_end().0 > assignment.published_epoch);
+    let mut needed = unheard(untrusted.as_flattened());
+    needed.sort();
+    needed.dedup();
+    if !resumes && !needed.is_empty() {
+        return wait(WaitReason::MayHoldNewestMail, needed);
+    }
+    if heard.len() < 2 {
+        return wait(WaitReason::NoSecondCopy, silent);
+    }
+
+    let chain = chain::best(heard);
+    let (epoch, end) = end_of(&chain);
+    let known_commits = heard.values().map(|standing| standing.known_commit);
+    if epoch < assignment.published_epoch || end < known_commits.fold(noted_commit, Position::max) {
+        return wait(WaitReason::LostLog, silent);
+    }
+    Ok(Permit {
+        chain,
+        wants_third: !untrusted.is_empty() && !silent.is_empty(),
+    })
+}

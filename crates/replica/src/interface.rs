@@ -1,0 +1,101 @@
+//! What goes into a replica, and what comes out.
+
+use std::time::Duration;
+
+use candor_disk::{DiskError, Outcome, Request};
+use candor_store::{Damage, Epoch, Finding, IoId, JobId, PageFault, PageId, Position, StoreError};
+
+use crate::{Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Message, NodeId};
+
+/// How often a replica that wants ticks should get one.
+pub const TICK: Duration = Duration::from_millis(50);
+
+#[derive(Debug)]
+pub enum Input {
+    Tick,
+    Io(IoId, Result<Outcome, DiskError>),
+    Message(NodeId, Message),
+    /// The link to a node works both ways. At start, all links count as down.
+    PeerUp(NodeId),
+    /// The node has fallen silent, or the link to it broke. A restart always shows as this.
+    PeerDown(NodeId),
+    /// The one answer to the last `Action::Coordinator`: `None` if it failed or timed out.
+    Coordinator(Option<CoordinatorReply>),
+    /// The coordinator's record was seen with this version.
+    AssignmentSeen {
+        version: u64,
+    },
+    /// Hands the database over to another copy. Only the active acts on it.
+    Switchover {
+        to: NodeId,
+    },
+    Chore(ChoreId, Chore),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Io(IoId, Request),
+    Send(NodeId, Message),
+    Coordinator(CoordinatorRequest),
+    /// An interrupted job is worth running again.
+    Ready(JobId),
+    /// `None` if the copy could not do it.
+    ChoreDone(ChoreId, Option<ChoreReport>),
+    Notice(Notice),
+    /// The copy has stopped. Open it again, as a new replica, once its I/O has ended.
+    Failed(StoreError),
+}
+
+/// A request for evidence that this copy was still the active at some moment after it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Proof(pub(crate) u64);
+
+/// Something that an operator may want to find in the log.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Notice {
+    #[error("claimed epoch {0}, and is fencing the other copies")]
+    Claimed(Epoch),
+    #[error("active in epoch {0}")]
+    Published(Epoch),
+    #[error("gave up epoch {epoch}: {reason}")]
+    SteppedDown { epoch: Epoch, reason: &'static str },
+    #[error("the ackers are now {0:?}")]
+    Ackers(Vec<NodeId>),
+    #[error("caught up with node {0}, and is trusted")]
+    Trusted(NodeId),
+    #[error("cut {bytes} bytes of log at {at}, which were never committed")]
+    Cut { at: Position, bytes: u64 },
+    #[error("node {0} is too far behind for the log, and is being seeded")]
+    Seeding(NodeId),
+    #[error("its committed log differs from that of node {0}, which it cannot follow")]
+    Diverged(NodeId),
+    #[error("the coordinator has gone back to version {found} from {expected}")]
+    CoordinatorWentBack { found: u64, expected: u64 },
+    #[error("this disk is failing or hung; asking node {0} to take over")]
+    HandingOver(NodeId),
+    #[error(transparent)]
+    Fault(PageFault),
+    #[error(transparent)]
+    Finding(Finding),
+    #[error("refused page {page} from node {from}: {damage}")]
+    PatchRefused {
+        page: PageId,
+        from: NodeId,
+        damage: Damage,
+    },
+}
+
+impl Notice {
+    pub fn is_trouble(&self) -> bool {
+        !matches!(
+            self,
+            Self::Claimed(_)
+                | Self::Published(_)
+                | Self::SteppedDown { .. }
+                | Self::Ackers(_)
+                | Self::Trusted(_)
+                | Self::Cut { .. }
+                | Self::Seeding(_)
+        )
+    }
+}

@@ -1,0 +1,29 @@
+//! One copy's part in replication, failover and repair (I6 to I8).
+//!
+//! [`Replica`] wraps a store. Like the store it is a state machine: inputs and the time go in,
+//! actions come out. Messages may be lost, delayed, repeated or reordered; that costs only time.
+//! It knows nothing of what the pages hold.
+
+mod active;
+mod assignment;
+mod chores;
+mod context;
+mod coordinator;
+mod failover;
+mod interface;
+mod message;
+mod passive;
+mod repair;
+mod replica;
+mod roles;
+mod standing;
+mod status;
+
+pub use assignment::{Assignment, NodeId};
+pub use chores::{Chore, ChoreId, ChoreReport};
+pub use coordinator::{CoordinatorReply, CoordinatorRequest};
+pub use failover::{WaitReason, Waiting};
+pub use interface::{Action, Input, Notice, Proof, TICK};
+pub use message::Message;
+pub use replica::Replica;
+pub use status::{CopyStatus, PassiveStatus, RoleName};

@@ -1,0 +1,116 @@
+//! What the copies of one database say to each other.
+
+use bytes::Bytes;
+use candor_store::{Epoch, MapPart, PageId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::standing::Standing;
+
+/// One attempt to follow. The passive picks it at random, so nothing that was meant for an earlier
+/// attempt, or for an earlier run of the process, is taken for part of this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session(pub(crate) u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// The sender follows no one. Repeated for as long as that is so.
+    Leaderless(Standing),
+    /// The sender's copy has stopped.
+    Closed,
+    /// The active asks the receiver to replace it.
+    TakeOver {
+        epoch: Epoch,
+    },
+    Fence {
+        epoch: Epoch,
+    },
+    Fenced {
+        epoch: Epoch,
+        standing: Standing,
+    },
+    /// The sender has promised to obey no epoch below this one.
+    Superseded {
+        promised: Epoch,
+    },
+    FetchLog {
+        from: Position,
+    },
+    /// No records means that the sender cannot produce the one at `from`.
+    Log {
+        from: Position,
+        records: Vec<Bytes>,
+    },
+
+    Lead {
+        epoch: Epoch,
+    },
+    Follow {
+        epoch: Epoch,
+        session: Session,
+        standing: Standing,
+    },
+    /// The two logs agree up to `at`. Cut there; appends follow.
+    Resume {
+        session: Session,
+        at: Position,
+    },
+    Append(Append),
+    Ack(Ack),
+    /// The sender is not in this session, or has missed a part of it.
+    Lost {
+        session: Session,
+    },
+    Seed {
+        session: Session,
+        index: u32,
+        part: MapPart,
+    },
+    SeedTaken {
+        session: Session,
+        index: u32,
+    },
+
+    /// `through` is how far the source must have applied the log to have the wanted versions.
+    FetchPages {
+        id: u64,
+        pages: Vec<PageId>,
+        through: Position,
+    },
+    /// In the order asked for. The source has checked them, and the receiver checks again.
+    Pages {
+        id: u64,
+        images: Vec<Option<Bytes>>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub(crate) session: Session,
+    pub(crate) from: Position,
+    pub(crate) records: Vec<Bytes>,
+    pub(crate) commit: Position,
+    /// The end of the sender's log, once it is the published active. Reaching it earns trust.
+    pub(crate) published_end: Option<Position>,
+    /// Echoed at once, which proves that the passive had promised no later epoch by then.
+    pub(crate) probe: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    pub(crate) session: Session,
+    pub(crate) durable: Position,
+    pub(crate) probe: u64,
+    /// The passive has caught up in this session, and so is trusted.
+    pub(crate) caught_up: bool,
+    pub(crate) disk_works: bool,
+}
+
+impl Message {
+    /// Repair traffic, which must never share a queue or a connection with the log.
+    pub fn is_bulk(&self) -> bool {
+        matches!(
+            self,
+            Self::FetchPages { .. } | Self::Pages { .. } | Self::Seed { .. }
+        )
+    }
+}

@@ -1,0 +1,206 @@
+//! A copy that obeys another: fenced by it, then seeded or fed its log.
+
+use std::collections::VecDeque;
+
+use candor_store::{Epoch, MapBuilder, MapPart, Position, Record};
+
+use crate::active::WINDOW_BYTES;
+use crate::context::Context;
+use crate::message::{Ack, Append, Session};
+use crate::{Message, NodeId, Notice};
+
+pub(crate) struct Passive {
+    pub leader: NodeId,
+    pub epoch: Epoch,
+    stage: Stage,
+}
+
+enum Stage {
+    /// Waits for the leader to start a session.
+    Fenced,
+    /// Offers to follow as soon as the store has saved its seed.
+    ToOffer,
+    Offered(Session),
+    Seeding {
+        session: Session,
+        next: u32,
+        map: Box<MapBuilder>,
+    },
+    Streaming(Stream),
+}
+
+struct Stream {
+    /// Records that the store has no room for yet. The leader's window bounds them.
+    inbox: VecDeque<Record>,
+    next: Position,
+    commit: Position,
+    trusted_at: Option<Position>,
+    ack: Ack,
+    sent: Option<Ack>,
+}
+
+impl Passive {
+    pub fn new(leader: NodeId, epoch: Epoch) -> Self {
+        let stage = Stage::Fenced;
+        Self {
+            leader,
+            epoch,
+            stage,
+        }
+    }
+
+    pub fn offer(&mut self) {
+        self.stage = Stage::ToOffer;
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        matches!(&self.stage, Stage::Streaming(stream) if stream.ack.caught_up)
+    }
+
+    pub fn is_seeding(&self) -> bool {
+        matches!(self.stage, Stage::Seeding { .. })
+    }
+
+    pub fn resume(&mut self, cx: &mut Context, session: Session, at: Position) {
+        if !matches!(self.stage, Stage::Offered(offered) if offered == session) {
+            return;
+        }
+        if cx.cut(at).is_err() {
+            return self.diverged(cx, session);
+        }
+        self.stage = Stage::Streaming(Stream {
+            inbox: VecDeque::new(),
+            next: at,
+            commit: Position::START,
+            trusted_at: None,
+            ack: Ack {
+                session,
+                durable: Position::START,
+                probe: 0,
+                caught_up: false,
+                disk_works: true,
+            },
+            sent: None,
+        });
+    }
+
+    pub fn append(&mut self, cx: &mut Context, append: Append) {
+        let stream = match &mut self.stage {
+            Stage::Streaming(stream) if stream.ack.session == append.session => stream,
+            _ => {
+                return cx.send(
+                    self.leader,
+                    Message::Lost {
+                        session: append.session,
+                    },
+                );
+            }
+        };
+        let queued = stream.next - cx.store.end().position;
+        if append.from > stream.next || queued > 2 * WINDOW_BYTES {
+            return self.lose(cx, append.session);
+        }
+        for record in cx.parse(append.records) {
+            if record.position() == stream.next && record.lsn().epoch <= self.epoch {
+                stream.next = record.end().position;
+                stream.inbox.push_back(record);
+            }
+        }
+        stream.commit = stream.commit.max(append.commit);
+        stream.trusted_at = stream.trusted_at.or(append.published_end);
+        stream.ack.probe = stream.ack.probe.max(append.probe);
+    }
+
+    pub fn seed(&mut self, cx: &mut Context, session: Session, index: u32, part: MapPart) {
+        if matches!(self.stage, Stage::Offered(offered) if offered == session) {
+            let (next, map) = (0, Box::default());
+            self.stage = Stage::Seeding { session, next, map };
+        }
+        let map = match &mut self.stage {
+            Stage::Seeding {
+                session: ours,
+                next,
+                map,
+            } if (*ours, *next) == (session, index) => {
+                *next += 1;
+                map
+            }
+            _ => return,
+        };
+        let is_last = part.is_last();
+        if map.add(part).is_err() {
+            return self.lose(cx, session);
+        }
+        if !is_last {
+            return cx.send(self.leader, Message::SeedTaken { session, index });
+        }
+        match std::mem::take(&mut **map)
+            .finish()
+            .map(|image| cx.store.seed(image))
+        {
+            Some(Ok(())) => {
+                // The seed may replace records that this copy once acknowledged.
+                cx.trusted = false;
+                self.offer();
+            }
+            _ => self.diverged(cx, session),
+        }
+    }
+
+    fn lose(&mut self, cx: &mut Context, session: Session) {
+        self.stage = Stage::Fenced;
+        cx.send(self.leader, Message::Lost { session });
+    }
+
+    /// The hash chain contradicts the epochs. That takes an epoch that was used twice, by way of a
+    /// restored coordinator. Only what is committed can be relied on, so start again from there.
+    fn diverged(&mut self, cx: &mut Context, session: Session) {
+        cx.trusted = false;
+        let committed = cx.store.committed();
+        if committed == cx.store.end().position || cx.cut(committed).is_err() {
+            cx.notice(Notice::Diverged(self.leader));
+        }
+        self.lose(cx, session);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        match &mut self.stage {
+            Stage::ToOffer if !cx.store.is_seeding() => {
+                let session = Session(cx.nonce.wrapping_add(cx.next_id()));
+                self.stage = Stage::Offered(session);
+                let follow = Message::Follow {
+                    epoch: self.epoch,
+                    session,
+                    standing: cx.standing(),
+                };
+                cx.send(self.leader, follow);
+            }
+            Stage::Streaming(stream) => {
+                if cx.append(&mut stream.inbox).is_err() {
+                    let session = stream.ack.session;
+                    return self.diverged(cx, session);
+                }
+                // Since `resume`, this log is a prefix of the leader's, so its commits hold here.
+                cx.store.commit(stream.commit);
+                stream.acknowledge(cx, self.leader);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Stream {
+    fn acknowledge(&mut self, cx: &mut Context, leader: NodeId) {
+        self.ack.durable = cx.store.durable();
+        self.ack.disk_works = cx.disk_works();
+        self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
+        if self.ack.caught_up && !cx.trusted {
+            cx.trusted = true;
+            cx.notice(Notice::Trusted(leader));
+        }
+        if self.sent != Some(self.ack) {
+            self.sent = Some(self.ack);
+            cx.send(leader, Message::Ack(self.ack));
+        }
+    }
+}

@@ -1,0 +1,287 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use candor_store::{Epoch, Event, JobError, JobId, PageId, ReadPages, Store, WritePages};
+
+use crate::chores::Chores;
+use crate::context::Context;
+use crate::failover::Canvass;
+use crate::repair::{Fetcher, Source};
+use crate::roles::Role;
+use crate::{Action, CopyStatus, Input, Message, NodeId, Notice, Proof, RoleName};
+
+/// One copy of one database, among its peers.
+///
+/// After any call, [`Replica::poll`] until it returns nothing. Send [`Input::Tick`] every
+/// [`crate::TICK`] while [`Replica::wants_ticks`]. `now` is on a clock that never goes back; it
+/// decides when to give up on others, and never what is true.
+pub struct Replica {
+    cx: Context,
+    role: Role,
+    fetcher: Fetcher,
+    source: Source,
+    chores: Chores,
+    /// Pages that the disk lied about and that are not repaired yet. Other pending pages are
+    /// merely out of date, after seeding.
+    faulty: BTreeSet<PageId>,
+    pages_detected: u64,
+    pages_repaired: u64,
+}
+
+impl Replica {
+    /// Starts untrusted, whatever the store holds. `nonce` must be random.
+    pub fn new(me: NodeId, store: Store, nonce: u64) -> Self {
+        let cx = Context::new(me, store, nonce);
+        Self {
+            role: Role::Leaderless(Canvass::new(&cx)),
+            cx,
+            fetcher: Fetcher::default(),
+            source: Source::default(),
+            chores: Chores::default(),
+            faulty: BTreeSet::new(),
+            pages_detected: 0,
+            pages_repaired: 0,
+        }
+    }
+
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        match input {
+            Input::Io(id, result) => {
+                cx.io_started.remove(&id);
+                cx.store.complete(id, result);
+            }
+            Input::Chore(id, chore) => self.chores.start(cx, id, chore),
+            _ if cx.store.failure().is_some() => {}
+            Input::Tick => {
+                cx.store.tick(now);
+                self.tell_commit();
+            }
+            // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
+            Input::Message(from, message) if cx.is_peer(from) => self.receive(from, message),
+            Input::Message(..) => {}
+            Input::PeerUp(node) => {
+                cx.up.insert(node);
+                self.role.peer_changed(cx, node);
+            }
+            Input::PeerDown(node) => {
+                cx.up.remove(&node);
+                self.role.peer_changed(cx, node);
+            }
+            Input::Coordinator(reply) => {
+                let answer = cx.coordinator.answered(reply, now);
+                self.role.coordinator_answered(cx, answer);
+            }
+            Input::AssignmentSeen { version } => {
+                if cx
+                    .coordinator
+                    .known
+                    .as_ref()
+                    .is_none_or(|known| known.version != version)
+                {
+                    cx.coordinator.refresh();
+                }
+            }
+            Input::Switchover { to } => {
+                if let Role::Active(active) = &mut self.role {
+                    active.hand_over(cx, to);
+                }
+            }
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message) {
+        let cx = &mut self.cx;
+        match message {
+            Message::FetchPages { id, pages, through } => {
+                self.source.asked(cx, from, id, pages, through)
+            }
+            Message::Pages { id, images } => self.fetcher.answered(cx, from, id, images),
+            message => self.role.receive(cx, from, message),
+        }
+    }
+
+    fn tell_commit(&mut self) {
+        if let Role::Active(active) = &mut self.role {
+            active.tell_commit = true;
+        }
+    }
+
+    pub fn poll(&mut self, now: Duration) -> Option<Action> {
+        self.cx.now = now;
+        while self.cx.actions.is_empty() {
+            if self.cx.store.failure().is_none() {
+                self.advance();
+            }
+            let mut stirred = false;
+            while let Some(event) = self.cx.store.poll() {
+                stirred = true;
+                self.store_event(event);
+            }
+            if !stirred {
+                break;
+            }
+        }
+        self.cx.actions.pop_front()
+    }
+
+    fn advance(&mut self) {
+        if self.fetcher.advance(&mut self.cx) {
+            // A passive can supply only the versions that it knows to be committed.
+            self.tell_commit();
+        }
+        let cx = &mut self.cx;
+        self.role.advance(cx);
+        self.source.advance(cx);
+        self.chores.advance(cx, &self.fetcher);
+        let request = cx.coordinator.next_request(cx.now);
+        cx.actions.extend(request.map(Action::Coordinator));
+    }
+
+    fn store_event(&mut self, event: Event) {
+        let cx = &mut self.cx;
+        match event {
+            Event::Io(id, request) => {
+                cx.io_started.insert(id, cx.now);
+                cx.actions.push_back(Action::Io(id, request));
+            }
+            Event::Ready(job) if self.source.ready(job) || self.fetcher.ready(job) => {}
+            Event::Ready(job) => cx.actions.push_back(Action::Ready(job)),
+            Event::LogRead(id, read) => self.role.log_read(cx, id, read),
+            Event::Fault(fault) => {
+                self.pages_detected += 1;
+                self.faulty.insert(fault.page);
+                cx.notice(Notice::Fault(fault));
+            }
+            Event::Missing(_) => {}
+            Event::Repaired(page) => {
+                self.pages_repaired += u64::from(self.faulty.remove(&page));
+                self.fetcher.repaired(page);
+            }
+            Event::Finding(finding) => cx.notice(Notice::Finding(finding)),
+            Event::Checkpointed(sequence) => self.chores.checkpointed(sequence),
+            Event::Checked(report) => self.chores.checked(&report),
+            Event::Failed(error) => {
+                self.role = Role::Leaderless(Canvass::new(cx));
+                self.chores.fail_all(cx);
+                cx.broadcast(&Message::Closed);
+                cx.actions.push_back(Action::Failed(error));
+            }
+        }
+    }
+
+    /// False while the database is idle, so that it costs nothing.
+    pub fn wants_ticks(&self) -> bool {
+        let cx = &self.cx;
+        let role_is_settled = match &self.role {
+            Role::Active(active) => active.is_settled(cx),
+            Role::Passive(_) => true,
+            Role::Leaderless(_) | Role::Candidate(_) => false,
+        };
+        let is_idle = self.fetcher.is_idle(cx) && self.source.is_idle() && self.chores.is_idle();
+        cx.store.failure().is_none()
+            && (cx.store.wants_ticks() || cx.coordinator.has_work() || !role_is_settled || !is_idle)
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.cx.store
+    }
+
+    /// The epoch in which this copy takes clients' jobs, if it does.
+    pub fn serving(&self) -> Option<Epoch> {
+        match &self.role {
+            Role::Active(active) if active.is_serving(&self.cx) => Some(active.epoch()),
+            _ => None,
+        }
+        .filter(|_| self.cx.store.failure().is_none())
+    }
+
+    /// The copy that this one believes to be active, or about to be.
+    pub fn leader(&self) -> Option<NodeId> {
+        match &self.role {
+            Role::Passive(passive) => Some(passive.leader),
+            Role::Candidate(_) | Role::Active(_) => Some(self.cx.me),
+            Role::Leaderless(_) => None,
+        }
+    }
+
+    /// What a job has read may be told to a client only once a proof that was requested after the
+    /// client asked [`Replica::is_proven`], in the same epoch. A change needs none: its commit is one.
+    pub fn request_proof(&mut self) -> Option<Proof> {
+        match &mut self.role {
+            Role::Active(active) => Some(active.request_proof()),
+            _ => None,
+        }
+    }
+
+    pub fn is_proven(&self, proof: Proof) -> bool {
+        matches!(&self.role, Role::Active(active) if active.is_proven(proof))
+    }
+
+    pub fn new_job(&mut self) -> JobId {
+        self.cx.new_job()
+    }
+
+    /// See [`Store::read`].
+    pub fn read<T, E: JobError>(
+        &mut self,
+        job: JobId,
+        body: impl FnOnce(&mut dyn ReadPages) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.cx.store.read(job, body)
+    }
+
+    /// See [`Store::write`].
+    pub fn write<T, E: JobError>(
+        &mut self,
+        job: JobId,
+        body: impl FnOnce(&mut dyn WritePages) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.cx.store.write(job, body)
+    }
+
+    pub fn abandon(&mut self, job: JobId) {
+        self.cx.store.abandon(job);
+    }
+
+    pub fn status(&self) -> CopyStatus {
+        let (cx, store) = (&self.cx, &self.cx.store);
+        let mut status = CopyStatus {
+            role: RoleName::Activating,
+            epoch: cx.promised(),
+            caught_up: false,
+            seeding: store.is_seeding() || store.pending().len() > self.faulty.len() as u64,
+            log_end: store.end().position,
+            applied: store.applied().position,
+            pages_detected: self.pages_detected,
+            pages_repaired: self.pages_repaired,
+            pages_pending: store.pending().len(),
+            waiting: None,
+            disk_trouble: (!cx.disk_works()).then(|| {
+                (store.refused_write())
+                    .map_or("the disk does not answer".into(), ToString::to_string)
+            }),
+            passives: Vec::new(),
+        };
+        match &self.role {
+            Role::Leaderless(canvass) => {
+                (status.role, status.waiting) = (RoleName::Leaderless, canvass.waiting.clone());
+            }
+            Role::Passive(passive) => {
+                status.role = RoleName::Passive { of: passive.leader };
+                status.caught_up = passive.is_caught_up();
+                status.seeding |= passive.is_seeding();
+            }
+            Role::Candidate(candidate) => status.waiting = candidate.waiting.clone(),
+            Role::Active(active) => {
+                if active.is_serving(cx) {
+                    (status.role, status.caught_up) = (RoleName::Active, true);
+                    status.waiting = active.waiting(cx);
+                }
+                status.passives = active.passives(cx);
+            }
+        }
+        status
+    }
+}

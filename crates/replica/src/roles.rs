@@ -1,0 +1,243 @@
+//! Which role a copy has, and every way that it changes.
+//!
+//! ```text
+//! Leaderless --claims an epoch--> Candidate --opens it--> Active
+//!     any --a fence or greeting that it may obey--> Passive
+//!     any --its epoch is superseded, or its leader is gone--> Leaderless
+//! ```
+
+use std::time::Duration;
+
+use candor_store::{Epoch, Finding, ReadId, Record};
+
+use crate::active::Active;
+use crate::context::{Context, Reader};
+use crate::coordinator::Answer;
+use crate::failover::{Candidate, Canvass, Outcome};
+use crate::passive::Passive;
+use crate::{Assignment, Message, NodeId, Notice};
+
+/// After a failed activation, the other copies get this long to try.
+const UNWILLING_FOR: Duration = Duration::from_secs(2);
+
+pub(crate) enum Role {
+    Leaderless(Canvass),
+    Passive(Passive),
+    Candidate(Candidate),
+    Active(Active),
+}
+
+impl Role {
+    fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Self::Leaderless(_) => None,
+            Self::Passive(passive) => Some(passive.epoch),
+            Self::Candidate(candidate) => Some(candidate.claim.epoch),
+            Self::Active(active) => Some(active.epoch()),
+        }
+    }
+
+    fn change(&mut self, cx: &mut Context, next: Self, reason: &'static str) {
+        if let (Self::Candidate(_) | Self::Active(_), Some(epoch)) = (&self, self.epoch()) {
+            cx.notice(Notice::SteppedDown { epoch, reason });
+        }
+        cx.coordinator.withdraw();
+        cx.store.follow();
+        // A passive may be the next active, and then has to supply the third copy.
+        cx.store
+            .keep_in_memory_from(cx.store.end().position + u64::MAX);
+        *self = next;
+    }
+
+    fn resign(&mut self, cx: &mut Context, reason: &'static str) {
+        self.change(cx, Self::Leaderless(Canvass::new(cx)), reason);
+    }
+
+    fn give_up(&mut self, cx: &mut Context, reason: &'static str) {
+        cx.unwilling_until = cx.now + UNWILLING_FOR;
+        self.resign(cx, reason);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        match self {
+            Self::Leaderless(canvass) => canvass.advance(cx),
+            Self::Passive(passive) => passive.advance(cx),
+            Self::Candidate(candidate) => match candidate.advance(cx) {
+                Outcome::Working => {}
+                Outcome::Opened => {
+                    *self = Self::Active(Active::new(cx, candidate.claim.clone()));
+                    self.advance(cx);
+                }
+                Outcome::GaveUp(reason) => self.give_up(cx, reason),
+            },
+            Self::Active(active) => {
+                if !active.advance(cx) {
+                    self.give_up(cx, "it could not open and publish the epoch");
+                }
+            }
+        }
+    }
+
+    pub fn coordinator_answered(&mut self, cx: &mut Context, answer: Answer) {
+        match (answer, &mut *self) {
+            // An active must learn how its swap ended. A claim can simply be made again.
+            (Answer::Failed, Self::Active(_)) => {}
+            (Answer::Failed, _) => cx.coordinator.withdraw(),
+            (Answer::Swapped(assignment), Self::Active(active)) => {
+                cx.highest_version = cx.highest_version.max(assignment.version);
+                active.swapped(cx, assignment);
+            }
+            (Answer::Swapped(claim), _) if claim.epoch > cx.promised() => {
+                cx.highest_version = cx.highest_version.max(claim.version);
+                cx.promise(claim.epoch, cx.me);
+                cx.notice(Notice::Claimed(claim.epoch));
+                let candidate = Self::Candidate(Candidate::new(cx, claim));
+                self.change(cx, candidate, "it claimed a later one");
+            }
+            (Answer::Swapped(current) | Answer::Current(current), _) => self.observe(cx, &current),
+        }
+    }
+
+    fn observe(&mut self, cx: &mut Context, current: &Assignment) {
+        let (found, expected) = (current.version, cx.highest_version);
+        cx.highest_version = found.max(expected);
+        cx.promise(current.epoch, current.candidate);
+        let ours = match self {
+            Self::Candidate(candidate) => Some(&candidate.claim),
+            Self::Active(active) => Some(&active.assignment),
+            _ => None,
+        };
+        if let Some(ours) = ours.filter(|&ours| ours != current && current.epoch <= ours.epoch) {
+            cx.notice(Notice::CoordinatorWentBack { found, expected });
+            // A published active puts its own record back, unless another copy has the epoch now.
+            let is_rival = current.epoch == ours.epoch && current.candidate != cx.me;
+            if ours.serving().is_none() || is_rival || found > ours.version {
+                return self.resign(cx, "the coordinator no longer has its claim");
+            }
+        }
+        if self.epoch().is_some_and(|epoch| epoch < cx.promised()) {
+            self.resign(cx, "another copy has claimed a later epoch");
+        }
+    }
+
+    pub fn peer_changed(&mut self, cx: &mut Context, node: NodeId) {
+        match self {
+            Self::Leaderless(canvass) => {
+                canvass.forget(node);
+                canvass.announce_again();
+            }
+            Self::Passive(passive) if passive.leader == node && !cx.up.contains(&node) => {
+                self.resign(cx, "its leader is gone");
+            }
+            Self::Active(active) => active.greet(node),
+            _ => {}
+        }
+    }
+
+    /// Becomes `leader`'s passive in `epoch`, if no promise forbids it.
+    fn obey(&mut self, cx: &mut Context, leader: NodeId, epoch: Epoch) -> Option<&mut Passive> {
+        // A leader whose link is down would never be seen to go.
+        if !cx.up.contains(&leader) {
+            return None;
+        }
+        if !cx.promise(epoch, leader) {
+            let promised = cx.promised();
+            cx.send(leader, Message::Superseded { promised });
+            return None;
+        }
+        if !matches!(self, Self::Passive(passive) if passive.epoch == epoch) {
+            let passive = Self::Passive(Passive::new(leader, epoch));
+            self.change(cx, passive, "another copy has fenced it");
+        }
+        match self {
+            Self::Passive(passive) => Some(passive),
+            _ => None,
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+        let leads = matches!(self, Self::Candidate(_) | Self::Active(_));
+        let outdates = |promised: Epoch| leads && Some(promised) > self.epoch();
+        match message {
+            Message::Fence { epoch } => {
+                if self.obey(cx, from, epoch).is_some() {
+                    let standing = cx.standing();
+                    cx.send(from, Message::Fenced { epoch, standing });
+                }
+            }
+            Message::Lead { epoch } => drop(self.obey(cx, from, epoch).map(Passive::offer)),
+            Message::FetchLog { from: position } => drop(cx.read_log(Reader::Peer(from), position)),
+            Message::Superseded { promised } if outdates(promised) => {
+                cx.coordinator.refresh();
+                self.resign(cx, "another copy has promised a later epoch");
+            }
+            message => self.receive_in_role(cx, from, message),
+        }
+    }
+
+    fn receive_in_role(&mut self, cx: &mut Context, from: NodeId, message: Message) {
+        match (&mut *self, message) {
+            (Self::Active(active), message) => active.receive(cx, from, message),
+            (Self::Leaderless(canvass), Message::Leaderless(standing)) => {
+                canvass.heard(cx, from, standing);
+            }
+            (Self::Leaderless(canvass), Message::Closed) => canvass.forget(from),
+            (Self::Candidate(candidate), Message::Fenced { epoch, standing })
+                if epoch == candidate.claim.epoch =>
+            {
+                candidate.fenced(from, standing);
+            }
+            (Self::Candidate(candidate), Message::Log { from: at, records }) => {
+                candidate.fetched(from, at, cx.parse(records).collect());
+            }
+            (Self::Passive(passive), message) if passive.leader == from => match message {
+                Message::Resume { session, at } => passive.resume(cx, session, at),
+                Message::Append(append) => passive.append(cx, append),
+                Message::Seed {
+                    session,
+                    index,
+                    part,
+                } => passive.seed(cx, session, index, part),
+                Message::TakeOver { epoch } if epoch == passive.epoch => Canvass::take_over(cx),
+                // One from before it claimed this epoch says nothing about now.
+                Message::Leaderless(standing) if standing.promised < passive.epoch => {}
+                Message::Leaderless(_) | Message::Closed => {
+                    self.resign(cx, "its leader has stepped down");
+                    self.receive_in_role(cx, from, message);
+                }
+                _ => {}
+            },
+            (_, Message::Append(append)) => cx.send(
+                from,
+                Message::Lost {
+                    session: append.session,
+                },
+            ),
+            _ => {}
+        }
+    }
+
+    pub fn log_read(&mut self, cx: &mut Context, id: ReadId, read: Result<Vec<Record>, Finding>) {
+        let Some((reader, from)) = cx.log_reads.remove(&id) else {
+            return;
+        };
+        let records = read
+            .map_err(|finding| cx.notice(Notice::Finding(finding)))
+            .ok();
+        match (reader, self) {
+            (Reader::Peer(node), _) => {
+                let records = records
+                    .iter()
+                    .flatten()
+                    .map(|record| record.bytes().clone())
+                    .collect();
+                cx.send(node, Message::Log { from, records });
+            }
+            (Reader::Feed(node), Self::Active(active)) => active.log_read(cx, node, id, records),
+            (Reader::Candidate, Self::Candidate(candidate)) => {
+                candidate.fetched(cx.me, from, records.unwrap_or_default());
+            }
+            _ => {}
+        }
+    }
+}
