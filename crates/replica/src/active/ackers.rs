@@ -104,14 +104,8 @@ impl Active {
         let has_all =
             holding(cx.store.committed()).any(|(node, _)| listed.contains(node) && is_sound(node));
         let is_settling_in = cx.since(self.began) < super::SETTLING_IN;
-        let must_leave =
-            |node: &NodeId| !is_sound(node) && !(is_settling_in && cx.up.contains(node));
-        (has_all && listed.iter().any(must_leave)).then(|| {
-            listed
-                .iter()
-                .copied()
-                .filter(|node| !must_leave(node))
-                .collect()
-        })
+        let may_stay = |node: &NodeId| is_sound(node) || (is_settling_in && cx.up.contains(node));
+        (has_all && !listed.iter().all(may_stay))
+            .then(|| listed.iter().copied().filter(may_stay).collect())
     }
 }

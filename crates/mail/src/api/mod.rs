@@ -1,0 +1,11 @@
+//! Requests and replies. They travel between nodes, and each is bounded in size.
+
+mod address;
+mod reply;
+mod request;
+mod values;
+
+pub use address::*;
+pub use reply::*;
+pub use request::*;
+pub use values::*;

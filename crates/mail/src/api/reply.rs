@@ -1,0 +1,151 @@
+use bytes::Bytes;
+use candor_replica::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub answer: Answer,
+    /// Present if the request had a watch.
+    pub news: Option<News>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Account(Account),
+    Usage {
+        messages: u64,
+        bytes: u64,
+    },
+    Accounts(Vec<Address>),
+    Created(u32),
+    Folders(Vec<Folder>),
+    Folder(Folder),
+    Opened(Opened),
+    Marked {
+        unseen: UidSet,
+        deleted: UidSet,
+    },
+    /// If the reply is full, ask again for the UIDs from `next` on.
+    Messages {
+        messages: Vec<Message>,
+        next: Option<Uid>,
+    },
+    Content(Bytes),
+    Appended {
+        uid_validity: UidValidity,
+        uid: Uid,
+    },
+    /// The messages that really changed got `modseq`. `conflicts` changed after `unchanged_since`.
+    Stored {
+        modseq: ModSeq,
+        conflicts: UidSet,
+    },
+    /// The copies of `source` have adjacent UIDs, from `first` on.
+    Copied {
+        uid_validity: UidValidity,
+        source: UidSet,
+        first: Uid,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub password_hash: String,
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folder {
+    pub id: FolderId,
+    /// In UTF-8.
+    pub name: String,
+    pub uid_validity: UidValidity,
+    pub uid_next: Uid,
+    pub highest_modseq: ModSeq,
+    pub messages: u32,
+    pub unseen: u32,
+    pub deleted: u32,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opened {
+    pub folder: Folder,
+    pub uids: UidSet,
+    pub first_unseen: Option<Uid>,
+    /// Keywords that have been used in the folder. If there are very many, some are left out.
+    pub keywords: Vec<String>,
+    /// For asking what has happened since.
+    pub watch: Watch,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    pub uid: Uid,
+    pub modseq: ModSeq,
+    pub flags: Flags,
+    pub date: InternalDate,
+    pub bytes: u64,
+    /// Empty unless asked for.
+    pub structure: Bytes,
+    /// The start of the message, as far as was asked for.
+    pub content: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum News {
+    FolderGone,
+    Changes(Changes),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Every message that exists and has a UID of at least the watch's `uid_next`.
+    pub added: UidSet,
+    pub expunged: Expunged,
+    /// The present flags of older messages that have changed.
+    pub flags: Vec<(Uid, ModSeq, Flags)>,
+    /// False if there was too much to tell at once. Ask again with `watch`.
+    pub complete: bool,
+    pub watch: Watch,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Expunged {
+    /// May include UIDs that the session never knew.
+    These(UidSet),
+    /// The record of expunges does not go back that far. These are the messages that exist.
+    AllBut(UidSet),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Never reaches a session: the node tries elsewhere.
+    #[error("this copy is not the active one")]
+    NotActive { try_instead: Option<NodeId> },
+    #[error("the mailbox is not available just now; try again")]
+    Unavailable,
+    #[error("no such account")]
+    NoSuchAccount,
+    #[error("no such folder")]
+    NoSuchFolder,
+    #[error("the folder exists already")]
+    FolderExists,
+    #[error("the message has been expunged")]
+    NoSuchMessage,
+    #[error("the mailbox is over its quota")]
+    OverQuota,
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    OverLimit(String),
+}
+
+impl Refusal {
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::NotActive { .. } | Self::Unavailable)
+    }
+}

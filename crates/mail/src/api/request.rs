@@ -1,0 +1,157 @@
+use bytes::Bytes;
+use candor_replica::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// For requests about a whole database, any address of that database.
+    pub account: Address,
+    pub operation: Operation,
+    /// Asks for the news of one folder as well, as it is just after the operation.
+    pub watch: Option<Watch>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    Query(Query),
+    /// All or nothing, as any other request sees it, however many messages it touches.
+    Change(Change),
+}
+
+/// What a session already knows of its selected folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watch {
+    pub folder: FolderId,
+    pub uid_next: Uid,
+    /// It knows every change up to this one. Changes are ordered by MODSEQ, then by UID.
+    pub known: (ModSeq, Uid),
+}
+
+/// Each names the [`Answer`] that it gets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// `Done`. Useful with a watch.
+    Nothing,
+    /// `Account`. It reads nothing of the mailbox.
+    Account,
+    /// `Usage`.
+    Usage,
+    /// `Accounts`: the next few of the database, in order. None means the end.
+    Accounts { after: Option<Address> },
+    /// `Folders`: the next few by name, INBOX among them. None means the end.
+    Folders { after: Option<String> },
+    /// `Folder`.
+    Folder { name: String },
+    /// `Opened`.
+    Open { name: String },
+    /// `Marked`.
+    Marked { folder: FolderId },
+    /// `Messages`: the first of `uids` that exist and changed after `changed_since`, in order.
+    Messages {
+        folder: FolderId,
+        uids: UidSet,
+        changed_since: ModSeq,
+        with_structure: bool,
+        /// How much of the start of each message to include. At most [`PIECE_BYTES`] are.
+        content_bytes: u64,
+    },
+    /// `Content`: the bytes from `offset` on, at most [`PIECE_BYTES`]. None means the end.
+    Content {
+        folder: FolderId,
+        uid: Uid,
+        offset: u64,
+        length: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// `Created`, with the number that did not exist. The others are left as they are.
+    /// At most [`MAX_NEW_ACCOUNTS`], all of this database.
+    CreateAccounts(Vec<(Address, Account)>),
+    /// `Done`.
+    SetPassword { hash: String },
+    /// `Done`.
+    SetQuota { bytes: Option<u64> },
+    /// `Done`. Its mail goes too.
+    DeleteAccount,
+    /// `Done`. Missing parents are created too.
+    CreateFolder { name: String },
+    /// `Done`. One whole piece of a long message. Pieces go in order.
+    Upload {
+        upload: UploadId,
+        offset: u64,
+        piece: Bytes,
+    },
+    /// `Done`. An upload that is neither finished nor abandoned is reclaimed after an hour.
+    AbandonUpload { upload: UploadId },
+    /// `Appended`.
+    Append { folder: String, message: NewMessage },
+    /// `Stored`. UIDs that do not exist are passed over.
+    Store {
+        folder: FolderId,
+        uids: UidSet,
+        edit: FlagEdit,
+        flags: Flags,
+        unchanged_since: Option<ModSeq>,
+    },
+    /// `Copied`. UIDs that do not exist are passed over.
+    Copy {
+        folder: FolderId,
+        uids: UidSet,
+        to: String,
+        remove: bool,
+    },
+    /// `Done`. Removes the messages that are flagged deleted, or only those of them in `uids`.
+    Expunge {
+        folder: FolderId,
+        uids: Option<UidSet>,
+    },
+}
+
+pub const MAX_NEW_ACCOUNTS: usize = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FlagEdit {
+    Add,
+    Remove,
+    Replace,
+}
+
+/// The message is `prefix`, then what was uploaded, then `last_piece`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewMessage {
+    /// Trace headers. They are all that differs between the recipients of one message.
+    pub prefix: Bytes,
+    /// With the number of bytes uploaded.
+    pub uploaded: Option<(UploadId, u64)>,
+    pub last_piece: Bytes,
+    /// Envelope and MIME structure. It is stored and returned, but means nothing here.
+    pub structure: Bytes,
+    pub flags: Flags,
+    pub date: InternalDate,
+}
+
+/// A request on its way to a database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub id: CallId,
+    pub request: Request,
+}
+
+/// Lets a change be sent again after a failover, and still happen only once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallId {
+    pub origin: NodeId,
+    /// Random for each run of the origin's process.
+    pub run: u64,
+    /// Rises with each change that the run sends to this database. A retry keeps its number.
+    pub number: u64,
+    /// The origin has had its answer to every change below this number, or has given up on it.
+    /// So their receipts can go, and a late copy of one must not be applied.
+    pub settled_below: u64,
+    /// An earlier copy of the call may still be on its way.
+    pub is_retry: bool,
+}

@@ -1,0 +1,363 @@
+//! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
+//! is committed, anything else until this copy is proven to be still the active.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use candor_replica::{Action, Input, Proof, Replica};
+use candor_store::{Epoch, Interrupt, JobId, Position};
+use candor_tree::Progress;
+
+use crate::model::{self, Stop};
+use crate::{Answer, Call, Change, Operation, Refusal, Reply};
+
+const MAX_CALLS: usize = 8192;
+const MAX_CALL_BYTES: usize = 64 << 20;
+/// A call that gets no further for this long is told to try again.
+const PATIENCE: Duration = Duration::from_secs(10);
+const TIDY_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    /// Never goes back.
+    pub monotonic: Duration,
+    /// Used only to age forgotten uploads, and to seed UIDVALIDITY.
+    pub unix_seconds: u64,
+}
+
+/// Chosen by the caller, to match a call with its one reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Debug)]
+pub enum Output {
+    /// Never `Action::Ready`.
+    Action(Action),
+    Reply(Ticket, Result<Reply, Refusal>),
+    /// A mailbox's pages are sound, yet contradict each other. That is a bug, to be reported.
+    Broken(String),
+}
+
+struct Job {
+    ticket: Ticket,
+    call: Call,
+    stage: Stage,
+    proof: Option<Proof>,
+    progressed: Duration,
+    bytes: usize,
+}
+
+enum Stage {
+    Run,
+    /// Finishes the mailbox's long change first, whoever began it.
+    Resume,
+    RecordRefusal(Refusal),
+    Answered(Box<Result<Reply, Refusal>>),
+}
+
+/// One copy of one mail database. Drive it as a [`Replica`].
+pub struct Database {
+    replica: Replica,
+    /// The epoch in which `jobs` were taken.
+    epoch: Option<Epoch>,
+    jobs: BTreeMap<JobId, Job>,
+    bytes: usize,
+    ready: VecDeque<JobId>,
+    awaiting_commit: VecDeque<(Position, JobId)>,
+    awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
+    tidy: Tidy,
+    outputs: VecDeque<Output>,
+}
+
+#[derive(Default)]
+struct Tidy {
+    wanted: bool,
+    job: Option<JobId>,
+    started: Duration,
+}
+
+impl Database {
+    pub fn new(replica: Replica) -> Self {
+        Self {
+            replica,
+            epoch: None,
+            jobs: BTreeMap::new(),
+            bytes: 0,
+            ready: VecDeque::new(),
+            awaiting_commit: VecDeque::new(),
+            awaiting_proof: BTreeMap::new(),
+            tidy: Tidy::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn wants_ticks(&self) -> bool {
+        self.replica.wants_ticks() || !self.jobs.is_empty() || self.tidy.wanted
+    }
+
+    pub fn handle(&mut self, now: Clock, input: Input) {
+        let is_tick = matches!(input, Input::Tick);
+        self.replica.handle(now.monotonic, input);
+        self.follow_role();
+        if is_tick {
+            self.tick(now.monotonic);
+        }
+    }
+
+    pub fn submit(&mut self, now: Clock, ticket: Ticket, call: Call) {
+        if self.epoch.is_none() {
+            return self
+                .outputs
+                .push_back(Output::Reply(ticket, Err(self.not_active())));
+        }
+        if self.jobs.len() >= MAX_CALLS || self.bytes >= MAX_CALL_BYTES {
+            return self
+                .outputs
+                .push_back(Output::Reply(ticket, Err(Refusal::Unavailable)));
+        }
+        // Asked for now, the proof travels while the pages are read.
+        let (proof, bytes) = match &call.request.operation {
+            Operation::Query(_) => (self.replica.request_proof(), 0),
+            Operation::Change(change) => (None, change_bytes(change)),
+        };
+        let id = self.replica.new_job();
+        let job = Job {
+            ticket,
+            call,
+            stage: Stage::Run,
+            proof,
+            progressed: now.monotonic,
+            bytes,
+        };
+        self.bytes += bytes;
+        self.jobs.insert(id, job);
+        self.ready.push_back(id);
+    }
+
+    pub fn poll(&mut self, now: Clock) -> Option<Output> {
+        loop {
+            // All that is ready runs first, so that it shares one write and one message.
+            while let Some(id) = self.ready.pop_front() {
+                self.run(id, now);
+            }
+            if let Some(output) = self.outputs.pop_front() {
+                return Some(output);
+            }
+            let action = self.replica.poll(now.monotonic);
+            self.follow_role();
+            self.release();
+            match action {
+                Some(Action::Ready(id)) => self.ready.push_back(id),
+                Some(action) => return Some(Output::Action(action)),
+                None if self.ready.is_empty() && self.outputs.is_empty() => return None,
+                None => {}
+            }
+        }
+    }
+
+    fn not_active(&self) -> Refusal {
+        Refusal::NotActive {
+            try_instead: self.replica.leader(),
+        }
+    }
+
+    /// A change that was not committed in its epoch may yet be, in the next. Its sender asks again
+    /// under the same id, and finds out.
+    fn follow_role(&mut self) {
+        let serving = self.replica.serving();
+        if serving == self.epoch {
+            return;
+        }
+        self.epoch = serving;
+        while let Some((&id, _)) = self.jobs.first_key_value() {
+            self.finish(id, Err(self.not_active()));
+        }
+        self.ready.clear();
+        self.awaiting_commit.clear();
+        self.awaiting_proof.clear();
+        self.end_tidy();
+        self.tidy.wanted = serving.is_some();
+    }
+
+    fn tick(&mut self, now: Duration) {
+        let stuck = self
+            .jobs
+            .iter()
+            .filter(|(_, job)| now > job.progressed + PATIENCE);
+        for id in stuck.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.finish(id, Err(Refusal::Unavailable));
+        }
+        if self.awaiting_proof.len() > MAX_CALLS {
+            self.awaiting_proof
+                .retain(|_, ids| ids.iter().any(|id| self.jobs.contains_key(id)));
+        }
+        if self.awaiting_commit.len() > 2 * MAX_CALLS {
+            let is_live = |id: &JobId| self.jobs.contains_key(id) || self.tidy.job == Some(*id);
+            self.awaiting_commit.retain(|(_, id)| is_live(id));
+        }
+        if self.tidy.wanted && self.tidy.job.is_none() && now >= self.tidy.started + TIDY_EVERY {
+            let id = self.replica.new_job();
+            self.tidy = Tidy {
+                wanted: false,
+                job: Some(id),
+                started: now,
+            };
+            self.ready.push_back(id);
+        }
+    }
+
+    fn finish(&mut self, id: JobId, result: Result<Reply, Refusal>) {
+        if let Some(job) = self.jobs.remove(&id) {
+            self.bytes -= job.bytes;
+            self.replica.abandon(id);
+            self.outputs.push_back(Output::Reply(job.ticket, result));
+        }
+    }
+
+    fn release(&mut self) {
+        let applied = self.replica.store().applied().position;
+        while let Some((_, id)) = self
+            .awaiting_commit
+            .pop_front_if(|(end, _)| *end <= applied)
+        {
+            self.ready.push_back(id);
+        }
+        while let Some(first) = self.awaiting_proof.first_entry()
+            && self.replica.is_proven(*first.key())
+        {
+            self.ready.extend(first.remove());
+        }
+    }
+
+    fn log_end(&self) -> Position {
+        self.replica.store().end().position
+    }
+
+    fn run(&mut self, id: JobId, now: Clock) {
+        if self.tidy.job == Some(id) {
+            return self.run_tidy(id, now);
+        }
+        let end = self.log_end();
+        let Some(job) = self.jobs.get_mut(&id) else {
+            return;
+        };
+        let (call, replica) = (&job.call, &mut self.replica);
+        let mut wrote = true;
+        let next = match (&job.stage, &call.request.operation) {
+            (Stage::Answered(_), _) => return self.answer(id),
+            (Stage::Run, Operation::Query(query)) => {
+                wrote = false;
+                let reply = replica.read(id, |pages| model::query(pages, &call.request, query));
+                reply.map(|reply| Stage::Answered(Ok(reply).into()))
+            }
+            (Stage::Run, Operation::Change(change)) => replica
+                .write(id, |pages| {
+                    model::change(pages, call, change, now.unix_seconds)
+                })
+                .map(|reply| {
+                    reply.map_or(Stage::Resume, |reply| Stage::Answered(Ok(reply).into()))
+                }),
+            (Stage::Resume, _) => replica
+                .write(id, |pages| model::resume(pages, &call.request.account))
+                .map(|progress| match progress {
+                    Progress::More => Stage::Resume,
+                    Progress::Done => Stage::Run,
+                }),
+            // Run again afterwards: the receipt gives the answer, and another copy may have won.
+            (Stage::RecordRefusal(refusal), _) => replica
+                .write(id, |pages| model::refuse(pages, call, refusal))
+                .map(|()| Stage::Run),
+        };
+        let must_record = wrote && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
+        job.stage = match next {
+            Ok(stage) => stage,
+            Err(Stop::Interrupted(Interrupt::Wait | Interrupt::Damaged(_))) => return,
+            Err(Stop::Unfinished) => Stage::Resume,
+            Err(Stop::Refused(refusal)) if must_record && !refusal.is_temporary() => {
+                job.call.id.is_retry = false;
+                Stage::RecordRefusal(refusal)
+            }
+            Err(Stop::Refused(refusal)) => Stage::Answered(Err(refusal).into()),
+            Err(Stop::Interrupted(Interrupt::Unavailable)) => {
+                return self.finish(id, Err(Refusal::Unavailable));
+            }
+            Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
+                let problem = format!("{}: {stop}", job.call.request.account);
+                self.outputs.push_back(Output::Broken(problem));
+                return self.finish(id, Err(Refusal::Unavailable));
+            }
+        };
+        job.progressed = now.monotonic;
+        let new_end = self.replica.store().end().position;
+        self.tidy.wanted |= new_end > end;
+        if let Stage::Answered(result) = &job.stage {
+            let bytes = (**result).as_ref().map_or(0, reply_bytes);
+            (job.bytes, self.bytes) = (job.bytes + bytes, self.bytes + bytes);
+            // A change that wrote nothing has no commit of its own to prove this copy active.
+            if new_end == end && job.proof.is_none() {
+                job.proof = self.replica.request_proof();
+            }
+        }
+        if wrote {
+            self.awaiting_commit.push_back((new_end, id));
+        } else {
+            self.ready.push_back(id);
+        }
+    }
+
+    fn answer(&mut self, id: JobId) {
+        let Some(job) = self.jobs.get_mut(&id) else {
+            return;
+        };
+        if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
+            return self.awaiting_proof.entry(proof).or_default().push(id);
+        }
+        if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
+            self.finish(id, *result);
+        }
+    }
+
+    fn run_tidy(&mut self, id: JobId, now: Clock) {
+        match self
+            .replica
+            .write(id, |pages| model::tidy(pages, now.unix_seconds))
+        {
+            Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
+            Err(Stop::Interrupted(Interrupt::Wait | Interrupt::Damaged(_))) => {}
+            Ok(Progress::Done) | Err(Stop::Interrupted(Interrupt::Unavailable)) => self.end_tidy(),
+            Err(stop) => {
+                self.outputs
+                    .push_back(Output::Broken(format!("freeing space: {stop}")));
+                self.end_tidy();
+            }
+        }
+    }
+
+    fn end_tidy(&mut self) {
+        if let Some(id) = self.tidy.job.take() {
+            self.replica.abandon(id);
+        }
+    }
+}
+
+fn change_bytes(change: &Change) -> usize {
+    match change {
+        Change::Upload { piece, .. } => piece.len(),
+        Change::Append { message, .. } => message.last_piece.len() + message.structure.len(),
+        _ => 0,
+    }
+}
+
+fn reply_bytes(reply: &Reply) -> usize {
+    match &reply.answer {
+        Answer::Content(content) => content.len(),
+        Answer::Messages { messages, .. } => (messages.iter())
+            .map(|message| size_of_val(message) + message.structure.len() + message.content.len())
+            .sum(),
+        _ => 0,
+    }
+}

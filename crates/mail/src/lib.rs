@@ -1,0 +1,11 @@
+//! Accounts, folders and messages on replicated pages.
+//!
+//! `api` is what a session may ask, `model` answers it as jobs over pages, and [`Database`] runs
+//! those jobs on a replica. This crate knows no wire protocol, and never looks inside a message.
+
+mod api;
+mod database;
+mod model;
+
+pub use api::*;
+pub use database::{Clock, Database, Output, Ticket};

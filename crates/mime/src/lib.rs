@@ -1,0 +1,1 @@
+//! The structure of a message, found once as it streams in.

@@ -1,0 +1,6 @@
+//! LMTP and IMAP sessions. They run on the node that holds the client's connection, and know
+//! nothing of databases, copies or failover: a [`MailService`] hides all that.
+
+mod service;
+
+pub use service::{Login, MailService};
