@@ -1,0 +1,88 @@
+//! The peer port: authenticates each caller, and hands the connection to that peer's task.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_replica::NodeId;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::handshake::{self, Caller, HandshakeError, Identity};
+use super::throttle::FailureLog;
+
+const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
+/// Handshakes that may be pending, beyond those of every peer dialling at once.
+const SPARE_HANDSHAKES: usize = 128;
+/// Accepting fails when descriptors run out, and would fail again at once.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+
+pub struct Arrival {
+    pub caller: Caller,
+    pub stream: TcpStream,
+}
+
+type Inboxes = BTreeMap<NodeId, mpsc::Sender<Arrival>>;
+
+struct Port {
+    identity: Arc<Identity>,
+    inboxes: Inboxes,
+    failures: Mutex<FailureLog>,
+}
+
+pub async fn serve(listener: TcpListener, identity: Arc<Identity>, inboxes: Inboxes) {
+    let max_pending = SPARE_HANDSHAKES + 3 * inboxes.len();
+    let port = Arc::new(Port {
+        identity,
+        inboxes,
+        failures: Mutex::default(),
+    });
+    let mut pending = VecDeque::<JoinHandle<()>>::new();
+    loop {
+        let (stream, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                port.failures.lock().report("a caller", &error.into());
+                sleep(PAUSE_AFTER_ERROR).await;
+                continue;
+            }
+        };
+        pending.retain(|task| !task.is_finished());
+        // Drop the oldest, not the newest: otherwise silent strangers could lock the peers out.
+        if pending.len() >= max_pending
+            && let Some(oldest) = pending.pop_front()
+        {
+            oldest.abort();
+        }
+        let port = port.clone();
+        pending.push_back(tokio::spawn(async move {
+            if let Err(error) = in_time(port.admit(stream)).await {
+                port.failures.lock().report(address, &error);
+            }
+        }));
+    }
+}
+
+impl Port {
+    async fn admit(&self, mut stream: TcpStream) -> Result<(), HandshakeError> {
+        stream.set_nodelay(true)?;
+        let is_peer = |node| self.inboxes.contains_key(&node);
+        let caller = handshake::accept(&mut stream, &self.identity, is_peer).await?;
+        // This fails only as the runtime shuts down.
+        let _ = self.inboxes[&caller.node]
+            .send(Arrival { caller, stream })
+            .await;
+        Ok(())
+    }
+}
+
+pub async fn in_time<T>(
+    handshake: impl Future<Output = Result<T, HandshakeError>>,
+) -> Result<T, HandshakeError> {
+    let outcome = timeout(HANDSHAKE_TIME, handshake).await;
+    outcome.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no handshake in time"))?
+}

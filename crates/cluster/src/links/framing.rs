@@ -1,0 +1,124 @@
+//! Frames on a byte stream: a little-endian `u32` length, then that many bytes.
+//! The length `u32::MAX`, with nothing after it, is a heartbeat.
+
+use std::io::{self, IoSlice};
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
+const HEADER_BYTES: usize = 4;
+const HEARTBEAT: u32 = u32::MAX;
+const IDLE_BUFFER_BYTES: usize = 2 << 10;
+const BUSY_BUFFER_BYTES: usize = 256 << 10;
+
+pub struct FrameReader<R> {
+    stream: R,
+    buffer: BytesMut,
+    /// The size of the next buffer. It grows while reads fill the buffer.
+    buffer_bytes: usize,
+    /// What the unfinished frame in `buffer` still lacks.
+    missing_bytes: usize,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(stream: R) -> Self {
+        Self {
+            stream,
+            buffer: BytesMut::new(),
+            buffer_bytes: IDLE_BUFFER_BYTES,
+            missing_bytes: 0,
+        }
+    }
+
+    /// Reads once, and appends the frames that are now whole, if any. Cancelling loses nothing.
+    pub async fn read(&mut self, frames: &mut Vec<Bytes>) -> io::Result<()> {
+        let room = self.make_room();
+        match self.stream.read_buf(&mut self.buffer).await? {
+            0 => Err(io::Error::new(
+                io::ErrorKind::UnexpectedEof,
+                "closed by the other end",
+            )),
+            count => {
+                if count == room {
+                    self.buffer_bytes = (self.buffer_bytes * 2).min(BUSY_BUFFER_BYTES);
+                }
+                self.split_frames(frames)
+            }
+        }
+    }
+
+    /// Makes room for the whole of an unfinished frame, so that its start moves once at most.
+    fn make_room(&mut self) -> usize {
+        let needed = match self.missing_bytes {
+            0 => self.buffer_bytes / 4,
+            missing => missing,
+        };
+        if self.buffer.capacity() - self.buffer.len() < needed {
+            let room = needed.max(self.buffer_bytes);
+            let mut next = BytesMut::with_capacity(self.buffer.len() + room);
+            next.extend_from_slice(&self.buffer);
+            self.buffer = next;
+        }
+        self.buffer.capacity() - self.buffer.len()
+    }
+
+    fn split_frames(&mut self, frames: &mut Vec<Bytes>) -> io::Result<()> {
+        self.missing_bytes = 0;
+        while let Some(&header) = self.buffer.first_chunk() {
+            let length = u32::from_le_bytes(header);
+            if length == HEARTBEAT {
+                self.buffer.advance(HEADER_BYTES);
+                if self.buffer.is_empty() && self.buffer_bytes > IDLE_BUFFER_BYTES {
+                    // The sender has gone idle.
+                    self.buffer = BytesMut::new();
+                    self.buffer_bytes = IDLE_BUFFER_BYTES;
+                }
+                continue;
+            }
+            let length = length as usize;
+            if length > MAX_FRAME_BYTES {
+                let reason = format!("a frame of {length} bytes is over the limit");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+            }
+            self.missing_bytes = (HEADER_BYTES + length).saturating_sub(self.buffer.len());
+            if self.missing_bytes > 0 {
+                break;
+            }
+            self.buffer.advance(HEADER_BYTES);
+            frames.push(self.buffer.split_to(length).freeze());
+        }
+        Ok(())
+    }
+}
+
+/// Writes frames of at most [`MAX_FRAME_BYTES`] each, in as few calls as the stream allows.
+pub async fn write_frames(
+    stream: &mut (impl AsyncWrite + Unpin),
+    frames: &[Bytes],
+) -> io::Result<()> {
+    let header = |frame: &Bytes| {
+        assert!(
+            frame.len() <= MAX_FRAME_BYTES,
+            "the sender checks a frame's size"
+        );
+        (frame.len() as u32).to_le_bytes()
+    };
+    let headers: Vec<_> = frames.iter().map(header).collect();
+    let mut slices: Vec<_> = std::iter::zip(&headers, frames)
+        .flat_map(|(header, frame)| [IoSlice::new(header), IoSlice::new(frame)])
+        .collect();
+    let mut unwritten = &mut slices[..];
+    while !unwritten.is_empty() {
+        match stream.write_vectored(unwritten).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            count => IoSlice::advance_slices(&mut unwritten, count),
+        }
+    }
+    stream.flush().await
+}
+
+pub async fn write_heartbeat(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    stream.write_all(&HEARTBEAT.to_le_bytes()).await?;
+    stream.flush().await
+}

@@ -1,0 +1,234 @@
+//! Mutual proof that both ends of a connection hold the cluster's secret.
+//!
+//! ```text
+//! dialler  -> hello    with a fresh nonce
+//! acceptor -> hello    with a fresh nonce
+//! dialler  -> proof    keyed BLAKE3 of its role and both hellos
+//! acceptor -> proof    likewise; zeros if the dialler's was wrong
+//! ```
+//!
+//! The acceptor proves last, so that a stranger who connects gets nothing to test guesses against.
+//! The bytes that follow the handshake are neither encrypted nor signed. Callers bound the time.
+
+use std::{fmt, io};
+
+use candor_replica::NodeId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+const MAGIC: [u8; 8] = *b"candorlk";
+const VERSION: u16 = 1;
+
+/// The key that every node of a cluster holds.
+#[derive(Clone)]
+pub struct Secret(pub [u8; 32]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// Tells one run of a node's process from the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunId(u64);
+
+impl RunId {
+    pub fn fresh() -> Self {
+        Self(u64::from_le_bytes(random()))
+    }
+}
+
+pub struct Identity {
+    pub node: NodeId,
+    pub run: RunId,
+    pub secret: Secret,
+    pub fingerprint: [u8; 32],
+}
+
+/// What a connection is for. The handshake vouches for it, and leaves its meaning to the caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Purpose {
+    pub channel: u8,
+    pub attempt: u64,
+}
+
+/// An authenticated dialler.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub node: NodeId,
+    pub run: RunId,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HandshakeError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the other end is not a Candor node's peer port; check the addresses")]
+    NotCandor,
+    #[error("the other end speaks link version {0} and this node {VERSION}; run matching releases")]
+    Version(u16),
+    #[error("wrong node: node {meant} was dialled and node {found} answered; check the addresses")]
+    WrongNode { meant: NodeId, found: NodeId },
+    #[error("the caller says it is node {0}, which is no peer of this node; check the layout")]
+    UnknownNode(NodeId),
+    #[error(
+        "wrong fingerprint: node {0} has another cluster id or layout; give all nodes the same"
+    )]
+    Fingerprint(NodeId),
+    #[error("wrong secret: node {0} holds another cluster secret; give all nodes the same")]
+    Secret(NodeId),
+}
+
+/// Every version must keep this size, and the first two fields, so that a mismatch can be named.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Hello {
+    magic: [u8; 8],
+    version: U16,
+    from: U32,
+    to: U32,
+    run: U64,
+    channel: u8,
+    attempt: U64,
+    fingerprint: [u8; 32],
+    nonce: [u8; 32],
+}
+
+impl Hello {
+    fn new(me: &Identity, to: NodeId, purpose: Purpose) -> Self {
+        Self {
+            magic: MAGIC,
+            version: VERSION.into(),
+            from: me.node.0.into(),
+            to: to.0.into(),
+            run: me.run.0.into(),
+            channel: purpose.channel,
+            attempt: purpose.attempt.into(),
+            fingerprint: me.fingerprint,
+            nonce: random(),
+        }
+    }
+
+    async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, HandshakeError> {
+        let mut hello = Self::new_zeroed();
+        let (magic, rest) = hello.as_mut_bytes().split_at_mut(MAGIC.len());
+        stream.read_exact(magic).await?;
+        if *magic != MAGIC {
+            return Err(HandshakeError::NotCandor);
+        }
+        stream.read_exact(rest).await?;
+        Ok(hello)
+    }
+
+    fn sender(&self) -> Caller {
+        Caller {
+            node: NodeId(self.from.get()),
+            run: RunId(self.run.get()),
+            purpose: Purpose {
+                channel: self.channel,
+                attempt: self.attempt.get(),
+            },
+        }
+    }
+
+    /// Compares the other end's hello with our own.
+    fn check(&self, own: &Hello) -> Result<(), HandshakeError> {
+        if self.version != own.version {
+            return Err(HandshakeError::Version(self.version.get()));
+        }
+        for (meant, found) in [(own.to, self.from), (self.to, own.from)] {
+            if meant != found {
+                let (meant, found) = (NodeId(meant.get()), NodeId(found.get()));
+                return Err(HandshakeError::WrongNode { meant, found });
+            }
+        }
+        if self.fingerprint != own.fingerprint {
+            return Err(HandshakeError::Fingerprint(self.sender().node));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    Dialler,
+    Acceptor,
+}
+
+/// A `blake3::Hash` compares in constant time.
+fn proof(secret: &Secret, role: Role, call: &Hello, answer: &Hello) -> blake3::Hash {
+    blake3::Hasher::new_keyed(&secret.0)
+        .update(&[role as u8])
+        .update(call.as_bytes())
+        .update(answer.as_bytes())
+        .finalize()
+}
+
+/// Authenticates a connection that we opened to node `to`, and returns which run of it answered.
+pub async fn dial(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    me: &Identity,
+    to: NodeId,
+    purpose: Purpose,
+) -> Result<RunId, HandshakeError> {
+    let call = Hello::new(me, to, purpose);
+    send(stream, call.as_bytes()).await?;
+    let answer = Hello::read(stream).await?;
+    answer.check(&call)?;
+    send(
+        stream,
+        proof(&me.secret, Role::Dialler, &call, &answer).as_bytes(),
+    )
+    .await?;
+    if read_proof(stream).await? != proof(&me.secret, Role::Acceptor, &call, &answer) {
+        return Err(HandshakeError::Secret(to));
+    }
+    Ok(answer.sender().run)
+}
+
+/// Authenticates a connection that was opened to us, by a node for which `is_peer` holds.
+pub async fn accept(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    me: &Identity,
+    is_peer: impl FnOnce(NodeId) -> bool,
+) -> Result<Caller, HandshakeError> {
+    let call = Hello::read(stream).await?;
+    let caller = call.sender();
+    // Answer before checking, so that the other end can name a mismatch too.
+    let answer = Hello::new(me, caller.node, caller.purpose);
+    send(stream, answer.as_bytes()).await?;
+    call.check(&answer)?;
+    if !is_peer(caller.node) {
+        return Err(HandshakeError::UnknownNode(caller.node));
+    }
+    if read_proof(stream).await? != proof(&me.secret, Role::Dialler, &call, &answer) {
+        send(stream, &[0; blake3::OUT_LEN]).await?;
+        return Err(HandshakeError::Secret(caller.node));
+    }
+    send(
+        stream,
+        proof(&me.secret, Role::Acceptor, &call, &answer).as_bytes(),
+    )
+    .await?;
+    Ok(caller)
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+async fn read_proof(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<blake3::Hash> {
+    let mut bytes = [0; blake3::OUT_LEN];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes.into())
+}
+
+fn random<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).expect("the operating system supplies random bytes");
+    bytes
+}

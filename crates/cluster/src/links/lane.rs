@@ -1,0 +1,106 @@
+//! One connection of a link: its reader, its writer and its heartbeats.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, timeout};
+
+use super::framing::{FrameReader, write_frames, write_heartbeat};
+use super::queue::FrameReceiver;
+
+/// Each lane has its own TCP connection, so none queues behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Log,
+    Calls,
+    Bulk,
+}
+
+impl Lane {
+    pub const ALL: [Lane; 3] = [Lane::Log, Lane::Calls, Lane::Bulk];
+
+    /// The log lane watches the peer. The others need only notice the loss of their own connection.
+    fn heartbeat_interval(self) -> Duration {
+        match self {
+            Lane::Log => Duration::from_millis(200),
+            Lane::Calls | Lane::Bulk => Duration::from_secs(3),
+        }
+    }
+
+    fn silence_limit(self) -> Duration {
+        match self {
+            Lane::Log => Duration::from_secs(1),
+            Lane::Calls | Lane::Bulk => Duration::from_secs(10),
+        }
+    }
+}
+
+/// A timer can fire before the runtime has polled the sockets, so silence gets a second look.
+const SECOND_LOOK: Duration = Duration::from_millis(30);
+/// A wait that ends this much too late shows that this node was not running.
+const OVERSLEPT: Duration = Duration::from_millis(100);
+/// What stalled this node may have stalled the peer too: allow it time for a heartbeat.
+const LOOK_AFTER_STALL: Duration = Duration::from_millis(300);
+/// Even a node that is always starved must give up on a dead peer.
+const MAX_LOOKS: usize = 5;
+
+/// Delivers frames until the connection fails or falls silent.
+pub async fn read_lane(
+    stream: impl AsyncRead + Unpin,
+    lane: Lane,
+    deliver: impl Fn(&mut Vec<Bytes>),
+) -> io::Result<()> {
+    let mut reader = FrameReader::new(stream);
+    let mut frames = Vec::new();
+    loop {
+        unless_silent(lane.silence_limit(), reader.read(&mut frames)).await?;
+        if frames.is_empty() {
+            frames.shrink_to(16);
+        } else {
+            deliver(&mut frames);
+            frames.clear();
+        }
+    }
+}
+
+async fn unless_silent(
+    limit: Duration,
+    read: impl Future<Output = io::Result<()>>,
+) -> io::Result<()> {
+    let mut read = std::pin::pin!(read);
+    let mut wait = limit;
+    for look in 0..MAX_LOOKS {
+        let started = Instant::now();
+        if let Ok(result) = timeout(wait, &mut read).await {
+            return result;
+        }
+        wait = if started.elapsed() > wait + OVERSLEPT {
+            LOOK_AFTER_STALL
+        } else if look == 0 {
+            SECOND_LOOK
+        } else {
+            break;
+        };
+    }
+    Err(io::Error::new(
+        io::ErrorKind::TimedOut,
+        format!("silent for {limit:?}"),
+    ))
+}
+
+/// Writes queued frames, and heartbeats when there are none, until the connection fails.
+pub async fn write_lane(
+    mut stream: impl AsyncWrite + Unpin,
+    lane: Lane,
+    mut queue: FrameReceiver,
+) -> io::Result<()> {
+    loop {
+        match timeout(lane.heartbeat_interval(), queue.next_batch()).await {
+            Ok(Some(frames)) => write_frames(&mut stream, frames).await?,
+            Ok(None) => return Ok(()),
+            Err(_idle) => write_heartbeat(&mut stream).await?,
+        }
+    }
+}

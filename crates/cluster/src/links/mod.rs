@@ -1,0 +1,135 @@
+//! Authenticated TCP links between pairs of nodes, shared by all databases.
+//!
+//! A link is three connections, one for each [`Lane`], that live and die together. Of each pair,
+//! the node with the lower id dials. One task for each peer (`peer.rs`) owns that link's state.
+
+mod accept;
+pub(crate) mod framing;
+pub(crate) mod handshake;
+mod lane;
+mod peer;
+mod queue;
+mod throttle;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use candor_replica::NodeId;
+use parking_lot::RwLock;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+pub use framing::MAX_FRAME_BYTES;
+pub use handshake::Secret;
+use handshake::{Identity, RunId};
+pub use lane::Lane;
+use peer::PeerTask;
+use queue::FrameSender;
+
+/// Authenticated connections that may wait for one peer's task.
+const WAITING_CONNECTIONS: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct LinkSettings {
+    pub me: NodeId,
+    /// Each peer's `host:port`, resolved at each dial. An entry for `me` is ignored.
+    pub peers: BTreeMap<NodeId, String>,
+    pub secret: Secret,
+    /// A hash of the cluster's id and layout. Nodes that disagree on it refuse each other.
+    pub fingerprint: [u8; 32],
+}
+
+/// Hears what happens on the links. Calls come from tokio tasks, and must not block for long.
+///
+/// For one peer, `up` and `down` alternate, starting with `up`, and overlap no other call about
+/// that peer. Frames come only between them, and only from that link. Different lanes may call
+/// `frames` at the same time.
+pub trait LinkHandler: Send + Sync + 'static {
+    /// [`Links::send`] already works during this call.
+    fn up(&self, node: NodeId);
+    /// Frames that were sent on the link may or may not have arrived. None is sent again.
+    fn down(&self, node: NodeId);
+    /// All the whole frames that one read brought, in order. What is left in `frames` is dropped.
+    /// They share a read buffer, so copy a small frame that is to be kept for long.
+    fn frames(&self, node: NodeId, lane: Lane, frames: &mut Vec<Bytes>);
+}
+
+/// This node's links to all its peers.
+#[derive(Clone)]
+pub struct Links {
+    identity: Arc<Identity>,
+    peers: Arc<BTreeMap<NodeId, Arc<Peer>>>,
+}
+
+struct Peer {
+    node: NodeId,
+    address: String,
+    /// The current link's queues, by lane. Each link has its own, so no frame outlives its link.
+    queues: RwLock<Option<[FrameSender; 3]>>,
+}
+
+impl Links {
+    pub fn new(settings: LinkSettings) -> Links {
+        let others = settings
+            .peers
+            .into_iter()
+            .filter(|(node, _)| *node != settings.me);
+        let peers = others.map(|(node, address)| {
+            let queues = RwLock::new(None);
+            (
+                node,
+                Arc::new(Peer {
+                    node,
+                    address,
+                    queues,
+                }),
+            )
+        });
+        Links {
+            peers: Arc::new(peers.collect()),
+            identity: Arc::new(Identity {
+                node: settings.me,
+                run: RunId::fresh(),
+                secret: settings.secret,
+                fingerprint: settings.fingerprint,
+            }),
+        }
+    }
+
+    /// Starts to accept and to dial. Call it once, inside the tokio runtime that is to carry the
+    /// links; they last as long as it does.
+    pub fn start(&self, listener: TcpListener, handler: Arc<dyn LinkHandler>) {
+        let mut inboxes = BTreeMap::new();
+        for (&node, peer) in self.peers.iter() {
+            let (inbox, arrivals) = mpsc::channel(WAITING_CONNECTIONS);
+            inboxes.insert(node, inbox);
+            let task = PeerTask {
+                identity: self.identity.clone(),
+                peer: peer.clone(),
+                handler: handler.clone(),
+            };
+            tokio::spawn(task.run(arrivals));
+        }
+        tokio::spawn(accept::serve(listener, self.identity.clone(), inboxes));
+    }
+
+    /// Queues a frame, from any thread, without waiting.
+    ///
+    /// `false` means that it was dropped: the link is down, the lane's queue is full, or the frame
+    /// is over [`MAX_FRAME_BYTES`]. The last two leave the link up, so later frames may arrive.
+    pub fn send(&self, to: NodeId, lane: Lane, frame: Bytes) -> bool {
+        self.peers.get(&to).is_some_and(|peer| {
+            let queues = peer.queues.read();
+            queues
+                .as_ref()
+                .is_some_and(|queues| queues[lane as usize].push(frame))
+        })
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.peers
+            .get(&node)
+            .is_some_and(|peer| peer.queues.read().is_some())
+    }
+}

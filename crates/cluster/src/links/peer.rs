@@ -1,0 +1,221 @@
+//! The task that makes, carries and ends the links to one peer, one link at a time.
+//!
+//! The node with the lower id dials all three lanes under one attempt number. The other node only
+//! *knocks*, once in each run: a handshake that tells the dialler that its old link is dead, and
+//! that now is the time to dial.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::Receiver;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::accept::{Arrival, in_time};
+use super::handshake::{self, HandshakeError, Identity, Purpose, RunId};
+use super::lane::{read_lane, write_lane};
+use super::queue::frame_queue;
+use super::throttle::FailureLog;
+use super::{Lane, LinkHandler, Peer};
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const SLOWEST_RETRY: Duration = Duration::from_millis(500);
+/// After a knock, a dial that is under way gets this long. It may be stuck on the earlier run.
+const DIAL_AFTER_KNOCK: Duration = Duration::from_millis(400);
+const KNOCK: Purpose = Purpose {
+    channel: u8::MAX,
+    attempt: 0,
+};
+
+/// One connection for each lane, in the order of [`Lane::ALL`].
+type Streams = [TcpStream; 3];
+
+pub struct PeerTask {
+    pub identity: Arc<Identity>,
+    pub peer: Arc<Peer>,
+    pub handler: Arc<dyn LinkHandler>,
+}
+
+impl PeerTask {
+    pub async fn run(self, arrivals: Receiver<Arrival>) {
+        if self.identity.node < self.peer.node {
+            self.keep_dialling(arrivals).await;
+        } else {
+            tokio::join!(self.knock(), self.keep_accepting(arrivals));
+        }
+    }
+
+    async fn keep_dialling(&self, mut knocks: Receiver<Arrival>) {
+        let mut failures = FailureLog::default();
+        let mut retry = FIRST_RETRY;
+        for attempt in 0.. {
+            let next_attempt = Instant::now() + retry;
+            let mut knocked = false;
+            let dialled = tokio::select! {
+                dialled = self.dial_lanes(attempt) => dialled,
+                () = async {
+                    next_knock(&mut knocks, None).await;
+                    knocked = true;
+                    sleep(DIAL_AFTER_KNOCK).await;
+                } => continue,
+            };
+            match dialled {
+                Ok((run, streams)) => {
+                    retry = FIRST_RETRY;
+                    knocked = self
+                        .carry(streams, next_knock(&mut knocks, Some(run)))
+                        .await
+                        .is_some();
+                }
+                Err(error) => {
+                    self.report(&mut failures, &error);
+                    retry = (retry * 2).min(SLOWEST_RETRY);
+                }
+            }
+            if !knocked {
+                tokio::select! {
+                    () = tokio::time::sleep_until(next_attempt) => {}
+                    () = next_knock(&mut knocks, None) => {}
+                }
+            }
+        }
+    }
+
+    async fn dial_lanes(&self, attempt: u64) -> Result<(RunId, Streams), HandshakeError> {
+        let dial = |lane: Lane| {
+            self.dial(Purpose {
+                channel: lane as u8,
+                attempt,
+            })
+        };
+        let ((run, log), (calls_run, calls), (bulk_run, bulk)) =
+            tokio::try_join!(dial(Lane::Log), dial(Lane::Calls), dial(Lane::Bulk))?;
+        if run != calls_run || run != bulk_run {
+            return Err(io::Error::other("it restarted during the handshake").into());
+        }
+        Ok((run, [log, calls, bulk]))
+    }
+
+    async fn dial(&self, purpose: Purpose) -> Result<(RunId, TcpStream), HandshakeError> {
+        in_time(async {
+            let mut stream = TcpStream::connect(&self.peer.address).await?;
+            stream.set_nodelay(true)?;
+            let run = handshake::dial(&mut stream, &self.identity, self.peer.node, purpose).await?;
+            Ok((run, stream))
+        })
+        .await
+    }
+
+    async fn knock(&self) {
+        let mut failures = FailureLog::default();
+        let mut retry = FIRST_RETRY;
+        while self.peer.queues.read().is_none()
+            && let Err(error) = self.dial(KNOCK).await
+        {
+            self.report(&mut failures, &error);
+            sleep(retry).await;
+            retry = (retry * 2).min(SLOWEST_RETRY);
+        }
+    }
+
+    fn report(&self, failures: &mut FailureLog, error: &HandshakeError) {
+        let Peer { node, address, .. } = &*self.peer;
+        failures.report(format_args!("node {node} at {address}"), error);
+    }
+
+    async fn keep_accepting(&self, arrivals: Receiver<Arrival>) {
+        let mut gathering = Gathering {
+            arrivals,
+            newest: None,
+            lanes: Default::default(),
+        };
+        loop {
+            let mut next = Some(gathering.next_link().await);
+            while let Some(streams) = next {
+                next = self.carry(streams, gathering.next_link()).await;
+            }
+        }
+    }
+
+    /// Runs one link from `up` to `down`: until a lane fails, or `replaced` gives a value.
+    async fn carry<T>(&self, streams: Streams, replaced: impl Future<Output = T>) -> Option<T> {
+        let node = self.peer.node;
+        let [log, calls, bulk] = Lane::ALL.map(|_| frame_queue());
+        *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
+        tracing::info!("the link to node {node} is up");
+        self.handler.up(node);
+
+        let mut tasks = JoinSet::new();
+        let lanes = Lane::ALL
+            .into_iter()
+            .zip(streams)
+            .zip([log.1, calls.1, bulk.1]);
+        for ((lane, stream), queue) in lanes {
+            let (reader, writer) = stream.into_split();
+            let handler = self.handler.clone();
+            let deliver = move |frames: &mut _| handler.frames(node, lane, frames);
+            tasks.spawn(async move { (lane, read_lane(reader, lane, deliver).await) });
+            tasks.spawn(async move { (lane, write_lane(writer, lane, queue).await) });
+        }
+        let (reason, replacement) = tokio::select! {
+            Some(ended) = tasks.join_next() => match ended {
+                Ok((lane, Err(error))) => (format!("{lane:?} lane: {error}"), None),
+                Ok((lane, Ok(()))) => (format!("{lane:?} lane: closed"), None),
+                Err(error) => (error.to_string(), None),
+            },
+            replacement = replaced => ("the peer has started anew".to_owned(), Some(replacement)),
+        };
+
+        let queues = self.peer.queues.write().take();
+        drop(queues);
+        // This waits for readers that are inside the handler, so no frame follows `down`.
+        tasks.shutdown().await;
+        tracing::warn!("the link to node {node} is down: {reason}");
+        self.handler.down(node);
+        replacement
+    }
+}
+
+/// Waits for a knock from any run of the peer but `linked`.
+async fn next_knock(knocks: &mut Receiver<Arrival>, linked: Option<RunId>) {
+    while Some(next_arrival(knocks).await.caller.run) == linked {}
+}
+
+async fn next_arrival(arrivals: &mut Receiver<Arrival>) -> Arrival {
+    match arrivals.recv().await {
+        Some(arrival) => arrival,
+        // The runtime is shutting down, and will drop this task too.
+        None => std::future::pending().await,
+    }
+}
+
+/// Collects the lanes of the dialler's newest attempt.
+struct Gathering {
+    arrivals: Receiver<Arrival>,
+    newest: Option<(RunId, u64)>,
+    lanes: [Option<TcpStream>; 3],
+}
+
+impl Gathering {
+    /// Cancelling loses nothing.
+    async fn next_link(&mut self) -> Streams {
+        loop {
+            let Arrival { caller, stream } = next_arrival(&mut self.arrivals).await;
+            let Purpose { channel, attempt } = caller.purpose;
+            let overtaken = |(run, newest)| run == caller.run && attempt < newest;
+            if usize::from(channel) >= self.lanes.len() || self.newest.is_some_and(overtaken) {
+                continue;
+            }
+            if self.newest.replace((caller.run, attempt)) != self.newest {
+                self.lanes = Default::default();
+            }
+            self.lanes[usize::from(channel)] = Some(stream);
+            match std::mem::take(&mut self.lanes) {
+                [Some(log), Some(calls), Some(bulk)] => return [log, calls, bulk],
+                partial => self.lanes = partial,
+            }
+        }
+    }
+}

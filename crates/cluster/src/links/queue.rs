@@ -1,0 +1,69 @@
+//! The frames that wait for one lane's socket, bounded in bytes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+
+use super::MAX_FRAME_BYTES;
+
+const QUEUE_BYTES: usize = 64 << 20;
+/// Charged for each frame, so that tiny frames are bounded too.
+const OVERHEAD_BYTES: usize = 64;
+/// Two slices a frame, and Linux takes 1,024 in a write.
+const BATCH_FRAMES: usize = 512;
+
+pub struct FrameSender {
+    frames: mpsc::UnboundedSender<Bytes>,
+    held_bytes: Arc<AtomicUsize>,
+}
+
+pub struct FrameReceiver {
+    frames: mpsc::UnboundedReceiver<Bytes>,
+    held_bytes: Arc<AtomicUsize>,
+    batch: Vec<Bytes>,
+}
+
+pub fn frame_queue() -> (FrameSender, FrameReceiver) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let held_bytes = Arc::new(AtomicUsize::new(0));
+    (
+        FrameSender {
+            frames: sender,
+            held_bytes: held_bytes.clone(),
+        },
+        FrameReceiver {
+            frames: receiver,
+            held_bytes,
+            batch: Vec::new(),
+        },
+    )
+}
+
+fn cost(frame: &Bytes) -> usize {
+    frame.len() + OVERHEAD_BYTES
+}
+
+impl FrameSender {
+    pub fn push(&self, frame: Bytes) -> bool {
+        let charge = |held| Some(held + cost(&frame)).filter(|&total| total <= QUEUE_BYTES);
+        frame.len() <= MAX_FRAME_BYTES
+            && self
+                .held_bytes
+                .fetch_update(Relaxed, Relaxed, charge)
+                .is_ok()
+            && self.frames.send(frame).is_ok()
+    }
+}
+
+impl FrameReceiver {
+    /// Waits for frames, which count against the bound until the next call. `None` means that the
+    /// sender is gone. Cancelling loses nothing.
+    pub async fn next_batch(&mut self) -> Option<&[Bytes]> {
+        let written = self.batch.drain(..).map(|frame| cost(&frame)).sum();
+        self.held_bytes.fetch_sub(written, Relaxed);
+        let count = self.frames.recv_many(&mut self.batch, BATCH_FRAMES).await;
+        (count > 0).then_some(&self.batch)
+    }
+}
