@@ -1,5 +1,9 @@
 //! Links between nodes, and the coordinator.
 
+mod coordinator;
+mod layout;
 mod links;
 
+pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
+pub use layout::{Layout, LayoutError};
 pub use links::{Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Secret};

@@ -1,0 +1,109 @@
+//! The little that a coordinator must do: get, compare and swap, list and watch.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{CoordinatorError, built_in, etcd};
+use crate::Secret;
+
+/// A healthy watch is never silent for much longer than this.
+pub const HEARTBEAT: Duration = Duration::from_millis(500);
+/// Room for three nodes' notes of the most databases that a layout allows.
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// How many entries of a list travel together.
+pub const PAGE_ENTRIES: usize = 1000;
+
+#[derive(Clone, Debug)]
+pub enum CoordinatorAddress {
+    /// The `http://` URLs of the members of one etcd cluster.
+    Etcd(Vec<String>),
+    /// The `host:port` of a [`BuiltInCoordinator`](crate::BuiltInCoordinator).
+    BuiltIn { address: String, secret: Secret },
+}
+
+/// One atomic, linearizable step: first the swap, then the gets, whether it swapped or not.
+/// It may be carried out more than once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transaction {
+    pub swap: Option<Swap>,
+    pub gets: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Swap {
+    pub key: String,
+    /// The very bytes that the key must hold, or `None` if it must be absent.
+    pub expected: Option<Bytes>,
+    pub new: Bytes,
+}
+
+/// What each of a transaction's gets found.
+pub type Values = Vec<Option<Bytes>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: String,
+    pub value: Bytes,
+}
+
+/// No call has a deadline of its own: the caller sets one.
+pub enum Backend {
+    Etcd(etcd::Client),
+    BuiltIn(built_in::Client),
+}
+
+impl Backend {
+    pub fn new(address: CoordinatorAddress) -> Result<Self, CoordinatorError> {
+        match address {
+            CoordinatorAddress::Etcd(urls) => etcd::Client::new(urls).map(Self::Etcd),
+            CoordinatorAddress::BuiltIn { address, secret } => {
+                built_in::Client::new(address, secret).map(Self::BuiltIn)
+            }
+        }
+    }
+
+    pub async fn transact(&self, transaction: &Transaction) -> Result<Values, CoordinatorError> {
+        let values = match self {
+            Self::Etcd(client) => client.transact(transaction).await?,
+            Self::BuiltIn(client) => client.transact(transaction).await?,
+        };
+        if values.len() != transaction.gets.len() {
+            return Err(CoordinatorError::unavailable("its answer was incomplete"));
+        }
+        Ok(values)
+    }
+
+    /// Lists the keys under a prefix that ends in `/`, and then follows them without a gap.
+    pub async fn list_and_watch(&self, prefix: &str) -> Result<Watch, CoordinatorError> {
+        Ok(match self {
+            Self::Etcd(client) => Watch::Etcd(Box::new(client.list_and_watch(prefix).await?)),
+            Self::BuiltIn(client) => Watch::BuiltIn(Box::new(client.list_and_watch(prefix).await?)),
+        })
+    }
+
+    /// After a timeout, since a connection that died silently would never report it.
+    pub fn forget_connections(&self) {
+        match self {
+            Self::Etcd(client) => client.forget_connections(),
+            Self::BuiltIn(client) => client.forget_connections(),
+        }
+    }
+}
+
+/// It has a connection to itself, so a slow reader holds up no transaction.
+pub enum Watch {
+    Etcd(Box<etcd::Watch>),
+    BuiltIn(Box<built_in::Watch>),
+}
+
+impl Watch {
+    /// The next entries, or none as a heartbeat. An error means that some may have been missed.
+    pub async fn next(&mut self) -> Result<Vec<Entry>, CoordinatorError> {
+        match self {
+            Self::Etcd(watch) => watch.next().await,
+            Self::BuiltIn(watch) => watch.next().await,
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! What a node asks of the coordinator, whichever kind it is.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId};
+use candor_store::Position;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::backend::{Backend, Entry, HEARTBEAT, Swap, Transaction, Values};
+use super::records::{Commits, Keys, Record};
+use super::{CoordinatorAddress, CoordinatorError};
+use crate::Layout;
+
+/// For a whole call, however many round trips it takes.
+const PATIENCE: Duration = Duration::from_millis(1500);
+const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const WATCH_QUEUE: usize = 256;
+
+/// A node's handle on the coordinator. It connects when first used, and again after any failure.
+/// Every call ends within 1.5 s.
+#[derive(Clone)]
+pub struct Coordinator(Arc<Shared>);
+
+struct Shared {
+    backend: Backend,
+    layout: Layout,
+    keys: Keys,
+    reachable: AtomicBool,
+}
+
+impl Coordinator {
+    pub fn new(address: CoordinatorAddress, layout: Layout) -> Result<Self, CoordinatorError> {
+        layout.validate()?;
+        Ok(Self(Arc::new(Shared {
+            backend: Backend::new(address)?,
+            keys: Keys::new(&layout),
+            layout,
+            reachable: AtomicBool::new(false),
+        })))
+    }
+
+    /// Stores the layout if the coordinator has none, and otherwise checks that it is the same.
+    pub async fn check_layout(&self) -> Result<(), CoordinatorError> {
+        let deadline = Instant::now() + PATIENCE;
+        let key = self.0.keys.layout();
+        let mut transaction = Transaction {
+            swap: None,
+            gets: vec![key.clone()],
+        };
+        loop {
+            if let Some(value) = &self.transact(&transaction, deadline).await?[0] {
+                let stored = Layout::decode(&key, value)?;
+                if stored != self.0.layout {
+                    return Err(CoordinatorError::LayoutMismatch { stored });
+                }
+                return Ok(());
+            }
+            transaction.swap = Some(Swap {
+                key: key.clone(),
+                expected: None,
+                new: self.0.layout.encode(),
+            });
+        }
+    }
+
+    /// Reads or swaps a database's record, linearizably. An absent record is created first.
+    pub async fn ask(
+        &self,
+        database: DatabaseId,
+        request: CoordinatorRequest,
+    ) -> Result<CoordinatorReply, CoordinatorError> {
+        let deadline = Instant::now() + PATIENCE;
+        self.check_database(database)?;
+        let Shared { layout, keys, .. } = &*self.0;
+        let (key, copies) = (keys.database(database), layout.copies(database));
+        let swap = |expected, new: &Assignment| Swap {
+            key: key.clone(),
+            expected,
+            new: new.encode(),
+        };
+        let change = match &request {
+            CoordinatorRequest::Read => None,
+            CoordinatorRequest::Swap { expected, new } => Some((expected, new)),
+        };
+        let notes = copies.iter().map(|node| keys.commits(*node));
+        let mut transaction = Transaction {
+            swap: change.map(|(expected, new)| swap(Some(expected.encode()), new)),
+            gets: [key.clone()].into_iter().chain(notes).collect(),
+        };
+        loop {
+            let values = self.transact(&transaction, deadline).await?;
+            let Some(stored) = &values[0] else {
+                transaction.swap = Some(swap(None, &Assignment::new(copies.clone())));
+                continue;
+            };
+            let assignment = Assignment::decode(&key, stored)?;
+            // The backend compares bytes, but an equal record may be spelled differently, by
+            // another version or by an operator. Then the swap is due, against those bytes.
+            if let Some((expected, new)) = change
+                && assignment == *expected
+                && assignment != *new
+            {
+                transaction.swap = Some(swap(Some(stored.clone()), new));
+                continue;
+            }
+            let mut noted_commit = Position::default();
+            for (key, note) in transaction.gets.iter().zip(&values).skip(1) {
+                if let Some(note) = note
+                    && let Some(position) = Commits::decode(key, note)?.get(&database)
+                {
+                    noted_commit = noted_commit.max(*position);
+                }
+            }
+            return Ok(CoordinatorReply {
+                assignment,
+                noted_commit,
+            });
+        }
+    }
+
+    /// Raises the node's noted commit positions. None is ever lowered or dropped: they are merged
+    /// with what is stored, since the node itself may have come back with an old disk.
+    pub async fn note_commits(
+        &self,
+        node: NodeId,
+        commits: &BTreeMap<DatabaseId, Position>,
+    ) -> Result<(), CoordinatorError> {
+        let deadline = Instant::now() + PATIENCE;
+        for database in commits.keys() {
+            self.check_database(*database)?;
+        }
+        let key = self.0.keys.commits(node);
+        let mut transaction = Transaction {
+            swap: None,
+            gets: vec![key.clone()],
+        };
+        loop {
+            let stored = self.transact(&transaction, deadline).await?.remove(0);
+            let mut merged = match &stored {
+                Some(value) => Commits::decode(&key, value)?,
+                None => Commits::new(),
+            };
+            let mut raised = false;
+            for (database, position) in commits {
+                let noted = merged.entry(*database).or_default();
+                raised |= *position > *noted;
+                *noted = (*noted).max(*position);
+            }
+            if !raised {
+                return Ok(());
+            }
+            transaction.swap = Some(Swap {
+                key: key.clone(),
+                expected: stored,
+                new: merged.encode(),
+            });
+        }
+    }
+
+    /// Every existing record, and then each change. After any break it starts again with every
+    /// record, so they may repeat, or be older than the last. Dropping the receiver ends it.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn watch(&self) -> mpsc::Receiver<(DatabaseId, Assignment)> {
+        let (sender, receiver) = mpsc::channel(WATCH_QUEUE);
+        let coordinator = self.clone();
+        tokio::spawn(async move {
+            let follow = async {
+                loop {
+                    let Err(error) = coordinator.follow(&sender).await;
+                    tracing::debug!(%error, "the watch on the coordinator broke");
+                    sleep(WATCH_AGAIN_AFTER).await;
+                }
+            };
+            tokio::select! {
+                () = sender.closed() => {}
+                () = follow => {}
+            }
+        });
+        receiver
+    }
+
+    /// As of the last request, or the last event or heartbeat of a watch. False before the first.
+    pub fn is_reachable(&self) -> bool {
+        self.0.reachable.load(Ordering::Relaxed)
+    }
+
+    async fn follow(
+        &self,
+        sender: &mpsc::Sender<(DatabaseId, Assignment)>,
+    ) -> Result<Infallible, CoordinatorError> {
+        let prefix = self.0.keys.databases();
+        let opening = self.0.backend.list_and_watch(&prefix);
+        let mut watch = self.call(Instant::now() + PATIENCE, opening).await?;
+        loop {
+            let deadline = Instant::now() + HEARTBEAT + PATIENCE;
+            for Entry { key, value } in self.call(deadline, watch.next()).await? {
+                let database = self.0.keys.database_of(&key);
+                let Some(database) = database.filter(|id| self.check_database(*id).is_ok()) else {
+                    continue;
+                };
+                match Assignment::decode(&key, &value) {
+                    // If the receiver is gone, this task is about to end.
+                    Ok(assignment) => drop(sender.send((database, assignment)).await),
+                    // One bad record must not hide the others.
+                    Err(error) => tracing::error!(%error),
+                }
+            }
+        }
+    }
+
+    fn check_database(&self, database: DatabaseId) -> Result<(), CoordinatorError> {
+        if database.0 >= self.0.layout.databases {
+            return Err(CoordinatorError::UnknownDatabase(database));
+        }
+        Ok(())
+    }
+
+    async fn transact(
+        &self,
+        transaction: &Transaction,
+        deadline: Instant,
+    ) -> Result<Values, CoordinatorError> {
+        self.call(deadline, self.0.backend.transact(transaction))
+            .await
+    }
+
+    async fn call<T>(
+        &self,
+        deadline: Instant,
+        call: impl Future<Output = Result<T, CoordinatorError>>,
+    ) -> Result<T, CoordinatorError> {
+        let result = timeout_at(deadline, call).await.unwrap_or_else(|_| {
+            self.0.backend.forget_connections();
+            Err(CoordinatorError::unavailable("it did not answer in time"))
+        });
+        let was_reachable = self.0.reachable.swap(result.is_ok(), Ordering::Relaxed);
+        match &result {
+            Ok(_) if !was_reachable => tracing::info!("the coordinator is reachable"),
+            Err(error) if was_reachable => tracing::warn!(%error, "failovers must wait"),
+            _ => {}
+        }
+        result
+    }
+}

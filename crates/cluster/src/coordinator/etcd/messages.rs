@@ -1,0 +1,133 @@
+//! The parts of etcd's `etcdserverpb` and `mvccpb` messages that we use.
+//!
+//! Declaring them here spares the build a protobuf compiler. A member of a `oneof` is written as
+//! an optional field, which is the same on the wire.
+
+use bytes::Bytes;
+use prost::Message;
+
+pub const COMPARE_CREATE_REVISION: i32 = 1;
+pub const COMPARE_VALUE: i32 = 3;
+pub const FILTER_OUT_DELETES: i32 = 1;
+
+#[derive(Clone, Message)]
+pub struct ResponseHeader {
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "bytes", tag = "5")]
+    pub value: Bytes,
+}
+
+/// Linearizable, which is etcd's default.
+#[derive(Clone, Message)]
+pub struct RangeRequest {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    pub range_end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
+    #[prost(int64, tag = "4")]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct RangeResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(message, repeated, tag = "2")]
+    pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = "3")]
+    pub more: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct PutRequest {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub value: Bytes,
+}
+
+/// Tests for equality, which is etcd's default.
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = "2")]
+    pub target: i32,
+    #[prost(bytes = "vec", tag = "3")]
+    pub key: Vec<u8>,
+    #[prost(int64, optional, tag = "5")]
+    pub create_revision: Option<i64>,
+    #[prost(bytes = "bytes", optional, tag = "7")]
+    pub value: Option<Bytes>,
+}
+
+#[derive(Clone, Message)]
+pub struct RequestOp {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<RangeRequest>,
+    #[prost(message, optional, tag = "2")]
+    pub put: Option<PutRequest>,
+}
+
+#[derive(Clone, Message)]
+pub struct ResponseOp {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<RangeResponse>,
+}
+
+#[derive(Clone, Message)]
+pub struct TxnRequest {
+    #[prost(message, repeated, tag = "1")]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub success: Vec<RequestOp>,
+    #[prost(message, repeated, tag = "3")]
+    pub failure: Vec<RequestOp>,
+}
+
+#[derive(Clone, Message)]
+pub struct TxnResponse {
+    #[prost(message, repeated, tag = "3")]
+    pub responses: Vec<ResponseOp>,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchRequest {
+    #[prost(message, required, tag = "1")]
+    pub create: WatchCreateRequest,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchCreateRequest {
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    pub range_end: Vec<u8>,
+    #[prost(int32, repeated, tag = "5")]
+    pub filters: Vec<i32>,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(bool, tag = "4")]
+    pub canceled: bool,
+    #[prost(int64, tag = "5")]
+    pub compact_revision: i64,
+    #[prost(message, repeated, tag = "11")]
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Message)]
+pub struct Event {
+    #[prost(message, required, tag = "2")]
+    pub kv: KeyValue,
+}

@@ -1,0 +1,9 @@
+//! The backend for real clusters: etcd's v3 API, over gRPC.
+
+mod client;
+mod messages;
+mod rpc;
+mod watch;
+
+pub use client::Client;
+pub use watch::Watch;

@@ -1,0 +1,77 @@
+//! The three calls that we make to one member of etcd.
+
+use std::error::Error;
+
+use prost::Message;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::client::Grpc;
+use tonic::metadata::MetadataValue;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Status, Streaming};
+use tonic_prost::ProstCodec;
+
+use super::messages::{
+    RangeRequest, RangeResponse, TxnRequest, TxnResponse, WatchRequest, WatchResponse,
+};
+use crate::coordinator::backend::MAX_MESSAGE_BYTES;
+
+#[derive(Clone)]
+pub struct Connection(Grpc<Channel>);
+
+impl Connection {
+    /// It connects on first use.
+    pub fn new(endpoint: &Endpoint) -> Self {
+        Self(Grpc::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+
+    pub async fn range(&mut self, range: RangeRequest) -> Result<RangeResponse, Status> {
+        self.unary("/etcdserverpb.KV/Range", range).await
+    }
+
+    pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Status> {
+        self.unary("/etcdserverpb.KV/Txn", txn).await
+    }
+
+    pub async fn watch(
+        &mut self,
+        requests: mpsc::Receiver<WatchRequest>,
+    ) -> Result<Streaming<WatchResponse>, Status> {
+        self.ready().await?;
+        let path = "/etcdserverpb.Watch/Watch".parse().expect("a valid path");
+        let request = needing_leader(ReceiverStream::new(requests));
+        let response = self.0.streaming(request, path, ProstCodec::default());
+        Ok(response.await?.into_inner())
+    }
+
+    async fn unary<Sent: Message + 'static, Received: Message + Default + 'static>(
+        &mut self,
+        path: &'static str,
+        message: Sent,
+    ) -> Result<Received, Status> {
+        self.ready().await?;
+        let (request, path) = (needing_leader(message), path.parse().expect("a valid path"));
+        let response = self.0.unary(request, path, ProstCodec::default());
+        Ok(response.await?.into_inner())
+    }
+
+    async fn ready(&mut self) -> Result<(), Status> {
+        let ready = self.0.ready().await;
+        ready.map_err(|error| Status::from_error(error.into()))
+    }
+}
+
+/// A member that is cut off from its leader then refuses at once, where it would have hung.
+fn needing_leader<T>(message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    let yes = MetadataValue::from_static("true");
+    request.metadata_mut().insert("hasleader", yes);
+    request
+}
+
+/// The innermost cause is the one that helps, such as "connection refused".
+pub fn explain(status: &Status) -> String {
+    let causes = std::iter::successors(status.source(), |&cause| cause.source());
+    let innermost = causes.last();
+    innermost.map_or_else(|| status.message().to_owned(), ToString::to_string)
+}

@@ -1,0 +1,103 @@
+//! Listing and watching a prefix on one member of etcd.
+//!
+//! The watch is opened first, and the list is read at the revision where the watch began. The
+//! other order would hide a restore between the two: etcd lets a watch wait for a revision that
+//! is still to come.
+
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tonic::{Status, Streaming};
+
+use super::messages::{
+    FILTER_OUT_DELETES, KeyValue, RangeRequest, WatchCreateRequest, WatchRequest, WatchResponse,
+};
+use super::rpc::{Connection, explain};
+use crate::coordinator::CoordinatorError;
+use crate::coordinator::backend::{Entry, HEARTBEAT, PAGE_ENTRIES};
+
+pub struct Watch {
+    connection: Connection,
+    responses: Streaming<WatchResponse>,
+    /// Keeps our half of the stream open.
+    _requests: mpsc::Sender<WatchRequest>,
+    prefix: Vec<u8>,
+    /// The part of the list that is still to be read.
+    unlisted: Option<RangeRequest>,
+    revision: i64,
+}
+
+impl Watch {
+    pub(super) async fn open(mut connection: Connection, prefix: Vec<u8>) -> Result<Self, Status> {
+        let mut range_end = prefix.clone();
+        *range_end.last_mut().expect("a prefix ends in a slash") += 1;
+        let create = WatchCreateRequest {
+            key: prefix.clone(),
+            range_end: range_end.clone(),
+            filters: vec![FILTER_OUT_DELETES],
+        };
+        let (requests, queue) = mpsc::channel(1);
+        let queued = requests.try_send(WatchRequest { create });
+        queued.expect("a new queue has room");
+        let mut responses = connection.watch(queue).await?;
+        let revision = unbroken(responses.message().await?)?.header.revision;
+        Ok(Self {
+            connection,
+            responses,
+            _requests: requests,
+            unlisted: Some(RangeRequest {
+                key: prefix.clone(),
+                range_end,
+                limit: PAGE_ENTRIES as i64,
+                revision,
+            }),
+            prefix,
+            revision,
+        })
+    }
+
+    pub async fn next(&mut self) -> Result<Vec<Entry>, CoordinatorError> {
+        let found = match self.unlisted.take() {
+            Some(range) => self.list(range).await,
+            None => self.follow().await,
+        };
+        let found = found.map_err(|status| CoordinatorError::Unavailable(explain(&status)))?;
+        let entries = found.into_iter().filter_map(|KeyValue { key, value }| {
+            let key = String::from_utf8(key).ok()?;
+            Some(Entry { key, value })
+        });
+        Ok(entries.collect())
+    }
+
+    async fn list(&mut self, range: RangeRequest) -> Result<Vec<KeyValue>, Status> {
+        let page = self.connection.range(range.clone()).await?;
+        if let Some(last) = page.kvs.last().filter(|_| page.more) {
+            let key = [&last.key[..], &[0]].concat();
+            self.unlisted = Some(RangeRequest { key, ..range });
+        }
+        Ok(page.kvs)
+    }
+
+    async fn follow(&mut self) -> Result<Vec<KeyValue>, Status> {
+        if let Ok(response) = timeout(HEARTBEAT, self.responses.message()).await {
+            let response = unbroken(response?)?;
+            self.revision = self.revision.max(response.header.revision);
+            return Ok(response.events.into_iter().map(|event| event.kv).collect());
+        }
+        // A linearizable read proves the connection and that the member is part of a quorum.
+        // A ping or a progress request would prove only the first.
+        let probe = RangeRequest {
+            key: self.prefix.clone(),
+            ..RangeRequest::default()
+        };
+        if self.connection.range(probe).await?.header.revision < self.revision {
+            return Err(Status::aborted("etcd went back to an older revision"));
+        }
+        Ok(Vec::new())
+    }
+}
+
+fn unbroken(response: Option<WatchResponse>) -> Result<WatchResponse, Status> {
+    response
+        .filter(|response| !response.canceled && response.compact_revision == 0)
+        .ok_or_else(|| Status::aborted("etcd ended the watch"))
+}

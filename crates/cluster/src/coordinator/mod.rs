@@ -1,0 +1,16 @@
+//! The coordinator: who is active for each database, and in which epoch.
+//!
+//! [`Coordinator`] holds all the logic. Under it lies a small key-value store (`backend`), which
+//! is either etcd or [`BuiltInCoordinator`]. What is stored there is described in `records`.
+
+mod backend;
+mod built_in;
+mod client;
+mod error;
+mod etcd;
+mod records;
+
+pub use backend::CoordinatorAddress;
+pub use built_in::BuiltInCoordinator;
+pub use client::Coordinator;
+pub use error::CoordinatorError;

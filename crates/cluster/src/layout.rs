@@ -1,0 +1,105 @@
+//! What never changes about a cluster, and all that follows from it.
+
+use std::collections::BTreeSet;
+
+use candor_disk::DatabaseId;
+use candor_replica::NodeId;
+use candor_store::Identity;
+use serde::{Deserialize, Serialize};
+
+const COPIES: usize = 3;
+const SLOTS: u32 = 1 << 16;
+const MIB: u64 = 1 << 20;
+const MIN_LOG_BYTES: u64 = 32 * MIB;
+
+/// What never changes about a cluster. Every node's config file has it.
+///
+/// The other methods expect a layout that has passed [`Layout::validate`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Random. Keep it from senders of mail, since every database's identity follows from it.
+    pub cluster_id: [u8; 16],
+    /// The order matters: it decides where the copies live.
+    pub nodes: Vec<NodeId>,
+    pub databases: u32,
+    /// The size of each copy's log.
+    pub log_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LayoutError {
+    #[error("a cluster needs at least {COPIES} nodes, one for each copy, but this has {0}")]
+    TooFewNodes(usize),
+    #[error("node {0} is listed twice")]
+    RepeatedNode(NodeId),
+    #[error("the number of databases must be from 1 to {SLOTS}, not {0}")]
+    DatabaseCount(u32),
+    #[error("the log size must be a whole number of MiB and at least 32 MiB, not {0} bytes")]
+    LogSize(u64),
+}
+
+impl Layout {
+    pub fn validate(&self) -> Result<(), LayoutError> {
+        let mut seen = BTreeSet::new();
+        if let Some(node) = self.nodes.iter().find(|node| !seen.insert(**node)) {
+            return Err(LayoutError::RepeatedNode(*node));
+        }
+        if self.nodes.len() < COPIES {
+            return Err(LayoutError::TooFewNodes(self.nodes.len()));
+        }
+        if !(1..=SLOTS).contains(&self.databases) {
+            return Err(LayoutError::DatabaseCount(self.databases));
+        }
+        if self.log_bytes < MIN_LOG_BYTES || !self.log_bytes.is_multiple_of(MIB) {
+            return Err(LayoutError::LogSize(self.log_bytes));
+        }
+        Ok(())
+    }
+
+    /// Equal only for equal layouts.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new_derive_key("candor layout fingerprint 1");
+        hasher.update(&self.cluster_id);
+        hasher.update(&self.databases.to_le_bytes());
+        hasher.update(&self.log_bytes.to_le_bytes());
+        for node in &self.nodes {
+            hasher.update(&node.0.to_le_bytes());
+        }
+        hasher.finalize().into()
+    }
+
+    pub fn identity(&self, database: DatabaseId) -> Identity {
+        let mut hasher = blake3::Hasher::new_derive_key("candor database identity 1");
+        hasher.update(&self.cluster_id);
+        hasher.update(&database.0.to_le_bytes());
+        let mut identity = [0; 16];
+        hasher.finalize_xof().fill(&mut identity);
+        Identity(identity)
+    }
+
+    /// Each database has one range of slots, and the ranges differ in length by one at most.
+    pub fn database_of(&self, slot: u16) -> DatabaseId {
+        DatabaseId((u64::from(slot) * u64::from(self.databases) / u64::from(SLOTS)) as u32)
+    }
+
+    /// The three nodes that hold the database, in order of preference for being active.
+    ///
+    /// Databases are dealt in rounds, one to each node. The other two copies lie at distances that
+    /// change with each round, so that a dead node's work falls on all the others alike.
+    pub fn copies(&self, database: DatabaseId) -> Vec<NodeId> {
+        let (nodes, number) = (self.nodes.len(), database.0 as usize);
+        let round = number / nodes;
+        // A short last round is spaced out, or its copies would pile up on a few neighbours.
+        let dealt = (self.databases as usize).saturating_sub(round * nodes);
+        let first = number % nodes * nodes / dealt.clamp(1, nodes);
+        let distance = |round: usize| 1 + round % (nodes - 1);
+        let distances: [usize; COPIES] = [0, distance(round), distance(round + 1)];
+        distances
+            .map(|distance| self.nodes[(first + distance) % nodes])
+            .to_vec()
+    }
+
+    pub fn database_ids(&self) -> impl Iterator<Item = DatabaseId> + use<> {
+        (0..self.databases).map(DatabaseId)
+    }
+}
