@@ -9,6 +9,8 @@ pub(crate) mod handshake;
 mod lane;
 mod peer;
 mod queue;
+#[cfg(test)]
+mod tests;
 mod throttle;
 
 use std::collections::BTreeMap;
