@@ -1,0 +1,259 @@
+//! One copy's state machine behind a lock.
+//!
+//! A copy has no thread of its own. Whoever has something for it, be it a session, a link or the
+//! disk, takes the lock, hands that in, and starts whatever comes out. Nothing under the lock waits.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use candor_disk::DatabaseId;
+use candor_mail::{Clock, Database, Output, Ticket};
+use candor_replica::{Action, ChoreId, Input, NodeId, Notice};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+
+use crate::peers::Asker;
+use crate::wire::{Frame, Question, Response};
+use crate::{CopyReport, Host};
+
+/// A storm of faults must not flood the log, nor be slowed by it.
+const MAX_WARNINGS_A_SECOND: u32 = 20;
+
+pub(crate) struct HostedCopy {
+    pub id: DatabaseId,
+    state: Mutex<State>,
+    /// The copy wants ticks again, or has failed.
+    pub stirred: Notify,
+}
+
+struct State {
+    /// Or else why it is not.
+    open: Result<Open, String>,
+    /// Counts openings, so that a late result never reaches the wrong one.
+    generation: u64,
+    peers_up: BTreeSet<NodeId>,
+}
+
+struct Open {
+    database: Database,
+    askers: FxHashMap<u64, Asker>,
+    next_ticket: u64,
+    is_ticking: bool,
+    was_serving: bool,
+    warnings: (u64, u32),
+}
+
+/// Something for a copy to deal with.
+pub(crate) enum Work {
+    Input(Input),
+    /// For one opening alone.
+    Result(u64, Input),
+    Question(Question, Asker),
+}
+
+pub(crate) enum Need {
+    Nothing,
+    Ticks,
+    /// The copy has failed, and its last request has ended.
+    Reopening(String),
+}
+
+impl HostedCopy {
+    pub fn new(id: DatabaseId) -> Arc<Self> {
+        let state = State {
+            open: Err("it is being opened".into()),
+            generation: 0,
+            peers_up: BTreeSet::new(),
+        };
+        Arc::new(Self {
+            id,
+            state: Mutex::new(state),
+            stirred: Notify::new(),
+        })
+    }
+
+    pub fn open(self: &Arc<Self>, host: &Host, mut database: Database) {
+        let mut state = self.state.lock();
+        for &node in &state.peers_up {
+            database.handle(host.now(), Input::PeerUp(node));
+        }
+        state.generation += 1;
+        state.open = Ok(Open {
+            database,
+            askers: FxHashMap::default(),
+            next_ticket: 0,
+            is_ticking: false,
+            was_serving: false,
+            warnings: (0, 0),
+        });
+        drop(state);
+        self.drive(host, []);
+    }
+
+    pub fn close(&self, why: String) {
+        let closed = std::mem::replace(&mut self.state.lock().open, Err(why));
+        // Freeing a flush map takes a while, so it happens outside the lock.
+        drop(closed);
+    }
+
+    pub fn inspect<T>(&self, look: impl FnOnce(&Database) -> T) -> Result<T, String> {
+        let state = self.state.lock();
+        let database = &state.open.as_ref().map_err(String::clone)?.database;
+        match database.replica().store().failure() {
+            Some(error) => Err(error.to_string()),
+            None => Ok(look(database)),
+        }
+    }
+
+    pub fn report(&self) -> CopyReport {
+        let status = self.inspect(|database| database.replica().status());
+        status.map_or_else(CopyReport::Closed, CopyReport::Open)
+    }
+
+    /// After `Need::Nothing`, `stirred` tells when to ask again.
+    pub fn need(&self) -> Need {
+        let mut state = self.state.lock();
+        let Ok(open) = &mut state.open else {
+            return Need::Nothing;
+        };
+        let store = open.database.replica().store();
+        open.is_ticking = open.database.wants_ticks() || store.failure().is_some();
+        match store.failure() {
+            Some(error) if store.is_idle() => Need::Reopening(error.to_string()),
+            _ if open.is_ticking => Need::Ticks,
+            _ => Need::Nothing,
+        }
+    }
+
+    /// Work that comes together shares one log write, and one message to each passive.
+    pub fn drive(self: &Arc<Self>, host: &Host, work: impl IntoIterator<Item = Work>) {
+        let mut responses = Vec::new();
+        let mut state = self.state.lock();
+        let now = host.now();
+        for work in work {
+            state.take(work, now, &mut responses);
+        }
+        let generation = state.generation;
+        if let Ok(open) = &mut state.open {
+            while let Some(output) = open.database.poll(now) {
+                let (ticket, response) = match output {
+                    Output::Reply(Ticket(ticket), result) => {
+                        (ticket, Response::Call(result.into()))
+                    }
+                    Output::Action(Action::ChoreDone(ChoreId(ticket), report)) => {
+                        (ticket, report.map_or(Response::Nothing, Response::Chore))
+                    }
+                    Output::Action(Action::Notice(notice)) => {
+                        open.log(self.id, &notice, now);
+                        continue;
+                    }
+                    Output::Action(action) => {
+                        self.start(host, generation, action);
+                        continue;
+                    }
+                    Output::Broken(problem) => {
+                        tracing::error!("database {}: {problem}", self.id);
+                        continue;
+                    }
+                };
+                responses.extend(open.askers.remove(&ticket).map(|asker| (asker, response)));
+            }
+            self.notice_changes(host, open);
+        }
+        drop(state);
+        for (asker, response) in responses {
+            host.respond(asker, response);
+        }
+    }
+
+    fn notice_changes(&self, host: &Host, open: &mut Open) {
+        if !open.is_ticking && open.database.wants_ticks() {
+            open.is_ticking = true;
+            self.stirred.notify_one();
+        }
+        let is_serving = open.database.replica().serving().is_some();
+        if is_serving && !open.was_serving {
+            host.route(self.id).believe(host.me());
+        }
+        open.was_serving = is_serving;
+    }
+
+    fn start(self: &Arc<Self>, host: &Host, generation: u64, action: Action) {
+        let deliver = || {
+            let (copy, host) = (self.clone(), host.clone());
+            move |input| copy.drive(&host, [Work::Result(generation, input)])
+        };
+        match action {
+            Action::Io(id, request) => {
+                let deliver = deliver();
+                (host.0.disk).submit(request, move |result| deliver(Input::Io(id, result)));
+            }
+            // Under the lock, so that messages leave in the order in which they were made.
+            Action::Send(node, message) => drop(host.send(node, &Frame::Replica(self.id, message))),
+            Action::Coordinator(request) => {
+                let (deliver, coordinator, id) = (deliver(), host.0.coordinator.clone(), self.id);
+                host.0.runtime.spawn(async move {
+                    deliver(Input::Coordinator(coordinator.ask(id, request).await.ok()));
+                });
+            }
+            Action::Failed(error) => {
+                tracing::error!("database {}: this copy has stopped: {error}", self.id);
+                self.stirred.notify_one();
+            }
+            Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
+        }
+    }
+}
+
+impl State {
+    fn take(&mut self, work: Work, now: Clock, responses: &mut Vec<(Asker, Response)>) {
+        match &work {
+            Work::Input(Input::PeerUp(node)) => drop(self.peers_up.insert(*node)),
+            Work::Input(Input::PeerDown(node)) => drop(self.peers_up.remove(node)),
+            _ => {}
+        }
+        match (work, &mut self.open) {
+            (Work::Result(generation, _), _) if generation != self.generation => {}
+            (Work::Input(input) | Work::Result(_, input), Ok(open)) => {
+                open.database.handle(now, input)
+            }
+            (Work::Question(Question::Call(_, call), asker), Ok(open)) => {
+                let ticket = Ticket(open.ticket_for(asker));
+                open.database.submit(now, ticket, *call);
+            }
+            (Work::Question(Question::Chore(_, chore), asker), Ok(open)) => {
+                let id = ChoreId(open.ticket_for(asker));
+                open.database.handle(now, Input::Chore(id, chore));
+            }
+            (Work::Question(_, asker), _) => responses.push((asker, Response::Nothing)),
+            (Work::Input(_) | Work::Result(..), Err(_)) => {}
+        }
+    }
+}
+
+impl Open {
+    fn ticket_for(&mut self, asker: Asker) -> u64 {
+        self.next_ticket += 1;
+        self.askers.insert(self.next_ticket, asker);
+        self.next_ticket
+    }
+
+    fn log(&mut self, database: DatabaseId, notice: &Notice, now: Clock) {
+        if !notice.is_trouble() {
+            return tracing::info!("database {database}: {notice}");
+        }
+        let second = now.monotonic.as_secs();
+        let count = if self.warnings.0 == second {
+            self.warnings.1
+        } else {
+            0
+        };
+        self.warnings = (second, count.saturating_add(1));
+        match count {
+            ..MAX_WARNINGS_A_SECOND => tracing::warn!("database {database}: {notice}"),
+            MAX_WARNINGS_A_SECOND => tracing::warn!("database {database}: and more like these"),
+            _ => {}
+        }
+    }
+}

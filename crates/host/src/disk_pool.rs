@@ -1,0 +1,98 @@
+//! Threads that wait for the disk.
+//!
+//! The log, reads and background writes each have their own, so that neither a checkpoint nor a
+//! burst of reads can hold up a commit. The queues are bounded by what the stores keep in flight.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use candor_disk::{Disk, DiskError, FileKind, Outcome, Request};
+use parking_lot::{Condvar, Mutex};
+
+const READ_THREADS: usize = 32;
+const BACKGROUND_THREADS: usize = 16;
+
+type Task = Box<dyn FnOnce() + Send>;
+
+pub(crate) struct DiskPool {
+    pub disk: Arc<dyn Disk>,
+    log: Arc<Workers>,
+    reads: Arc<Workers>,
+    background: Arc<Workers>,
+}
+
+impl DiskPool {
+    pub fn new(disk: Arc<dyn Disk>, copies: usize) -> Self {
+        Self {
+            disk,
+            // Each copy has one log write in flight at most.
+            log: Workers::new("disk-log", copies),
+            reads: Workers::new("disk-read", READ_THREADS),
+            background: Workers::new("disk-write", BACKGROUND_THREADS),
+        }
+    }
+
+    /// `then` runs on the pool's thread, which saves waking another.
+    pub fn submit(
+        &self,
+        request: Request,
+        then: impl FnOnce(Result<Outcome, DiskError>) + Send + 'static,
+    ) {
+        let workers = match &request {
+            Request::Read { .. } | Request::Length { .. } => &self.reads,
+            Request::Write { file, .. } if file.kind == FileKind::Log => &self.log,
+            Request::Write { .. } | Request::Sync { .. } => &self.background,
+        };
+        let disk = self.disk.clone();
+        workers.push(Box::new(move || then(request.run(&*disk))));
+    }
+}
+
+/// Threads are started when work finds none idle, up to a limit.
+struct Workers {
+    name: &'static str,
+    limit: usize,
+    queue: Mutex<Queue>,
+    wake: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    tasks: VecDeque<Task>,
+    threads: usize,
+}
+
+impl Workers {
+    fn new(name: &'static str, limit: usize) -> Arc<Self> {
+        Arc::new(Self {
+            name,
+            limit,
+            queue: Mutex::default(),
+            wake: Condvar::new(),
+        })
+    }
+
+    fn push(self: &Arc<Self>, task: Task) {
+        let mut queue = self.queue.lock();
+        queue.tasks.push_back(task);
+        if self.wake.notify_one() || queue.threads >= self.limit {
+            return;
+        }
+        let workers = self.clone();
+        match (std::thread::Builder::new().name(self.name.into())).spawn(move || workers.work()) {
+            Ok(_) => queue.threads += 1,
+            Err(error) => tracing::warn!("cannot start a {} thread: {error}", self.name),
+        }
+    }
+
+    fn work(&self) {
+        loop {
+            let mut queue = self.queue.lock();
+            self.wake
+                .wait_while(&mut queue, |queue| queue.tasks.is_empty());
+            let task = queue.tasks.pop_front();
+            drop(queue);
+            task.into_iter().for_each(|task| task());
+        }
+    }
+}

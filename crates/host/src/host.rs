@@ -1,0 +1,228 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, Instant, SystemTime};
+
+use candor_cluster::{Coordinator, Layout, LinkSettings, Links, Secret};
+use candor_disk::{DatabaseId, Disk};
+use candor_mail::{Address, Answer, Clock, Operation, Query, Refusal, Reply, Request};
+use candor_replica::{Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId};
+use candor_store::PageCache;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::copy::{HostedCopy, Work};
+use crate::disk_pool::DiskPool;
+use crate::peers::OpenQuestions;
+use crate::router::Route;
+use crate::wire::{Frame, Question, Response};
+use crate::{background, lifecycle};
+
+const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+/// A copy gives up a chore that is stuck. This only bounds the wait for a response that got lost.
+const CHORE_PATIENCE: Duration = Duration::from_secs(24 * 3600);
+
+pub struct HostSettings {
+    pub me: NodeId,
+    pub layout: Layout,
+    pub peers: BTreeMap<NodeId, String>,
+    pub secret: Secret,
+    pub cache_bytes: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub copies: BTreeMap<DatabaseId, CopyReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CopyReport {
+    Open(CopyStatus),
+    /// With the reason.
+    Closed(String),
+}
+
+/// A running node, less its listeners. It lives as long as the process.
+#[derive(Clone)]
+pub struct Host(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    me: NodeId,
+    layout: Layout,
+    started: Instant,
+    /// Tells this run's changes from those of the node's earlier runs.
+    pub run: u64,
+    pub runtime: Handle,
+    pub disk: DiskPool,
+    pub cache: Arc<PageCache>,
+    pub links: Links,
+    pub coordinator: Coordinator,
+    pub copies: BTreeMap<DatabaseId, Arc<HostedCopy>>,
+    /// One for each database of the cluster, by number.
+    pub routes: Vec<Route>,
+    pub questions: OpenQuestions,
+    pub foreign_copies: AtomicUsize,
+    pub fatal: watch::Sender<Option<String>>,
+}
+
+impl Host {
+    /// Returns at once. The copies open in the background.
+    pub fn start(
+        settings: HostSettings,
+        disk: Arc<dyn Disk>,
+        peer_listener: TcpListener,
+        coordinator: Coordinator,
+    ) -> Self {
+        let HostSettings {
+            me,
+            layout,
+            mut peers,
+            ..
+        } = settings;
+        peers.remove(&me);
+        let hosted = layout
+            .database_ids()
+            .filter(|&id| layout.copies(id).contains(&me));
+        let copies: BTreeMap<_, _> = hosted.map(|id| (id, HostedCopy::new(id))).collect();
+        let host = Self(Arc::new(Shared {
+            me,
+            started: Instant::now(),
+            run: crate::random(),
+            runtime: Handle::current(),
+            disk: DiskPool::new(disk, copies.len()),
+            cache: PageCache::new(settings.cache_bytes),
+            links: Links::new(LinkSettings {
+                me,
+                peers,
+                secret: settings.secret,
+                fingerprint: layout.fingerprint(),
+            }),
+            coordinator,
+            copies,
+            routes: layout
+                .database_ids()
+                .map(|id| Route::new(layout.copies(id)))
+                .collect(),
+            questions: OpenQuestions::new(&layout.nodes),
+            foreign_copies: AtomicUsize::new(0),
+            fatal: watch::Sender::new(None),
+            layout,
+        }));
+        host.0.links.start(peer_listener, Arc::new(host.clone()));
+        for copy in host.0.copies.values() {
+            tokio::spawn(lifecycle::keep_running(host.clone(), copy.clone()));
+        }
+        tokio::spawn(background::watch_assignments(host.clone()));
+        tokio::spawn(background::note_commits(host.clone()));
+        host
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.0.me
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.0.layout
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        node == self.me() || self.0.links.is_up(node)
+    }
+
+    pub fn database_of(&self, address: &Address) -> DatabaseId {
+        self.layout().database_of(address.slot().0)
+    }
+
+    /// The coordinator's record, as last seen.
+    pub fn assignment(&self, database: DatabaseId) -> Option<Assignment> {
+        self.0.routes.get(database.0 as usize)?.assignment()
+    }
+
+    pub async fn call(&self, request: Request) -> Result<Reply, Refusal> {
+        self.call_database(self.database_of(&request.account), request)
+            .await
+    }
+
+    /// The database's next few accounts. None means the end.
+    pub async fn accounts(
+        &self,
+        database: DatabaseId,
+        after: Option<Address>,
+    ) -> Result<Vec<Address>, Refusal> {
+        if database.0 >= self.layout().databases {
+            return Err(Refusal::Invalid(format!("there is no database {database}")));
+        }
+        let request = Request {
+            account: "anyone@invalid".parse().expect("a sound address"),
+            operation: Operation::Query(Query::Accounts { after }),
+            watch: None,
+        };
+        match self.call_database(database, request).await?.answer {
+            Answer::Accounts(accounts) => Ok(accounts),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    pub async fn report(&self, node: NodeId) -> Option<NodeReport> {
+        match tokio::time::timeout(REPORT_PATIENCE, self.ask(node, Question::Report)).await {
+            Ok(Response::Report(report)) => Some(report),
+            _ => None,
+        }
+    }
+
+    pub async fn chore(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        chore: Chore,
+    ) -> Option<ChoreReport> {
+        let asking = self.ask(node, Question::Chore(database, chore));
+        match tokio::time::timeout(CHORE_PATIENCE, asking).await {
+            Ok(Response::Chore(report)) => Some(report),
+            _ => None,
+        }
+    }
+
+    /// Only asks. The status shows whether it happened.
+    pub fn switchover(&self, database: DatabaseId, to: NodeId) {
+        match self.0.routes.get(database.0 as usize).map(Route::active) {
+            Some(active) if active == self.me() => {
+                self.drive(database, [Work::Input(Input::Switchover { to })]);
+            }
+            Some(active) => drop(self.send(active, &Frame::Switchover(database, to))),
+            None => {}
+        }
+    }
+
+    /// Ends, with the reason, if the node must not go on.
+    pub async fn fatal(&self) -> String {
+        let mut fatal = self.0.fatal.subscribe();
+        let reason = fatal.wait_for(Option::is_some).await;
+        reason
+            .ok()
+            .and_then(|reason| reason.clone())
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn own_report(&self) -> NodeReport {
+        let copies = self.0.copies.iter().map(|(&id, copy)| (id, copy.report()));
+        NodeReport {
+            copies: copies.collect(),
+        }
+    }
+
+    pub(crate) fn route(&self, database: DatabaseId) -> &Route {
+        &self.0.routes[database.0 as usize]
+    }
+
+    pub(crate) fn now(&self) -> Clock {
+        Clock {
+            monotonic: self.0.started.elapsed(),
+            unix_seconds: SystemTime::UNIX_EPOCH
+                .elapsed()
+                .map_or(0, |since| since.as_secs()),
+        }
+    }
+}

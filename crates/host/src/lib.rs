@@ -1,0 +1,17 @@
+//! Gives a node's copies what they do not own: threads, a disk, links, the coordinator and a clock.
+//! It also takes each request to the active copy, wherever that is. It decides nothing about data.
+
+mod background;
+mod copy;
+mod disk_pool;
+mod host;
+mod lifecycle;
+mod peers;
+mod router;
+mod wire;
+
+pub use host::{CopyReport, Host, HostSettings, NodeReport};
+
+fn random() -> u64 {
+    getrandom::u64().expect("the operating system supplies random numbers")
+}

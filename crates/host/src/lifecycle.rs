@@ -1,0 +1,86 @@
+//! Keeps one copy open, and ticking while it wants to be.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use candor_mail::Database;
+use candor_replica::{Input, Replica, TICK};
+use candor_store::{Config, Damage, OpenMode, Store, StoreError};
+
+use crate::Host;
+use crate::copy::{HostedCopy, Need, Work};
+
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LAST_RETRY: Duration = Duration::from_secs(8);
+
+pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
+    let mut retry = FIRST_RETRY;
+    loop {
+        match open(&host, &copy).await {
+            Ok(store) => {
+                let replica = Replica::new(host.me(), store, crate::random());
+                copy.open(&host, Database::new(replica));
+                copy.close(run(&host, &copy).await);
+                retry = FIRST_RETRY;
+            }
+            Err(error) => {
+                tracing::error!("database {}: cannot open this copy: {error}", copy.id);
+                copy.close(error.to_string());
+                if is_not_ours(&host, &error) {
+                    return;
+                }
+                retry = (retry * 2).min(LAST_RETRY);
+            }
+        }
+        tokio::time::sleep(retry).await;
+    }
+}
+
+async fn open(host: &Host, copy: &HostedCopy) -> Result<Store, StoreError> {
+    let config = Config {
+        log_bytes: host.layout().log_bytes,
+        ..Config::new(copy.id, host.layout().identity(copy.id))
+    };
+    let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());
+    // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
+    let opening = move || Store::open(config, cache, OpenMode::Salvage).finish(&*disk);
+    match tokio::task::spawn_blocking(opening).await {
+        Ok(result) => result,
+        // The process is shutting down.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Returns why the copy failed.
+async fn run(host: &Host, copy: &Arc<HostedCopy>) -> String {
+    loop {
+        match copy.need() {
+            Need::Nothing => copy.stirred.notified().await,
+            Need::Ticks => {
+                tokio::time::sleep(TICK).await;
+                copy.drive(host, [Work::Input(Input::Tick)]);
+            }
+            Need::Reopening(why) => return why,
+        }
+    }
+}
+
+/// Files that belong to something else are left alone. The node exits if it has the wrong program
+/// or the wrong folder, but not for one foreign copy, which a misdirected write can cause.
+fn is_not_ours(host: &Host, error: &StoreError) -> bool {
+    let must_exit = match error {
+        StoreError::Damaged(finding) if finding.damage == Damage::Foreign => {
+            host.0.foreign_copies.fetch_add(1, Ordering::Relaxed) + 1 == host.0.copies.len()
+        }
+        StoreError::Damaged(finding) if matches!(finding.damage, Damage::UnknownFormat { .. }) => {
+            true
+        }
+        StoreError::PageSize { .. } | StoreError::LogSize(_) => true,
+        _ => return false,
+    };
+    if must_exit {
+        host.0.fatal.send_replace(Some(error.to_string()));
+    }
+    true
+}

@@ -1,0 +1,154 @@
+//! Questions and responses between nodes, and handing what arrives to the right copy.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use candor_cluster::{Lane, LinkHandler};
+use candor_disk::DatabaseId;
+use candor_replica::{Input, NodeId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use crate::Host;
+use crate::copy::Work;
+use crate::wire::{Frame, Question, Response};
+
+pub(crate) enum Asker {
+    Here(oneshot::Sender<Response>),
+    Peer(NodeId, u64),
+}
+
+/// The questions that this node has out with others.
+pub(crate) struct OpenQuestions {
+    by_node: BTreeMap<NodeId, Mutex<FxHashMap<u64, oneshot::Sender<Response>>>>,
+    next: AtomicU64,
+}
+
+impl OpenQuestions {
+    pub fn new(nodes: &[NodeId]) -> Self {
+        Self {
+            by_node: nodes.iter().map(|&node| (node, Mutex::default())).collect(),
+            // A peer may still owe responses to this node's last run. They must match nothing.
+            next: AtomicU64::new(crate::random()),
+        }
+    }
+}
+
+/// Forgets a question, however the wait for it ends.
+struct Asked<'a>(&'a Mutex<FxHashMap<u64, oneshot::Sender<Response>>>, u64);
+
+impl Drop for Asked<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
+
+impl Host {
+    pub(crate) fn send(&self, to: NodeId, frame: &Frame) -> bool {
+        self.0.links.send(to, frame.lane(), frame.encode())
+    }
+
+    /// Ends when the node responds or its link goes down. The caller bounds the wait.
+    pub(crate) async fn ask(&self, node: NodeId, question: Question) -> Response {
+        let (sender, receiver) = oneshot::channel();
+        if node == self.me() {
+            if let Some((database, work)) = self.sort(question, Asker::Here(sender)) {
+                self.drive(database, [work]);
+            }
+            return receiver.await.unwrap_or(Response::Nothing);
+        }
+        let Some(open) = self.0.questions.by_node.get(&node) else {
+            return Response::Nothing;
+        };
+        let asked = Asked(open, self.0.questions.next.fetch_add(1, Ordering::Relaxed));
+        open.lock().insert(asked.1, sender);
+        if !self.send(node, &Frame::Ask(asked.1, question)) {
+            return Response::Nothing;
+        }
+        receiver.await.unwrap_or(Response::Nothing)
+    }
+
+    pub(crate) fn respond(&self, asker: Asker, response: Response) {
+        match asker {
+            Asker::Here(sender) => drop(sender.send(response)),
+            Asker::Peer(node, id) => {
+                if !self.send(node, &Frame::Respond(id, response)) {
+                    self.send(node, &Frame::Respond(id, Response::Nothing));
+                }
+            }
+        }
+    }
+
+    /// Answers a question about the node, or says which copy it is for.
+    fn sort(&self, question: Question, asker: Asker) -> Option<(DatabaseId, Work)> {
+        match question {
+            Question::Call(database, _) | Question::Chore(database, _)
+                if self.0.copies.contains_key(&database) =>
+            {
+                return Some((database, Work::Question(question, asker)));
+            }
+            Question::Report => self.respond(asker, Response::Report(self.own_report())),
+            _ => self.respond(asker, Response::Nothing),
+        }
+        None
+    }
+
+    pub(crate) fn drive(&self, database: DatabaseId, work: impl IntoIterator<Item = Work>) {
+        if let Some(copy) = self.0.copies.get(&database) {
+            copy.drive(self, work);
+        }
+    }
+
+    fn tell_copies(&self, input: impl Fn() -> Input) {
+        for copy in self.0.copies.values() {
+            copy.drive(self, [Work::Input(input())]);
+        }
+    }
+}
+
+impl LinkHandler for Host {
+    fn up(&self, node: NodeId) {
+        self.tell_copies(|| Input::PeerUp(node));
+    }
+
+    fn down(&self, node: NodeId) {
+        self.tell_copies(|| Input::PeerDown(node));
+        if let Some(open) = self.0.questions.by_node.get(&node) {
+            open.lock().clear();
+        }
+    }
+
+    fn frames(&self, node: NodeId, _: Lane, frames: &mut Vec<Bytes>) {
+        let mut batches = BTreeMap::<DatabaseId, Vec<Work>>::new();
+        for frame in frames.drain(..) {
+            let sorted = match Frame::decode(&frame) {
+                Ok(Frame::Replica(database, message)) => {
+                    Some((database, Work::Input(Input::Message(node, message))))
+                }
+                Ok(Frame::Switchover(database, to)) => {
+                    Some((database, Work::Input(Input::Switchover { to })))
+                }
+                Ok(Frame::Ask(id, question)) => self.sort(question, Asker::Peer(node, id)),
+                Ok(Frame::Respond(id, response)) => {
+                    let open = self.0.questions.by_node.get(&node);
+                    if let Some(sender) = open.and_then(|open| open.lock().remove(&id)) {
+                        drop(sender.send(response));
+                    }
+                    None
+                }
+                Err(error) => {
+                    tracing::warn!("node {node} sent a frame that makes no sense: {error}");
+                    None
+                }
+            };
+            if let Some((database, work)) = sorted {
+                batches.entry(database).or_default().push(work);
+            }
+        }
+        for (database, batch) in batches {
+            self.drive(database, batch);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Takes a request to its database's active copy, and sends it again under the same id when that
+//! copy goes away. So the client sees a failover as a pause.
+//!
+//! A wrong guess at the active costs only time: a copy answers only what it can prove.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
+use candor_replica::{Assignment, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::Host;
+use crate::wire::{Question, Response};
+
+/// Several failovers' worth. After this the client is told to try again.
+const PATIENCE: Duration = Duration::from_secs(10);
+const FIRST_PAUSE: Duration = Duration::from_millis(4);
+const LAST_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct Route {
+    copies: Vec<NodeId>,
+    active: watch::Sender<NodeId>,
+    assignment: Mutex<Option<Assignment>>,
+    changes: Mutex<Changes>,
+}
+
+/// This run's changes to one database.
+#[derive(Default)]
+struct Changes {
+    next: u64,
+    unsettled: BTreeSet<u64>,
+}
+
+/// A change that may still be sent again.
+struct Unsettled<'a>(&'a Route, u64);
+
+impl Drop for Unsettled<'_> {
+    fn drop(&mut self) {
+        self.0.changes.lock().unsettled.remove(&self.1);
+    }
+}
+
+impl Route {
+    pub fn new(copies: Vec<NodeId>) -> Self {
+        Self {
+            active: watch::Sender::new(copies[0]),
+            copies,
+            assignment: Mutex::default(),
+            changes: Mutex::default(),
+        }
+    }
+
+    pub fn active(&self) -> NodeId {
+        *self.active.borrow()
+    }
+
+    pub fn assignment(&self) -> Option<Assignment> {
+        self.assignment.lock().clone()
+    }
+
+    pub fn assigned(&self, assignment: Assignment) {
+        if let Some(active) = assignment.serving() {
+            self.believe(active);
+        }
+        *self.assignment.lock() = Some(assignment);
+    }
+
+    pub fn believe(&self, node: NodeId) {
+        (self.active).send_if_modified(|active| std::mem::replace(active, node) != node);
+    }
+
+    fn begin_change(&self) -> Unsettled<'_> {
+        let mut changes = self.changes.lock();
+        changes.next += 1;
+        let number = changes.next;
+        changes.unsettled.insert(number);
+        Unsettled(self, number)
+    }
+
+    fn settled_below(&self) -> u64 {
+        self.changes.lock().unsettled.first().copied().unwrap_or(0)
+    }
+}
+
+impl Host {
+    pub(crate) async fn call_database(
+        &self,
+        database: DatabaseId,
+        request: Request,
+    ) -> Result<Reply, Refusal> {
+        let answer = tokio::time::timeout(PATIENCE, self.keep_calling(database, request)).await;
+        answer.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    async fn keep_calling(&self, database: DatabaseId, request: Request) -> Result<Reply, Refusal> {
+        let route = self.route(database);
+        let is_change = matches!(request.operation, Operation::Change(_));
+        let change = is_change.then(|| route.begin_change());
+        let mut active = route.active.subscribe();
+        let mut target = *active.borrow_and_update();
+        let (mut pause, mut is_retry) = (FIRST_PAUSE, false);
+        loop {
+            let id = CallId {
+                origin: self.me(),
+                run: self.0.run,
+                number: change.as_ref().map_or(0, |change| change.1),
+                settled_below: change.as_ref().map_or(0, |_| route.settled_below()),
+                is_retry: std::mem::replace(&mut is_retry, true),
+            };
+            let call = Box::new(Call {
+                id,
+                request: request.clone(),
+            });
+            let attempt = async {
+                let hint = match self.ask(target, Question::Call(database, call)).await {
+                    Response::Call(result) => match *result {
+                        Err(Refusal::NotActive { try_instead }) => try_instead,
+                        result => return Ok(result),
+                    },
+                    _ => None,
+                };
+                tokio::time::sleep(pause).await;
+                Err(hint)
+            };
+            // A deposed active that is cut off from its passives never answers at all.
+            let moved = async {
+                while active.changed().await.is_ok() && *active.borrow_and_update() == target {}
+            };
+            (target, pause) = tokio::select! {
+                biased;
+                outcome = attempt => match outcome {
+                    Ok(result) => {
+                        if result.is_ok() && route.active() != target {
+                            route.believe(target);
+                        }
+                        return result;
+                    }
+                    Err(hint) => (self.next_target(route, target, hint), (pause * 2).min(LAST_PAUSE)),
+                },
+                () = moved => (route.active(), FIRST_PAUSE),
+            };
+        }
+    }
+
+    /// The copy that the last one pointed to, or else the next that can be reached.
+    fn next_target(&self, route: &Route, last: NodeId, hint: Option<NodeId>) -> NodeId {
+        let after = route
+            .copies
+            .iter()
+            .position(|&copy| copy == last)
+            .map_or(0, |at| at + 1);
+        let in_turn = route
+            .copies
+            .iter()
+            .cycle()
+            .skip(after)
+            .take(route.copies.len());
+        let mut choices = hint.into_iter().chain(in_turn.copied());
+        choices.find(|&node| self.is_up(node)).unwrap_or(last)
+    }
+}
