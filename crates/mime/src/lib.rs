@@ -1,1 +1,26 @@
 //! The structure of a message, found once as it streams in.
+//!
+//! A [`Scanner`] makes the [`Structure`] that is stored beside a message, so that IMAP can list
+//! and cut it without parsing it again. Any bytes at all have a structure. Where the RFCs leave
+//! room, we do as Dovecot does, because that is what mail apps are tested against.
+
+mod address;
+mod codec;
+mod content;
+mod envelope;
+mod header;
+mod lexer;
+mod parameters;
+mod scanner;
+mod structure;
+mod text;
+
+pub use address::Address;
+pub use codec::{BadStructure, MAX_ENCODED_BYTES};
+pub use content::{Content, Disposition};
+pub use envelope::Envelope;
+pub use header::{Field, fields};
+pub use parameters::Parameter;
+pub use scanner::{MAX_DEPTH, Scanner};
+pub use structure::{Inside, Part, Section, Structure};
+pub use text::{Date, decode_body, decode_header, format_date, parse_date};

@@ -1,0 +1,53 @@
+use super::MAX_FIELD_BYTES;
+use crate::content::ContentFields;
+use crate::envelope::EnvelopeFields;
+use crate::header::{is_continuation, split_field};
+
+const LONGEST_NAME_BYTES: usize = "content-transfer-encoding".len();
+
+/// Keeps, of one header, the fields that a structure is made from.
+#[derive(Default)]
+pub(super) struct Fields {
+    content: ContentFields,
+    envelope: EnvelopeFields,
+    /// In lower case, of the field that the next line may continue. Empty if it is not kept.
+    name: Vec<u8>,
+}
+
+impl Fields {
+    /// `line` has no line ending.
+    pub fn take_line(&mut self, line: &[u8]) {
+        if is_continuation(line) {
+            return self.extend(line);
+        }
+        self.name.clear();
+        let field = split_field(line).filter(|(name, _)| name.len() <= LONGEST_NAME_BYTES);
+        let Some((name, value)) = field else {
+            return;
+        };
+        self.name.extend(name.iter().map(u8::to_ascii_lowercase));
+        // Of a repeated field, the envelope has the last and the content the first.
+        match (
+            self.envelope.slot(&self.name),
+            self.content.slot(&self.name),
+        ) {
+            (Some(slot), _) | (_, Some(slot @ None)) => *slot = Some(Vec::new()),
+            _ => return self.name.clear(),
+        }
+        self.extend(value);
+    }
+
+    pub fn finish(self) -> (ContentFields, EnvelopeFields) {
+        (self.content, self.envelope)
+    }
+
+    fn extend(&mut self, mut text: &[u8]) {
+        let slot = (self.envelope.slot(&self.name)).or_else(|| self.content.slot(&self.name));
+        if let Some(Some(value)) = slot {
+            if value.is_empty() {
+                text = text.trim_ascii_start();
+            }
+            value.extend_from_slice(&text[..text.len().min(MAX_FIELD_BYTES - value.len())]);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Turns lines into parts, with a stack of the parts that are open.
+
+use super::MAX_DEPTH;
+use super::fields::Fields;
+use crate::codec::{MAX_ENCODED_BYTES, MAX_FRAME_BYTES, encoded_bytes};
+use crate::header::without_line_ending;
+use crate::{Content, Envelope, Inside, Part, Structure};
+
+/// RFC 2046 allows 70. Lines are matched by their start, so a longer one still works when cut.
+const MAX_BOUNDARY_BYTES: usize = 256;
+/// No part is begun with less room than this, which holds the essentials of any part.
+const ROOM_FOR_A_PART: usize = 1024;
+/// The last of the room is kept for essentials, so that long fields can't crowd out parts.
+const ROOM_FOR_ESSENTIALS: usize = 64 * 1024;
+/// The most for one envelope, or for one part's content.
+const MAX_DETAIL_BYTES: usize = 80 * 1024;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Position {
+    pub offset: u64,
+    /// Line feeds before it.
+    pub lines: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Line {
+    pub start: Position,
+    pub previous_ending_bytes: u64,
+}
+
+struct Open {
+    part: Part,
+    lines_before_body: u64,
+    /// Present if the part is the root of a message.
+    envelope: Option<Envelope>,
+}
+
+struct Boundary {
+    text: Vec<u8>,
+    /// How many parts are open, down to its multipart.
+    depth: usize,
+}
+
+pub(super) struct Outline {
+    /// Outermost first. Never empty.
+    open: Vec<Open>,
+    boundaries: Vec<Boundary>,
+    /// Present while the innermost part's header is being read.
+    header: Option<Fields>,
+    /// The end of the last boundary or header. A boundary can't claim a line ending before it.
+    settled: Position,
+    /// What is left of [`MAX_ENCODED_BYTES`].
+    room: usize,
+}
+
+impl Default for Outline {
+    fn default() -> Self {
+        let mut outline = Self {
+            open: Vec::new(),
+            boundaries: Vec::new(),
+            header: None,
+            settled: Position::default(),
+            room: MAX_ENCODED_BYTES,
+        };
+        outline.begin_part(Position::default(), Some(Envelope::default()));
+        outline
+    }
+}
+
+impl Outline {
+    pub fn is_in_header(&self) -> bool {
+        self.header.is_some()
+    }
+
+    pub fn awaits_boundary(&self) -> bool {
+        !self.boundaries.is_empty()
+    }
+
+    pub fn take_line(&mut self, text: &[u8], line: Line, end: Position) {
+        let text = without_line_ending(text);
+        if let Some((index, is_last)) = self.find_boundary(text)
+            && (is_last || self.room >= ROOM_FOR_A_PART)
+        {
+            // The line ending before a boundary belongs to the boundary.
+            let parts_end = self.settled.max(Position {
+                offset: line.start.offset - line.previous_ending_bytes,
+                lines: line.start.lines - 1,
+            });
+            self.end_parts_below(self.boundaries[index].depth, parts_end);
+            self.boundaries.truncate(index + usize::from(!is_last));
+            self.settled = end;
+            // Ending the parts may have used up the room.
+            if !is_last && self.room >= ROOM_FOR_A_PART {
+                self.begin_part(end, None);
+            }
+        } else if text.is_empty() {
+            self.end_header(end);
+        } else if let Some(header) = &mut self.header {
+            header.take_line(text);
+        }
+    }
+
+    pub fn finish(mut self, end: Position) -> Structure {
+        self.end_parts_below(1, end);
+        let (root, envelope) = self.end_part(end);
+        let envelope = envelope.expect("the outermost part is a message");
+        Structure { envelope, root }
+    }
+
+    /// The longest boundary that starts the line, and whether this is its last use. An exact match
+    /// ends the search, so that an inner `b` can be closed although an outer one is called `b--`.
+    fn find_boundary(&self, line: &[u8]) -> Option<(usize, bool)> {
+        let line = line.strip_prefix(b"--")?;
+        let mut best: Option<(usize, &[u8])> = None;
+        for (index, boundary) in self.boundaries.iter().enumerate().rev() {
+            if let Some(rest) = line.strip_prefix(&boundary.text[..])
+                && best.is_none_or(|(_, best_rest)| rest.len() < best_rest.len())
+            {
+                best = Some((index, rest));
+                if matches!(rest, b"" | b"--") {
+                    break;
+                }
+            }
+        }
+        best.map(|(index, rest)| (index, rest.starts_with(b"--")))
+    }
+
+    fn begin_part(&mut self, start: Position, envelope: Option<Envelope>) {
+        self.room -= MAX_FRAME_BYTES;
+        self.header = Some(Fields::default());
+        self.open.push(Open {
+            part: empty_part(start.offset),
+            lines_before_body: start.lines,
+            envelope,
+        });
+    }
+
+    fn end_header(&mut self, end: Position) {
+        let Some((content, envelope)) = self.header.take().map(Fields::finish) else {
+            return;
+        };
+        self.settled = end;
+        let mut open = self.open.pop().expect("a header belongs to a part");
+        let parent = self.open.last().map(|parent| &parent.part.content);
+        let mut content = content.parse(parent.is_some_and(|it| it.is("multipart", "digest")));
+        let mut boundary = (content.parameter("boundary"))
+            .filter(|_| content.is_type("multipart"))
+            .map(|text| text[..text.len().min(MAX_BOUNDARY_BYTES)].to_vec());
+        let mut is_message = content.is("message", "rfc822") || content.is("message", "global");
+
+        let depth = self.open.len() + 1;
+        let may_look_inside = depth < MAX_DEPTH && self.room >= 2 * ROOM_FOR_A_PART;
+        if (boundary.is_some() || is_message) && !may_look_inside {
+            (boundary, is_message) = (None, false);
+            content = Content::of(b"application", b"octet-stream");
+        }
+        if let Some(kept) = &mut open.envelope {
+            *kept = envelope.parse().fit(self.room_for_details());
+            self.room -= encoded_bytes(kept);
+        }
+        if encoded_bytes(&content) > self.room_for_details() {
+            content = content.essentials();
+        }
+        self.room -= encoded_bytes(&content);
+
+        open.part.content = content;
+        open.part.header.end = end.offset;
+        open.part.body.start = end.offset;
+        open.lines_before_body = end.lines;
+        if let Some(text) = boundary {
+            open.part.inside = Inside::Parts(Vec::new());
+            self.boundaries.push(Boundary { text, depth });
+        }
+        self.open.push(open);
+        if is_message {
+            self.begin_part(end, Some(Envelope::default()));
+        }
+    }
+
+    fn room_for_details(&self) -> usize {
+        MAX_DETAIL_BYTES.min(self.room.saturating_sub(ROOM_FOR_ESSENTIALS))
+    }
+
+    fn end_parts_below(&mut self, depth: usize, end: Position) {
+        // Ending the header of a `message/rfc822` begins another.
+        while self.is_in_header() {
+            self.end_header(end);
+        }
+        while self.open.len() > depth {
+            let (part, envelope) = self.end_part(end);
+            let parent = &mut self.open.last_mut().expect("depth is at least 1").part;
+            match (envelope, &mut parent.inside) {
+                (Some(envelope), inside) => {
+                    let root = part;
+                    *inside = Inside::Message(Box::new(Structure { envelope, root }));
+                }
+                (None, Inside::Parts(parts)) => parts.push(part),
+                (None, _) => unreachable!("only a multipart has parts that are not messages"),
+            }
+        }
+    }
+
+    fn end_part(&mut self, end: Position) -> (Part, Option<Envelope>) {
+        let mut open = self.open.pop().expect("a part is open");
+        open.part.body.end = end.offset;
+        open.part.lines = end.lines - open.lines_before_body;
+        if let Inside::Parts(parts) = &mut open.part.inside
+            && parts.is_empty()
+        {
+            parts.push(empty_part(end.offset));
+            self.room -= MAX_FRAME_BYTES + encoded_bytes(&parts[0].content);
+        }
+        (open.part, open.envelope)
+    }
+}
+
+fn empty_part(offset: u64) -> Part {
+    Part {
+        header: offset..offset,
+        body: offset..offset,
+        ..Part::default()
+    }
+}

@@ -1,0 +1,185 @@
+use bytes::Bytes;
+use candor_mail::{
+    Answer, Change, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request, UploadId, Watch,
+};
+use candor_mime::Structure;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+
+use super::{Saved, Target};
+use crate::MailService;
+
+const MAX_CALLS_AT_ONCE: usize = 64;
+/// A call to another node may copy its piece, so fewer large ones go at once.
+const MAX_BYTES_AT_ONCE: usize = 8 * PIECE_BYTES;
+
+/// The progress of one message to each of its targets. Dropping it abandons unfinished uploads.
+pub(super) struct Deliveries<S: MailService> {
+    service: S,
+    list: Vec<Delivery>,
+    uploaded_bytes: u64,
+}
+
+struct Delivery {
+    target: Target,
+    /// Present while the target may hold pieces that belong to no message.
+    upload: Option<UploadId>,
+    /// Absent while under way.
+    outcome: Option<Result<Saved, Refusal>>,
+}
+
+impl<S: MailService> Deliveries<S> {
+    pub fn new(service: S, targets: Vec<Target>) -> Self {
+        let begin = |target| Delivery {
+            target,
+            upload: None,
+            outcome: None,
+        };
+        Self {
+            service,
+            list: targets.into_iter().map(begin).collect(),
+            uploaded_bytes: 0,
+        }
+    }
+
+    pub fn any_under_way(&self) -> bool {
+        self.list.iter().any(|delivery| delivery.outcome.is_none())
+    }
+
+    pub fn refuse_the_rest(&mut self, refusal: Refusal) {
+        for delivery in &mut self.list {
+            delivery.outcome.get_or_insert_with(|| Err(refusal.clone()));
+        }
+    }
+
+    pub async fn upload(&mut self, piece: Bytes) {
+        let (service, offset) = (&self.service, self.uploaded_bytes);
+        let upload = |it| Delivery::upload(it, service, offset, piece.clone());
+        for_each_under_way(&mut self.list, piece.len(), upload).await;
+        self.uploaded_bytes += piece.len() as u64;
+    }
+
+    pub async fn append(
+        mut self,
+        last_piece: Bytes,
+        structure: Structure,
+    ) -> Vec<Result<Saved, Refusal>> {
+        let (service, uploaded) = (&self.service, self.uploaded_bytes);
+        let append = |it| Delivery::append(it, service, uploaded, last_piece.clone(), &structure);
+        for_each_under_way(&mut self.list, last_piece.len(), append).await;
+        let outcomes = self.list.iter_mut().map(|delivery| delivery.outcome.take());
+        outcomes
+            .map(|outcome| outcome.expect("appending settles every delivery"))
+            .collect()
+    }
+}
+
+async fn for_each_under_way<'a, F: Future<Output = ()>>(
+    list: &'a mut [Delivery],
+    call_bytes: usize,
+    call: impl Fn(&'a mut Delivery) -> F,
+) {
+    let at_once = MAX_CALLS_AT_ONCE.min(MAX_BYTES_AT_ONCE / call_bytes.max(1));
+    let mut calls = FuturesUnordered::new();
+    for delivery in list {
+        if delivery.outcome.is_none() {
+            if calls.len() == at_once {
+                calls.next().await;
+            }
+            calls.push(call(delivery));
+        }
+    }
+    while calls.next().await.is_some() {}
+}
+
+impl Delivery {
+    async fn upload(&mut self, service: &impl MailService, offset: u64, piece: Bytes) {
+        let sent = async {
+            let upload = self.upload.map_or_else(new_upload_id, Ok)?;
+            self.upload = Some(upload);
+            let change = Change::Upload {
+                upload,
+                offset,
+                piece,
+            };
+            service.call(self.request(change, None)).await
+        };
+        self.outcome = sent.await.err().map(Err);
+    }
+
+    async fn append(
+        &mut self,
+        service: &impl MailService,
+        uploaded_bytes: u64,
+        last_piece: Bytes,
+        structure: &Structure,
+    ) {
+        let target = &self.target;
+        let change = Change::Append {
+            folder: target.folder.clone(),
+            message: NewMessage {
+                prefix: target.prefix.clone(),
+                uploaded: self.upload.map(|upload| (upload, uploaded_bytes)),
+                last_piece,
+                structure: structure.with_prefix(target.prefix.len() as u64).encode(),
+                flags: target.flags.clone(),
+                date: target.date,
+            },
+        };
+        let reply = service.call(self.request(change, target.watch)).await;
+        let outcome = reply.and_then(saved);
+        if outcome.is_ok() {
+            self.upload = None;
+        }
+        self.outcome = Some(outcome);
+    }
+
+    fn request(&self, change: Change, watch: Option<Watch>) -> Request {
+        Request {
+            account: self.target.account.clone(),
+            operation: Operation::Change(change),
+            watch,
+        }
+    }
+}
+
+fn saved(reply: Reply) -> Result<Saved, Refusal> {
+    let Answer::Appended { uid_validity, uid } = reply.answer else {
+        tracing::error!("an append got an answer of the wrong kind");
+        return Err(Refusal::Unavailable);
+    };
+    Ok(Saved {
+        uid_validity,
+        uid,
+        news: reply.news,
+    })
+}
+
+fn new_upload_id() -> Result<UploadId, Refusal> {
+    let mut id = [0; 16];
+    getrandom::fill(&mut id).map_err(|error| {
+        tracing::error!(%error, "the system gives no random numbers, so long messages are put off");
+        Refusal::Unavailable
+    })?;
+    Ok(UploadId(id))
+}
+
+impl<S: MailService> Drop for Deliveries<S> {
+    fn drop(&mut self) {
+        let abandon = |delivery: &Delivery| {
+            let upload = delivery.upload?;
+            Some(delivery.request(Change::AbandonUpload { upload }, None))
+        };
+        let requests: Vec<_> = self.list.iter().filter_map(abandon).collect();
+        if !requests.is_empty()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let service = self.service.clone();
+            runtime.spawn(async move {
+                for request in requests {
+                    // If this fails, the database reclaims the pieces later by itself.
+                    _ = service.call(request).await;
+                }
+            });
+        }
+    }
+}
