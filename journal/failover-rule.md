@@ -1,0 +1,46 @@
+# The failover rule
+
+**Problem.** A commit is on the active and one passive. If one of those two comes back with an old
+disk and the other is dead, the survivor and the third copy are a majority that has never heard of
+it. Raft and Paxos assume that a disk keeps what it synced, and ours do not.
+
+**Options**, searched exhaustively by a model of the protocol (3 epochs, 2 writes, 2 restarts, any
+one disk at a time rolled back):
+
+| who must answer before a copy activates | result |
+|---|---|
+| any two of three | loses mail, found after 482,055 states |
+| any two whose disks are not empty | loses mail, 467,246 |
+| any two, one of them trusted | loses mail, 482,055 |
+| the chosen rule, but with the epoch read from the local disk | loses mail, 510,016 |
+| the chosen rule, but a leaving acker counts until the coordinator answers | loses mail, 1,643 |
+| **for each acker: a trusted one of {old active, acker}, or both** | safe in 16,155,515 states |
+
+"Trusted" means that the process has caught up with an active since it started, so its memory vouches
+for its log. The price: after a restart of everything, all of the old active and its ackers must be
+back, where a majority would do for Raft. `failover/rule.rs` is the rule; the cluster simulation fails
+when restarted disks are trusted.
+
+## What the model left open
+
+- **A canvass comes before the claim.** Copies without a leader exchange their standings, and one
+  raises the epoch only if the rule would be met. Otherwise a copy that is cut off from the active
+  alone would depose it, and a waiting database would raise its epoch for ever.
+- **Two copies always answer**, even where one trusted acker meets the rule. A second is needed to
+  publish anyway, and with it a restored coordinator cannot lose mail unless a disk lies too.
+- **Stricter than planned on lost records.** The plan was that a copy stops being trusted when it
+  cannot produce a record. Instead, no candidate may activate below any copy's unbroken log. If it
+  cannot fetch that far it gives up, and the copy that has applied those records takes over.
+- **Holes.** Each epoch has one writer, so (epoch, position) names a record, and copies describe their
+  logs as runs of one epoch. The best log is the furthest that the runs reach together. Silence never
+  counts as "I lack it"; only an answer does.
+- **A restored coordinator.** A new acker counts only once it has synced a record that carries the
+  assignment's version. A copy that has seen a higher version than the coordinator's marks the record
+  as doubted, and then all copies must answer. A working active just puts its record back.
+- **Reads** wait for an acker to echo a probe that was sent after the read arrived. No clock is
+  trusted. It costs a round trip for each batch of reads; leases have not been tried yet.
+- **A switchover is a failover** that the active asks for. It serves until it is fenced, so a
+  coordinator that is down cannot leave the database without an active.
+
+Exactly once is a layer above: each change leaves a receipt in its own transaction, and the client's
+node retries under the same id. See `mail-on-pages.md`.
