@@ -6,6 +6,10 @@
 mod api;
 mod database;
 mod model;
+#[cfg(any(test, feature = "testing"))]
+mod testing;
 
 pub use api::*;
 pub use database::{Clock, Database, Output, Ticket};
+#[cfg(any(test, feature = "testing"))]
+pub use testing::LocalMail;

@@ -28,7 +28,8 @@ pub enum Answer {
         unseen: UidSet,
         deleted: UidSet,
     },
-    /// If the reply is full, ask again for the UIDs from `next` on.
+    /// If the reply is full, ask again for the UIDs from `next` on. With `changed_since`, a
+    /// reply may have a `next` and yet no message.
     Messages {
         messages: Vec<Message>,
         next: Option<Uid>,

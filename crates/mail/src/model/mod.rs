@@ -1,60 +1,223 @@
 //! Requests, answered as jobs over pages.
+//!
+//! Three trees serve the whole database: the `directory` of accounts, the `receipts` of changes,
+//! and the `graveyard` of deleted accounts. Each account's mail is in a tree of its own, which is
+//! laid out in `keys`.
 
-use candor_store::{Interrupt, JobError, ReadPages, WritePages};
+mod accounts;
+mod append;
+mod bulk;
+mod directory;
+mod expunges;
+mod fetch;
+mod flags;
+mod folder_edit;
+mod folders;
+mod graveyard;
+mod keys;
+mod long_change;
+mod mailbox;
+mod marks;
+mod meter;
+mod news;
+mod receipts;
+mod records;
+mod stop;
+mod stored;
+mod uploads;
+
+use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
-use crate::{Address, Call, Change, Query, Refusal, Reply, Request};
+use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request};
+use bulk::Plan;
+use mailbox::Mailbox;
+use marks::Mark;
+use receipts::Receipt;
+use stop::Result;
+pub(crate) use stop::Stop;
 
-/// Why a job gave no reply. Its changes are thrown away.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Stop {
-    #[error(transparent)]
-    Interrupted(#[from] Interrupt),
-    /// A long change to the mailbox is part done. Nobody may look until [`resume`] has finished it.
-    #[error("a long change is under way")]
-    Unfinished,
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    /// The pages passed their checks, and yet make no sense. The client is told to try again.
-    #[error("{0}")]
-    Broken(String),
-}
-
-impl JobError for Stop {
-    fn interrupt(&self) -> Option<&Interrupt> {
-        match self {
-            Self::Interrupted(interrupt) => Some(interrupt),
-            _ => None,
+pub(crate) fn query(pages: &mut dyn ReadPages, request: &Request, query: &Query) -> Result<Reply> {
+    let address = &request.account;
+    let mut opened = None;
+    let mut open = |pages: &mut dyn ReadPages| {
+        Mailbox::open(pages, address).inspect(|&mailbox| opened = Some(mailbox))
+    };
+    let answer = match query {
+        Query::Account => Answer::Account(directory::require(pages, address)?.account),
+        Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
+        Query::Nothing => open(pages).map(|_| Answer::Done)?,
+        Query::Usage => {
+            let mailbox::Header {
+                messages, bytes, ..
+            } = open(pages)?.header;
+            Answer::Usage { messages, bytes }
         }
-    }
-}
-
-pub(crate) fn query(_: &mut dyn ReadPages, _: &Request, _: &Query) -> Result<Reply, Stop> {
-    todo!()
+        Query::Folders { after } => {
+            Answer::Folders(open(pages)?.list_folders(pages, after.as_deref())?)
+        }
+        Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
+        Query::Open { name } => Answer::Opened(open(pages)?.open_folder(pages, name)?),
+        Query::Marked { folder } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, *folder)?;
+            Answer::Marked {
+                unseen: mailbox.marked(pages, &folder, Mark::Unseen, marks::ALL)?,
+                deleted: mailbox.marked(pages, &folder, Mark::Deleted, marks::ALL)?,
+            }
+        }
+        &Query::Messages {
+            folder,
+            ref uids,
+            changed_since,
+            with_structure,
+            content_bytes,
+        } => {
+            let wanted = fetch::Wanted {
+                changed_since,
+                with_structure,
+                content_bytes,
+            };
+            open(pages)?.messages(pages, folder, uids, wanted)?
+        }
+        &Query::Content {
+            folder,
+            uid,
+            offset,
+            length,
+        } => Answer::Content(open(pages)?.content(pages, folder, uid, offset, length)?),
+    };
+    reply(pages, request, opened, answer)
 }
 
 /// Applies the change, or repeats its first answer. `None` means that a long change has only been
 /// begun: call again, and get `Unfinished`, or in the end its answer.
 pub(crate) fn change(
-    _: &mut dyn WritePages,
-    _: &Call,
-    _: &Change,
-    _unix_seconds: u64,
-) -> Result<Option<Reply>, Stop> {
-    todo!()
+    pages: &mut dyn WritePages,
+    call: &Call,
+    change: &Change,
+    unix_seconds: u64,
+) -> Result<Option<Reply>> {
+    let answer = match receipts::find(pages, call.id)? {
+        Some(Receipt::Answered(answer)) => answer,
+        Some(Receipt::Refused(refusal)) => return Err(refusal.into()),
+        Some(Receipt::Begun) => {
+            Mailbox::open(pages, &call.request.account)?;
+            return Err(Stop::broken("a long change has ended with no answer"));
+        }
+        None => {
+            let Some(answer) = apply(pages, call, change, unix_seconds)? else {
+                receipts::leave(pages, call.id, &Receipt::Begun)?;
+                return Ok(None);
+            };
+            if !matches!(change, Change::Upload { .. } | Change::AbandonUpload { .. }) {
+                receipts::leave(pages, call.id, &Receipt::Answered(answer.clone()))?;
+            }
+            answer
+        }
+    };
+    reply(pages, &call.request, None, answer).map(Some)
 }
 
 /// Leaves a receipt for a change that was refused, so that no other copy of the call succeeds.
-pub(crate) fn refuse(_: &mut dyn WritePages, _: &Call, _: &Refusal) -> Result<(), Stop> {
-    todo!()
+pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal) -> Result<()> {
+    match receipts::find(pages, call.id)? {
+        Some(_) => Ok(()),
+        None => receipts::leave(pages, call.id, &Receipt::Refused(refusal.clone())),
+    }
 }
 
 /// Takes the account's long change, if it has one, one bounded step further.
-pub(crate) fn resume(_: &mut dyn WritePages, _: &Address) -> Result<Progress, Stop> {
-    todo!()
+pub(crate) fn resume(pages: &mut dyn WritePages, address: &Address) -> Result<Progress> {
+    match Mailbox::find(pages, address)? {
+        Some(mailbox) if mailbox.header.has_long_change => long_change::resume(pages, mailbox),
+        _ => Ok(Progress::Done),
+    }
 }
 
 /// Frees some of the space of expunged mail, deleted accounts and forgotten uploads.
-pub(crate) fn tidy(_: &mut dyn WritePages, _unix_seconds: u64) -> Result<Progress, Stop> {
-    todo!()
+pub(crate) fn tidy(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<Progress> {
+    let pages = &mut meter::Meter::new(pages);
+    match uploads::reclaim(pages, unix_seconds)? {
+        Progress::More => Ok(Progress::More),
+        Progress::Done => graveyard::clear(pages),
+    }
+}
+
+fn apply(
+    pages: &mut dyn WritePages,
+    call: &Call,
+    change: &Change,
+    unix_seconds: u64,
+) -> Result<Option<Answer>> {
+    let address = &call.request.account;
+    let open = |pages: &mut dyn WritePages| Mailbox::open(pages, address);
+    match change {
+        Change::CreateAccounts(new) => {
+            let created = accounts::create(pages, new, unix_seconds)?;
+            return Ok(Some(Answer::Created(created)));
+        }
+        Change::SetPassword { hash } => {
+            accounts::edit(pages, address, |it| it.password_hash.clone_from(hash))?;
+        }
+        Change::SetQuota { bytes } => accounts::edit(pages, address, |it| it.quota_bytes = *bytes)?,
+        Change::DeleteAccount => accounts::delete(pages, address)?,
+        Change::CreateFolder { name } => open(pages)?.create_folder(pages, name)?,
+        Change::Upload {
+            upload,
+            offset,
+            piece,
+        } => uploads::add_piece(pages, address, *upload, *offset, piece, unix_seconds)?,
+        Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
+        Change::Append { folder, message } => {
+            return open(pages)?.append(pages, folder, message).map(Some);
+        }
+        Change::Store {
+            folder,
+            uids,
+            edit,
+            flags,
+            unchanged_since,
+        } => {
+            let mailbox = open(pages)?;
+            let edit = flags::Edit::new(*edit, flags)?;
+            let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
+            return long_change::begin(pages, mailbox, call.id, plan);
+        }
+        Change::Copy {
+            folder,
+            uids,
+            to,
+            remove,
+        } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
+            return long_change::begin(pages, mailbox, call.id, plan);
+        }
+        Change::Expunge { folder, uids } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
+            return long_change::begin(pages, mailbox, call.id, plan);
+        }
+    }
+    Ok(Some(Answer::Done))
+}
+
+/// Adds the news. `opened` saves looking the mailbox up again.
+fn reply(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+    opened: Option<Mailbox>,
+    answer: Answer,
+) -> Result<Reply> {
+    let Some(watch) = request.watch else {
+        return Ok(Reply { answer, news: None });
+    };
+    let mailbox = opened.map_or_else(|| Mailbox::open(pages, &request.account), Ok);
+    let news = match mailbox.and_then(|mailbox| mailbox.changes(pages, watch)) {
+        Err(Stop::Refused(Refusal::NoSuchAccount | Refusal::NoSuchFolder)) => News::FolderGone,
+        changes => News::Changes(changes?),
+    };
+    let news = Some(news);
+    Ok(Reply { answer, news })
 }

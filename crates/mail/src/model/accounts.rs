@@ -1,0 +1,76 @@
+//! Creating, changing and deleting accounts.
+
+use candor_store::WritePages;
+
+use super::directory::{self, Listing};
+use super::mailbox::Mailbox;
+use super::stop::Misses;
+use super::{Result, Stop, graveyard};
+use crate::{Account, Address, FolderId, MAX_NEW_ACCOUNTS};
+
+/// With this limit a listing never spills, and a full batch of them fits in one transaction.
+const MAX_HASH_BYTES: usize = 512;
+/// A clock that is far ahead must not use up the UIDVALIDITYs.
+const MAX_SEED: u64 = 3 << 30;
+
+/// Returns how many did not exist.
+pub(super) fn create(
+    pages: &mut dyn WritePages,
+    new: &[(Address, Account)],
+    unix_seconds: u64,
+) -> Result<u32> {
+    if new.len() > MAX_NEW_ACCOUNTS {
+        let why = format!("at most {MAX_NEW_ACCOUNTS} accounts can be created at once");
+        return Err(Stop::over_limit(why));
+    }
+    let mut misses = Misses::default();
+    for (address, account) in new {
+        check(account)?;
+        misses.allow(directory::find(pages, address))?;
+    }
+    misses.wait()?;
+
+    // The clock only makes it unlikely that another server has used the number for this address.
+    let inbox = super::folders::id_after(graveyard::highest_folder(pages)?)?;
+    let inbox = FolderId(inbox.0.max(unix_seconds.min(MAX_SEED) as u32));
+    let mut created = 0;
+    for (address, account) in new {
+        if directory::find(pages, address)?.is_none() {
+            let listing = Listing {
+                account: account.clone(),
+                inbox,
+                root: None,
+            };
+            directory::put(pages, address, &listing)?;
+            created += 1;
+        }
+    }
+    Ok(created)
+}
+
+pub(super) fn edit(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: impl FnOnce(&mut Account),
+) -> Result<()> {
+    // A long copy may still be weighing itself against the quota.
+    Mailbox::open(pages, address)?;
+    let mut listing = directory::require(pages, address)?;
+    edit(&mut listing.account);
+    check(&listing.account)?;
+    directory::put(pages, address, &listing)
+}
+
+pub(super) fn delete(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
+    let mailbox = Mailbox::open(pages, address)?;
+    graveyard::bury(pages, mailbox.tree, mailbox.header.last_folder)?;
+    directory::delete(pages, address)
+}
+
+fn check(account: &Account) -> Result<()> {
+    if account.password_hash.len() > MAX_HASH_BYTES {
+        let why = format!("a password hash has at most {MAX_HASH_BYTES} bytes");
+        return Err(Stop::over_limit(why));
+    }
+    Ok(())
+}

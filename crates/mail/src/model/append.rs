@@ -1,0 +1,56 @@
+//! Delivering a message.
+
+use candor_store::WritePages;
+
+use super::folder_edit::FolderEdit;
+use super::mailbox::{Entry, Mailbox};
+use super::{Result, Stop, flags, folders, stored};
+use crate::{Answer, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, NewMessage, PIECE_BYTES, Refusal};
+
+impl Mailbox<'_> {
+    pub fn append(
+        mut self,
+        pages: &mut dyn WritePages,
+        folder: &str,
+        message: &NewMessage,
+    ) -> Result<Answer> {
+        let (bytes, flags) = (checked_bytes(message)?, flags::checked(&message.flags)?);
+        let folder = self.folder_named(pages, folder)?;
+        folder.check_room(1, 1)?;
+        if !self.has_room_for(bytes) {
+            return Err(Refusal::OverQuota.into());
+        }
+        let tree = self.ensure_tree(pages)?;
+        self.header.last_stored.0 += 1;
+        let entry = Entry {
+            modseq: folder.next_modseq(),
+            flags,
+            date: message.date,
+            bytes,
+            structure_bytes: message.structure.len() as u32,
+            stored: self.header.last_stored,
+        };
+        stored::create(pages, tree, entry.stored, message)?;
+        let mut edit = FolderEdit::new(tree, folder, entry.modseq);
+        let uid = edit.add(pages, entry)?;
+        edit.finish(pages, &mut self.header)?;
+        self.save(pages)?;
+        let uid_validity = folders::validity(folder.id);
+        Ok(Answer::Appended { uid_validity, uid })
+    }
+}
+
+fn checked_bytes(message: &NewMessage) -> Result<u64> {
+    for (part, bytes, limit) in [
+        ("prefix", &message.prefix, MAX_PREFIX_BYTES),
+        ("structure", &message.structure, MAX_STRUCTURE_BYTES),
+        ("last piece", &message.last_piece, PIECE_BYTES),
+    ] {
+        if bytes.len() > limit {
+            let why = format!("a message's {part} has at most {limit} bytes");
+            return Err(Stop::over_limit(why));
+        }
+    }
+    let uploaded = message.uploaded.map_or(0, |(_, bytes)| bytes);
+    Ok(uploaded.saturating_add((message.prefix.len() + message.last_piece.len()) as u64))
+}

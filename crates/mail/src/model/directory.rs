@@ -1,0 +1,52 @@
+//! The database's accounts, by address.
+
+use std::ops::Bound;
+
+use candor_store::{PageId, ReadPages, WritePages};
+use candor_tree::{KeyRange, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::{Result, Stop, records};
+use crate::{Account, Address, FolderId, Refusal};
+
+const TREE: Tree = Tree::fixed(0);
+const MAX_LISTED: usize = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Listing {
+    pub account: Account,
+    /// Fixed at creation, so that an account shows the same INBOX before and after it has a tree.
+    pub inbox: FolderId,
+    pub root: Option<PageId>,
+}
+
+pub(super) fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Listing>> {
+    records::get(pages, TREE, key(address))
+}
+
+pub(super) fn require(pages: &mut dyn ReadPages, address: &Address) -> Result<Listing> {
+    Ok(find(pages, address)?.ok_or(Refusal::NoSuchAccount)?)
+}
+
+pub(super) fn put(pages: &mut dyn WritePages, address: &Address, listing: &Listing) -> Result<()> {
+    records::put(pages, TREE, key(address), listing)
+}
+
+pub(super) fn delete(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
+    records::delete(pages, TREE, key(address))
+}
+
+pub(super) fn list(pages: &mut dyn ReadPages, after: Option<&Address>) -> Result<Vec<Address>> {
+    let start = after.map_or(Bound::Unbounded, |after| Bound::Excluded(key(after)));
+    let range = KeyRange::new((start, Bound::Unbounded));
+    let keys = records::keys(pages, TREE, range, MAX_LISTED)?;
+    let addresses = keys
+        .iter()
+        .map(|key| str::from_utf8(key).ok()?.parse().ok());
+    let addresses: Option<_> = addresses.collect();
+    addresses.ok_or_else(|| Stop::broken("the directory lists something that is no address"))
+}
+
+fn key(address: &Address) -> &[u8] {
+    address.as_str().as_bytes()
+}

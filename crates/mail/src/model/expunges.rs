@@ -1,0 +1,74 @@
+//! A folder's record of its latest expunges.
+//!
+//! It can be short. A session that has missed more is sent the set of UIDs that are left, which
+//! costs no more than opening the folder.
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::Tree;
+
+use super::folders::FolderState;
+use super::keys::{self, History};
+use super::mailbox::Mailbox;
+use super::marks::{self, Mark};
+use super::stop::reduce;
+use super::{Result, Stop, records};
+use crate::{Expunged, ModSeq, Uid, UidSet};
+
+pub(super) const MAX_RUNS: u64 = 256;
+
+/// The first and last of each run of adjacent UIDs.
+type Runs = Vec<(u32, u32)>;
+
+/// Notes that `uids`, which ascend, went at the folder's highest MODSEQ.
+pub(super) fn record(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    folder: &mut FolderState,
+    uids: &[u32],
+) -> Result<()> {
+    let Some(&first) = uids.first() else {
+        return Ok(());
+    };
+    let runs = uids.chunk_by(|a, b| a + 1 == *b);
+    let runs: Runs = runs.map(|run| (run[0], run[run.len() - 1])).collect();
+    folder.last_expunge = folder.highest_modseq;
+    folder.expunged_runs += runs.len() as u64;
+    let key = History::Expunges.key(folder.id, folder.last_expunge, Uid(first));
+    records::put(pages, tree, &key, &runs)?;
+
+    while folder.expunged_runs > MAX_RUNS {
+        let all = History::Expunges.after(folder.id, Default::default());
+        let oldest = records::keys(pages, tree, all, 1)?.pop();
+        let oldest = oldest.ok_or_else(|| Stop::broken("the record of expunges is missing"))?;
+        let runs: Runs = records::require(pages, tree, &oldest)?;
+        folder.expunged_runs = reduce(folder.expunged_runs, runs.len() as u64)?;
+        folder.forgotten_expunge = History::parse(&oldest)?.0;
+        records::delete(pages, tree, &oldest)?;
+    }
+    Ok(())
+}
+
+impl Mailbox<'_> {
+    pub fn expunged_after(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+        known: ModSeq,
+    ) -> Result<Expunged> {
+        if known < folder.forgotten_expunge {
+            let present = self.marked(pages, folder, Mark::Present, marks::ALL)?;
+            return Ok(Expunged::AllBut(present));
+        }
+        let mut uids = UidSet::new();
+        if known < folder.last_expunge {
+            let tree = self.tree()?;
+            let range = History::Expunges.after(folder.id, keys::end_of(known));
+            for key in records::keys(pages, tree, range, MAX_RUNS as usize)? {
+                for (first, last) in records::require::<Runs>(pages, tree, &key)? {
+                    uids.insert_range(first..=last);
+                }
+            }
+        }
+        Ok(Expunged::These(uids))
+    }
+}

@@ -1,0 +1,144 @@
+//! Listing messages, and reading them.
+
+use bytes::Bytes;
+use candor_store::ReadPages;
+
+use super::folders::FolderState;
+use super::keys::{self, History};
+use super::mailbox::{Entry, Mailbox};
+use super::marks::Mark;
+use super::meter::Meter;
+use super::stop::Misses;
+use super::{Result, records, stored};
+use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Refusal, Uid, UidSet};
+
+/// With more changes than this, it is cheaper to look at each message than to read the index again
+/// for each reply.
+const MAX_INDEXED_CHANGES: u64 = 8192;
+
+#[derive(Clone, Copy)]
+pub(super) struct Wanted {
+    pub changed_since: ModSeq,
+    pub with_structure: bool,
+    pub content_bytes: u64,
+}
+
+impl Wanted {
+    fn content_bytes(self, entry: &Entry) -> u64 {
+        entry.bytes.min(self.content_bytes).min(PIECE_BYTES as u64)
+    }
+
+    fn reply_bytes(self, entry: &Entry) -> u64 {
+        let structure = u64::from(self.with_structure) * u64::from(entry.structure_bytes);
+        let keywords: usize = entry.flags.keywords.iter().map(String::len).sum();
+        self.content_bytes(entry) + structure + keywords as u64
+    }
+}
+
+impl Mailbox<'_> {
+    pub fn messages(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: FolderId,
+        uids: &UidSet,
+        wanted: Wanted,
+    ) -> Result<Answer> {
+        let folder = self.folder(pages, folder)?;
+        let candidates = self.candidates(pages, &folder, uids, wanted.changed_since)?;
+        let (pages, mut misses) = (&mut Meter::new(pages), Misses::default());
+        let (mut messages, mut bytes, mut next) = (Vec::new(), 0, None);
+        for uid in candidates.iter().map(Uid) {
+            if pages.is_spent() {
+                next = Some(uid);
+                break;
+            }
+            let entry = misses.allow(self.entry(pages, folder.id, uid))?;
+            pages.charge(entry.as_ref().map_or(1, Entry::work));
+            let Some(entry) = entry.filter(|entry| entry.modseq > wanted.changed_since) else {
+                continue;
+            };
+            let more = wanted.reply_bytes(&entry);
+            if bytes > 0 && bytes + more > PIECE_BYTES as u64 {
+                next = Some(uid);
+                break;
+            }
+            bytes += more;
+            pages.charge(usize::from(more > 0));
+            messages.extend(self.message(pages, uid, entry, wanted, &mut misses)?);
+        }
+        misses.wait()?;
+        Ok(Answer::Messages { messages, next })
+    }
+
+    pub fn content(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: FolderId,
+        uid: Uid,
+        offset: u64,
+        length: u64,
+    ) -> Result<Bytes> {
+        let entry = match self.tree {
+            Some(tree) => records::get(pages, tree, &keys::entry(folder, uid))?,
+            None => None,
+        };
+        let Some(entry) = entry else {
+            self.folder(pages, folder)?;
+            return Err(Refusal::NoSuchMessage.into());
+        };
+        let end = offset.saturating_add(length.min(PIECE_BYTES as u64));
+        stored::content(pages, self.tree()?, &entry, offset..end)
+    }
+
+    /// Those of `uids` that exist, less some or all that have not changed.
+    fn candidates(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+        uids: &UidSet,
+        changed_since: ModSeq,
+    ) -> Result<UidSet> {
+        if changed_since >= folder.highest_modseq {
+            return Ok(UidSet::new());
+        }
+        let present = self.marked_among(pages, folder, Mark::Present, uids)?;
+        if changed_since == ModSeq(0) || present.is_empty() {
+            return Ok(present);
+        }
+        let range = History::Changes.after(folder.id, keys::end_of(changed_since));
+        let (mut cursor, mut changed) = (self.tree()?.forward(range), UidSet::new());
+        for _ in 0..present.len().min(MAX_INDEXED_CHANGES) {
+            match cursor.next(pages)? {
+                Some((key, _)) => changed.insert(History::parse(key)?.1.0),
+                None => return Ok(present & changed),
+            };
+        }
+        Ok(present)
+    }
+
+    fn message(
+        &self,
+        pages: &mut dyn ReadPages,
+        uid: Uid,
+        entry: Entry,
+        wanted: Wanted,
+        misses: &mut Misses,
+    ) -> Result<Option<Message>> {
+        let tree = self.tree()?;
+        let structure = match wanted.with_structure {
+            true => misses.allow(stored::structure(pages, tree, &entry))?,
+            false => Some(Bytes::new()),
+        };
+        let range = 0..wanted.content_bytes(&entry);
+        let content = misses.allow(stored::content(pages, tree, &entry, range))?;
+        Ok(structure.zip(content).map(|(structure, content)| Message {
+            uid,
+            modseq: entry.modseq,
+            flags: entry.flags,
+            date: entry.date,
+            bytes: entry.bytes,
+            structure,
+            content,
+        }))
+    }
+}

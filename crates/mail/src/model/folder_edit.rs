@@ -1,0 +1,131 @@
+//! The one way to change a folder's messages, which keeps its counters, sets and indexes in step.
+
+use std::collections::BTreeSet;
+
+use candor_store::{PAYLOAD_BYTES, WritePages};
+use candor_tree::Tree;
+
+use super::folders::FolderState;
+use super::keys::{self, History};
+use super::mailbox::{Entry, Header};
+use super::marks::{self, Mark};
+use super::stop::reduce;
+use super::{Result, expunges, flags, records};
+use crate::{Flags, ModSeq, Uid};
+
+/// Of the keywords that a folder remembers, to announce when it is opened. They fit in one page.
+const MAX_LISTED_KEYWORDS_BYTES: usize = PAYLOAD_BYTES - 16;
+
+/// Changes that all get one MODSEQ. What they have in common is written once, by `finish`.
+pub(super) struct FolderEdit {
+    tree: Tree,
+    before: FolderState,
+    folder: FolderState,
+    modseq: ModSeq,
+    /// For each mark, the UIDs that gain or lose it.
+    flipped: [Vec<u32>; Mark::EACH.len()],
+    expunged: Vec<u32>,
+    keywords: BTreeSet<String>,
+}
+
+impl FolderEdit {
+    pub fn new(tree: Tree, folder: FolderState, modseq: ModSeq) -> Self {
+        Self {
+            tree,
+            before: folder,
+            folder,
+            modseq,
+            flipped: Default::default(),
+            expunged: Vec::new(),
+            keywords: BTreeSet::new(),
+        }
+    }
+
+    /// The caller has checked that the folder has room.
+    pub fn add(&mut self, pages: &mut dyn WritePages, entry: Entry) -> Result<Uid> {
+        let uid = self.folder.uid_next;
+        self.folder.uid_next.0 += 1;
+        self.folder.bytes += entry.bytes;
+        self.note(uid, None, Some(&entry.flags))?;
+        self.put(pages, uid, entry)?;
+        Ok(uid)
+    }
+
+    pub fn set_flags(
+        &mut self,
+        pages: &mut dyn WritePages,
+        uid: Uid,
+        old: Entry,
+        flags: Flags,
+    ) -> Result<()> {
+        self.note(uid, Some(&old.flags), Some(&flags))?;
+        self.tree.delete(pages, &self.index_key(uid, &old))?;
+        self.put(pages, uid, Entry { flags, ..old })
+    }
+
+    /// In ascending order of UID. The stored message is the caller's to release.
+    pub fn remove(&mut self, pages: &mut dyn WritePages, uid: Uid, old: &Entry) -> Result<()> {
+        self.folder.bytes = reduce(self.folder.bytes, old.bytes)?;
+        self.note(uid, Some(&old.flags), None)?;
+        self.expunged.push(uid.0);
+        self.tree.delete(pages, &self.index_key(uid, old))?;
+        records::delete(pages, self.tree, &keys::entry(self.folder.id, uid))
+    }
+
+    pub fn finish(mut self, pages: &mut dyn WritePages, header: &mut Header) -> Result<()> {
+        if self.folder == self.before && self.keywords.is_empty() {
+            return Ok(());
+        }
+        for (mark, uids) in Mark::EACH.into_iter().zip(&mut self.flipped) {
+            marks::flip(pages, self.tree, self.folder.id, mark, uids)?;
+        }
+        expunges::record(pages, self.tree, &mut self.folder, &self.expunged)?;
+        if !self.keywords.is_empty() {
+            self.remember_keywords(pages)?;
+        }
+        header.messages = reduce(header.messages + self.folder.messages, self.before.messages)?;
+        header.bytes = reduce(header.bytes + self.folder.bytes, self.before.bytes)?;
+        self.folder.save(pages, self.tree)
+    }
+
+    fn note(&mut self, uid: Uid, old: Option<&Flags>, new: Option<&Flags>) -> Result<()> {
+        self.folder.highest_modseq = self.modseq;
+        for (mark, flipped) in Mark::EACH.into_iter().zip(&mut self.flipped) {
+            let [had, has] = [old, new].map(|flags| flags.is_some_and(|it| mark.applies_to(it)));
+            if had != has {
+                let count = mark.count(&mut self.folder);
+                *count = reduce(*count + u64::from(has), u64::from(had))?;
+                flipped.push(uid.0);
+            }
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, pages: &mut dyn WritePages, uid: Uid, mut entry: Entry) -> Result<()> {
+        entry.modseq = self.modseq;
+        self.tree.put(pages, &self.index_key(uid, &entry), &[])?;
+        records::put(pages, self.tree, &keys::entry(self.folder.id, uid), &entry)?;
+        self.keywords.extend(entry.flags.keywords);
+        Ok(())
+    }
+
+    fn index_key(&self, uid: Uid, entry: &Entry) -> Vec<u8> {
+        History::Changes.key(self.folder.id, entry.modseq, uid)
+    }
+
+    fn remember_keywords(&self, pages: &mut dyn WritePages) -> Result<()> {
+        let key = keys::keywords(self.folder.id);
+        let mut listed: Vec<String> = records::get(pages, self.tree, &key)?.unwrap_or_default();
+        let count = listed.len();
+        flags::add_keywords(&mut listed, &self.keywords);
+        let mut room = MAX_LISTED_KEYWORDS_BYTES;
+        listed.retain(|keyword| {
+            let left = room.checked_sub(keyword.len() + 2);
+            left.inspect(|&left| room = left).is_some()
+        });
+        match listed.len() > count {
+            true => records::put(pages, self.tree, &key, &listed),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! What is left of deleted accounts.
+//!
+//! ```text
+//! key            value
+//! 0              the highest FolderId that any of them had
+//! 1, root u32    (empty) a tree that is still to be freed
+//! ```
+
+use candor_store::{Interrupt, PageId, ReadPages, WritePages};
+use candor_tree::value::Value;
+use candor_tree::{KeyRange, Progress, Tree, TreeError};
+
+use super::meter::WriteMeter;
+use super::{Result, Stop, keys, records};
+use crate::FolderId;
+
+const TREE: Tree = Tree::fixed(2);
+const HIGHEST_FOLDER: &[u8] = &[0];
+const GRAVE: u8 = 1;
+const MAX_GRAVES_AT_ONCE: usize = 256;
+/// The work of freeing one entry, chunk or leaf.
+const FREE_WORK: usize = 4;
+
+pub(super) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
+    Ok(records::get(pages, TREE, HIGHEST_FOLDER)?.unwrap_or(FolderId(0)))
+}
+
+pub(super) fn bury(
+    pages: &mut dyn WritePages,
+    tree: Option<Tree>,
+    last_folder: FolderId,
+) -> Result<()> {
+    if last_folder.0 > highest_folder(pages)?.0 {
+        records::put(pages, TREE, HIGHEST_FOLDER, &last_folder)?;
+    }
+    if let Some(tree) = tree {
+        let key = [&[GRAVE][..], &tree.root().0.to_be_bytes()].concat();
+        TREE.put(pages, &key, &[])?;
+    }
+    Ok(())
+}
+
+/// Frees some of the trees. One that has a damaged page in the way is left for a later call.
+pub(super) fn clear(pages: &mut WriteMeter) -> Result<Progress> {
+    let graves = records::keys(pages, TREE, KeyRange::prefix(&[GRAVE]), MAX_GRAVES_AT_ONCE)?;
+    for grave in &graves {
+        let root = grave[1..].try_into();
+        let root = root.map_err(|_| Stop::broken("a deleted account has no root"))?;
+        let tree = Tree::at(PageId(u32::from_be_bytes(root)));
+        while !pages.is_spent() {
+            // Freeing needs no page of the tree but those that this reads. So damage shows here,
+            // before anything is half changed.
+            let last = match tree.backward(KeyRange::all()).next(pages) {
+                Err(TreeError::Interrupted(Interrupt::Damaged(_))) => break,
+                last => last?.map(|(key, _)| key.to_vec()),
+            };
+            pages.charge(FREE_WORK);
+            if free_last(pages, tree, last.as_deref())? == Progress::Done {
+                TREE.delete(pages, grave)?;
+                break;
+            }
+        }
+    }
+    let was_cut_short = pages.is_spent() || graves.len() == MAX_GRAVES_AT_ONCE;
+    Ok(match was_cut_short && pages.has_written() {
+        true => Progress::More,
+        false => Progress::Done,
+    })
+}
+
+/// Large values go first, since only their entries know their pages. Then whole leaves can go.
+fn free_last(pages: &mut dyn WritePages, tree: Tree, last: Option<&[u8]>) -> Result<Progress> {
+    let Some(key) = last.filter(|key| !keys::is_below_values(key)) else {
+        return Ok(tree.destroy(pages, 1)?);
+    };
+    match keys::value_of(key) {
+        Some(value) => _ = Value::new(tree, value).delete(pages, 1)?,
+        None => _ = tree.delete(pages, key)?,
+    }
+    Ok(Progress::More)
+}

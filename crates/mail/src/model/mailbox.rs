@@ -1,0 +1,121 @@
+//! One account's mail, as one job sees it.
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use super::folders::FolderState;
+use super::stored::StoredId;
+use super::{Result, Stop, directory, keys, records};
+use crate::{Address, Flags, FolderId, INBOX, InternalDate, ModSeq, Refusal, Uid};
+
+#[derive(Clone, Copy)]
+pub(super) struct Mailbox<'a> {
+    address: &'a Address,
+    quota_bytes: Option<u64>,
+    pub inbox: FolderId,
+    /// Absent until the first change. Until then the mailbox is just an empty INBOX.
+    pub tree: Option<Tree>,
+    /// Whoever changes it calls [`Mailbox::save`].
+    pub header: Header,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Header {
+    pub messages: u64,
+    /// Each copy of a message counts in full, as its owner sees it.
+    pub bytes: u64,
+    pub folders: u32,
+    pub last_folder: FolderId,
+    pub last_stored: StoredId,
+    pub has_long_change: bool,
+}
+
+/// A message in a folder. It is all that a listing needs.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub modseq: ModSeq,
+    pub flags: Flags,
+    pub date: InternalDate,
+    pub bytes: u64,
+    pub structure_bytes: u32,
+    pub stored: StoredId,
+}
+
+impl Entry {
+    /// What it costs to decode and compare, in the units of a meter.
+    pub fn work(&self) -> usize {
+        1 + self.flags.keywords.len() / 4
+    }
+}
+
+impl<'a> Mailbox<'a> {
+    /// The mailbox, unless it is in the middle of a long change.
+    pub fn open(pages: &mut dyn ReadPages, address: &'a Address) -> Result<Self> {
+        match Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)? {
+            mailbox if mailbox.header.has_long_change => Err(Stop::Unfinished),
+            mailbox => Ok(mailbox),
+        }
+    }
+
+    /// The mailbox, even in the middle of a long change.
+    pub fn find(pages: &mut dyn ReadPages, address: &'a Address) -> Result<Option<Self>> {
+        let Some(listing) = directory::find(pages, address)? else {
+            return Ok(None);
+        };
+        let tree = listing.root.map(Tree::at);
+        let header = match tree {
+            Some(tree) => records::require(pages, tree, keys::HEADER)?,
+            None => Header {
+                messages: 0,
+                bytes: 0,
+                folders: 1,
+                last_folder: listing.inbox,
+                last_stored: StoredId(0),
+                has_long_change: false,
+            },
+        };
+        Ok(Some(Self {
+            address,
+            quota_bytes: listing.account.quota_bytes,
+            inbox: listing.inbox,
+            tree,
+            header,
+        }))
+    }
+
+    /// For a mailbox that is known to have been changed.
+    pub fn tree(&self) -> Result<Tree> {
+        (self.tree).ok_or_else(|| Stop::broken("a mailbox with mail has no tree"))
+    }
+
+    pub fn ensure_tree(&mut self, pages: &mut dyn WritePages) -> Result<Tree> {
+        if let Some(tree) = self.tree {
+            return Ok(tree);
+        }
+        let tree = *self.tree.insert(Tree::create(pages)?);
+        let mut listing = directory::require(pages, self.address)?;
+        listing.root = Some(tree.root());
+        directory::put(pages, self.address, &listing)?;
+        FolderState::new(self.inbox).add(pages, tree, INBOX)?;
+        self.save(pages)?;
+        Ok(tree)
+    }
+
+    pub fn save(&self, pages: &mut dyn WritePages) -> Result<()> {
+        records::put(pages, self.tree()?, keys::HEADER, &self.header)
+    }
+
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.could_hold(self.header.bytes.saturating_add(bytes))
+    }
+
+    pub fn could_hold(&self, bytes: u64) -> bool {
+        self.quota_bytes.is_none_or(|quota| bytes <= quota)
+    }
+
+    /// For a UID that a bitmap or an index has named.
+    pub fn entry(&self, pages: &mut dyn ReadPages, folder: FolderId, uid: Uid) -> Result<Entry> {
+        records::require(pages, self.tree()?, &keys::entry(folder, uid))
+    }
+}

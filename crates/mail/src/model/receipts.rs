@@ -1,0 +1,102 @@
+//! What became of each change, for as long as its sender may ask again.
+//!
+//! ```text
+//! key                               value
+//! 0, origin u32                     its runs, the most recently used first
+//! 1, origin u32, run u64, number    Receipt
+//! ```
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{KeyRange, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::{Result, records};
+use crate::{Answer, CallId, Refusal};
+
+const TREE: Tree = Tree::fixed(1);
+const RUNS: u8 = 0;
+const RECEIPT: u8 = 1;
+/// An origin has one live run. The others are kept for calls that outlive their process.
+pub(super) const KEPT_RUNS: usize = 4;
+/// Each call adds one receipt, so this many removed soon catches up.
+const MAX_PRUNED: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Receipt {
+    /// A long change, whose last step will replace this.
+    Begun,
+    Answered(Answer),
+    Refused(Refusal),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Run {
+    run: u64,
+    settled_below: u64,
+}
+
+/// `None` if the call is new. A call that its sender has given up is refused.
+pub(super) fn find(pages: &mut dyn ReadPages, id: CallId) -> Result<Option<Receipt>> {
+    match runs(pages, id)?.iter().find(|run| run.run == id.run) {
+        None => Ok(None),
+        Some(run) if id.number < run.settled_below => Err(Refusal::Unavailable.into()),
+        Some(_) => records::get(pages, TREE, &receipt_key(id)),
+    }
+}
+
+/// Adds the receipt of a new call, and removes some that are no longer needed.
+pub(super) fn leave(pages: &mut dyn WritePages, id: CallId, receipt: &Receipt) -> Result<()> {
+    let mut runs = runs(pages, id)?;
+    let known = runs.iter().position(|run| run.run == id.run);
+    let floor = known.map_or(0, |index| runs.remove(index).settled_below);
+    let settled_below = floor.max(id.settled_below.min(id.number));
+    let run = id.run;
+    runs.insert(0, Run { run, settled_below });
+
+    let (start, mut end) = (run_prefix(id, run), run_prefix(id, run));
+    end.extend(settled_below.to_be_bytes());
+    prune(pages, KeyRange::new(&start[..]..&end[..]), MAX_PRUNED)?;
+    let mut budget = MAX_PRUNED;
+    while let Some(oldest) = runs.get(KEPT_RUNS..).and_then(<[Run]>::last) {
+        budget -= prune(pages, KeyRange::prefix(&run_prefix(id, oldest.run)), budget)?;
+        if budget == 0 {
+            break;
+        }
+        runs.pop();
+    }
+    records::put(pages, TREE, &origin_key(RUNS, id), &runs)?;
+    records::put(pages, TREE, &receipt_key(id), receipt)
+}
+
+/// Gives a long change its outcome, unless its sender has given up in the meantime.
+pub(super) fn conclude(pages: &mut dyn WritePages, id: CallId, receipt: &Receipt) -> Result<()> {
+    let key = receipt_key(id);
+    match TREE.get(pages, &key)? {
+        Some(_) => records::put(pages, TREE, &key, receipt),
+        None => Ok(()),
+    }
+}
+
+fn prune(pages: &mut dyn WritePages, range: KeyRange, limit: usize) -> Result<usize> {
+    let keys = records::keys(pages, TREE, range, limit)?;
+    for key in &keys {
+        records::delete(pages, TREE, key)?;
+    }
+    Ok(keys.len())
+}
+
+fn runs(pages: &mut dyn ReadPages, id: CallId) -> Result<Vec<Run>> {
+    Ok(records::get(pages, TREE, &origin_key(RUNS, id))?.unwrap_or_default())
+}
+
+fn origin_key(tag: u8, id: CallId) -> Vec<u8> {
+    [&[tag][..], &id.origin.0.to_be_bytes()].concat()
+}
+
+fn run_prefix(id: CallId, run: u64) -> Vec<u8> {
+    [&origin_key(RECEIPT, id)[..], &run.to_be_bytes()].concat()
+}
+
+fn receipt_key(id: CallId) -> Vec<u8> {
+    [&run_prefix(id, id.run)[..], &id.number.to_be_bytes()].concat()
+}

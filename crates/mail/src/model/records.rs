@@ -1,0 +1,94 @@
+//! Typed values in a tree, encoded with postcard, of up to one chunk.
+//!
+//! A long record *spills*: its entry is left empty, and its bytes become a large value whose key is
+//! [`SPILLED`] and then the record's own. Most changes keep a record's length, and then only the
+//! bytes that differ are logged.
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::value::{CHUNK_BYTES, Value};
+use candor_tree::{KeyRange, MAX_VALUE_BYTES, Tree};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Result, Stop};
+
+pub(super) const SPILLED: u8 = u8::MAX;
+const MAX_INLINE_BYTES: usize = MAX_VALUE_BYTES / 4 * 3;
+
+pub(super) fn get<T: DeserializeOwned>(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    key: &[u8],
+) -> Result<Option<T>> {
+    match tree.get(pages, key)? {
+        None => Ok(None),
+        Some([]) => {
+            let mut bytes = Vec::new();
+            Value::new(tree, &spill_key(key)).read(pages, 0..CHUNK_BYTES as u64, &mut bytes)?;
+            decode(key, &bytes).map(Some)
+        }
+        Some(bytes) => decode(key, bytes).map(Some),
+    }
+}
+
+/// For a record that another one refers to.
+pub(super) fn require<T: DeserializeOwned>(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    key: &[u8],
+) -> Result<T> {
+    get(pages, tree, key)?.ok_or_else(|| Stop::Broken(format!("record {key:02x?} is missing")))
+}
+
+pub(super) fn put(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    key: &[u8],
+    record: &impl Serialize,
+) -> Result<()> {
+    let bytes = postcard::to_stdvec(record).expect("a record can be encoded");
+    free_spilled(pages, tree, key)?;
+    if bytes.len() <= MAX_INLINE_BYTES {
+        return Ok(tree.put(pages, key, &bytes)?);
+    }
+    Value::new(tree, &spill_key(key)).put(pages, &bytes)?;
+    Ok(tree.put(pages, key, &[])?)
+}
+
+pub(super) fn delete(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Result<()> {
+    free_spilled(pages, tree, key)?;
+    tree.delete(pages, key)?;
+    Ok(())
+}
+
+/// The first `limit` keys of the range.
+pub(super) fn keys(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    range: KeyRange,
+    limit: usize,
+) -> Result<Vec<Vec<u8>>> {
+    let (mut cursor, mut keys) = (tree.forward(range), Vec::new());
+    while keys.len() < limit
+        && let Some((key, _)) = cursor.next(pages)?
+    {
+        keys.push(key.to_vec());
+    }
+    Ok(keys)
+}
+
+fn free_spilled(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Result<()> {
+    if let Some([]) = tree.get(pages, key)? {
+        Value::new(tree, &spill_key(key)).discard(pages)?;
+    }
+    Ok(())
+}
+
+fn spill_key(key: &[u8]) -> Vec<u8> {
+    [&[SPILLED], key].concat()
+}
+
+fn decode<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Stop::Broken(format!("record {key:02x?} is malformed: {error}")))
+}

@@ -1,0 +1,83 @@
+use candor_store::{Interrupt, JobError};
+use candor_tree::TreeError;
+
+use crate::Refusal;
+
+pub(super) type Result<T> = std::result::Result<T, Stop>;
+
+/// Why a job gave no reply. Its changes are thrown away.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Stop {
+    #[error(transparent)]
+    Interrupted(#[from] Interrupt),
+    /// A long change to the mailbox is part done. Nobody may look until [`super::resume`] has
+    /// finished it.
+    #[error("a long change is under way")]
+    Unfinished,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The pages passed their checks, and yet make no sense. The client is told to try again.
+    #[error("{0}")]
+    Broken(String),
+}
+
+impl Stop {
+    pub(super) fn broken(what: &str) -> Self {
+        Self::Broken(what.to_owned())
+    }
+
+    pub(super) fn invalid(why: impl Into<String>) -> Self {
+        Refusal::Invalid(why.into()).into()
+    }
+
+    pub(super) fn over_limit(why: impl Into<String>) -> Self {
+        Refusal::OverLimit(why.into()).into()
+    }
+}
+
+impl JobError for Stop {
+    fn interrupt(&self) -> Option<&Interrupt> {
+        match self {
+            Self::Interrupted(interrupt) => Some(interrupt),
+            _ => None,
+        }
+    }
+}
+
+impl From<TreeError> for Stop {
+    fn from(error: TreeError) -> Self {
+        match error {
+            TreeError::Interrupted(interrupt) => interrupt.into(),
+            // Mail must wait in the sender's queue, not bounce.
+            TreeError::Full => Refusal::Unavailable.into(),
+            other => Self::Broken(other.to_string()),
+        }
+    }
+}
+
+/// Lets independent reads go on past a page that is not in memory. All the pages that they miss
+/// are then loaded together, instead of one for each attempt of the job.
+#[derive(Default)]
+pub(super) struct Misses(bool);
+
+impl Misses {
+    pub fn allow<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        if let Err(Stop::Interrupted(Interrupt::Wait)) = result {
+            self.0 = true;
+            return Ok(None);
+        }
+        result.map(Some)
+    }
+
+    pub fn wait(self) -> Result<()> {
+        match self.0 {
+            true => Err(Interrupt::Wait.into()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// For a counter that the pages say is smaller than what they take from it.
+pub(super) fn reduce(count: u64, by: u64) -> Result<u64> {
+    (count.checked_sub(by)).ok_or_else(|| Stop::broken("a count has fallen below zero"))
+}

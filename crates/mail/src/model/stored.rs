@@ -1,0 +1,137 @@
+//! The bytes of messages. Entries refer to them, so copying and moving never touch a body.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use candor_store::{ReadPages, WritePages};
+use candor_tree::Tree;
+use candor_tree::value::{CHUNK_BYTES, Value};
+use serde::{Deserialize, Serialize};
+
+use super::keys::{self, Part};
+use super::mailbox::Entry;
+use super::stop::reduce;
+use super::{Result, Stop, records, uploads};
+use crate::{NewMessage, UploadId};
+
+/// Never used twice within an account.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct StoredId(pub u64);
+
+#[derive(Serialize, Deserialize)]
+struct StoredMessage {
+    references: u64,
+    prefix: Bytes,
+    uploaded: Option<(UploadId, u64)>,
+}
+
+pub(super) fn create(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    id: StoredId,
+    message: &NewMessage,
+) -> Result<()> {
+    if let Some((upload, bytes)) = message.uploaded {
+        uploads::claim(pages, tree, upload, bytes)?;
+    }
+    let stored = StoredMessage {
+        references: 1,
+        prefix: message.prefix.clone(),
+        uploaded: message.uploaded,
+    };
+    records::put(pages, tree, &keys::stored(id, Part::Record), &stored)?;
+    let key = keys::stored(id, Part::Structure);
+    write_value(pages, Value::new(tree, &key), &message.structure)?;
+    let key = keys::stored(id, Part::LastPiece);
+    write_value(pages, Value::new(tree, &key), &message.last_piece)
+}
+
+pub(super) fn share(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> Result<()> {
+    let key = keys::stored(id, Part::Record);
+    let mut stored: StoredMessage = records::require(pages, tree, &key)?;
+    stored.references += 1;
+    records::put(pages, tree, &key, &stored)
+}
+
+/// With the last reference, values of one chunk are freed. Longer ones are left to be reclaimed.
+pub(super) fn release(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> Result<()> {
+    let key = keys::stored(id, Part::Record);
+    let mut stored: StoredMessage = records::require(pages, tree, &key)?;
+    stored.references = reduce(stored.references, 1)?;
+    if stored.references > 0 {
+        return records::put(pages, tree, &key, &stored);
+    }
+    for part in [Part::LastPiece, Part::Structure] {
+        Value::new(tree, &keys::stored(id, part)).discard(pages)?;
+    }
+    if let Some((upload, _)) = stored.uploaded {
+        uploads::release(pages, tree, upload)?;
+    }
+    records::delete(pages, tree, &key)
+}
+
+pub(super) fn structure(pages: &mut dyn ReadPages, tree: Tree, entry: &Entry) -> Result<Bytes> {
+    let (key, mut out) = (keys::stored(entry.stored, Part::Structure), Vec::new());
+    let range = 0..entry.structure_bytes.into();
+    read_value(pages, Value::new(tree, &key), range, &mut out)?;
+    Ok(out.into())
+}
+
+/// The part of the message that lies in `range`, which is at most one piece long.
+pub(super) fn content(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    entry: &Entry,
+    range: Range<u64>,
+) -> Result<Bytes> {
+    if range.start >= range.end.min(entry.bytes) {
+        return Ok(Bytes::new());
+    }
+    let stored: StoredMessage =
+        records::require(pages, tree, &keys::stored(entry.stored, Part::Record))?;
+    let within = |start: u64, end: u64| {
+        let place = |offset: u64| offset.min(end).saturating_sub(start);
+        place(range.start)..place(range.end)
+    };
+    let mut out = Vec::with_capacity((range.end.min(entry.bytes) - range.start) as usize);
+    let mut start = stored.prefix.len() as u64;
+    let span = within(0, start);
+    out.extend_from_slice(&stored.prefix[span.start as usize..span.end as usize]);
+    if let Some((upload, bytes)) = stored.uploaded {
+        let (key, end) = (keys::upload(upload), start.saturating_add(bytes));
+        read_value(pages, Value::new(tree, &key), within(start, end), &mut out)?;
+        start = end;
+    }
+    let key = keys::stored(entry.stored, Part::LastPiece);
+    let span = within(start, entry.bytes);
+    read_value(pages, Value::new(tree, &key), span, &mut out)?;
+    Ok(out.into())
+}
+
+fn write_value(pages: &mut dyn WritePages, value: Value, bytes: &[u8]) -> Result<()> {
+    match bytes.len() {
+        0 => {}
+        // This stays off the database's list of drafts, which all mailboxes share.
+        1..=CHUNK_BYTES => value.put(pages, bytes)?,
+        length => {
+            uploads::write_chunks(pages, value, 0, bytes, 0)?;
+            value.finish(pages, length as u64)?;
+        }
+    }
+    Ok(())
+}
+
+fn read_value(
+    pages: &mut dyn ReadPages,
+    value: Value,
+    mut range: Range<u64>,
+    out: &mut Vec<u8>,
+) -> Result<()> {
+    while !range.is_empty() {
+        match value.read(pages, range.clone(), out)? {
+            0 => return Err(Stop::broken("a message is shorter than its entry says")),
+            bytes => range.start += bytes as u64,
+        }
+    }
+    Ok(())
+}

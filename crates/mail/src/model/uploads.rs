@@ -1,0 +1,117 @@
+//! The pieces of long messages.
+//!
+//! An upload is a draft in the account's tree until a message claims it. Its pieces are committed
+//! like any change, so they survive a failover. They are invisible, so they need not wait for a long
+//! change.
+
+use candor_store::WritePages;
+use candor_tree::value::{self, CHUNK_BYTES, Value};
+use candor_tree::{Progress, Tree, TreeError};
+
+use super::mailbox::Mailbox;
+use super::meter::{CHANGE_WORK, WriteMeter};
+use super::stop::reduce;
+use super::{Result, Stop, keys, records};
+use crate::{Address, PIECE_BYTES, Refusal, UploadId};
+
+pub(super) const KEPT_SECONDS: u64 = 60 * 60;
+
+pub(super) fn add_piece(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    upload: UploadId,
+    offset: u64,
+    piece: &[u8],
+    unix_seconds: u64,
+) -> Result<()> {
+    if !(1..=PIECE_BYTES).contains(&piece.len()) || !offset.is_multiple_of(PIECE_BYTES as u64) {
+        return Err(Stop::invalid("an upload is made of whole pieces"));
+    }
+    let mut mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
+    // Not against what is left of the quota, which a long change may have half changed.
+    if !mailbox.could_hold(offset.saturating_add(piece.len() as u64)) {
+        return Err(Refusal::OverQuota.into());
+    }
+    let (tree, key) = (mailbox.ensure_tree(pages)?, keys::upload(upload));
+    write_chunks(pages, Value::new(tree, &key), offset, piece, unix_seconds).map_err(explain)
+}
+
+/// A sender that got no answer to its append cannot know whether a message has the upload.
+pub(super) fn abandon(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    upload: UploadId,
+) -> Result<()> {
+    let mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
+    if let Some(tree) = mailbox.tree
+        && tree.get(pages, &keys::upload_users(upload))?.is_none()
+    {
+        Value::new(tree, &keys::upload(upload)).discard(pages)?;
+    }
+    Ok(())
+}
+
+/// More than one message may claim an upload, as when an account is a recipient twice.
+pub(super) fn claim(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    upload: UploadId,
+    bytes: u64,
+) -> Result<()> {
+    let finished = Value::new(tree, &keys::upload(upload)).finish(pages, bytes);
+    finished.map_err(explain)?;
+    let key = keys::upload_users(upload);
+    let users: u64 = records::get(pages, tree, &key)?.unwrap_or(0);
+    records::put(pages, tree, &key, &(users + 1))
+}
+
+pub(super) fn release(pages: &mut dyn WritePages, tree: Tree, upload: UploadId) -> Result<()> {
+    let key = keys::upload_users(upload);
+    let users = reduce(records::require(pages, tree, &key)?, 1)?;
+    if users > 0 {
+        return records::put(pages, tree, &key, &users);
+    }
+    Value::new(tree, &keys::upload(upload)).discard(pages)?;
+    records::delete(pages, tree, &key)
+}
+
+/// Frees some of the values that were discarded, and of the uploads that were forgotten.
+pub(super) fn reclaim(pages: &mut WriteMeter, unix_seconds: u64) -> Result<Progress> {
+    let older_than = unix_seconds.saturating_sub(KEPT_SECONDS);
+    // Chunk by chunk, because only a value's next chunk is passed over if its leaf is damaged.
+    while !pages.is_spent() {
+        if value::reclaim_drafts(pages, older_than, 1)? == Progress::Done {
+            return Ok(Progress::Done);
+        }
+        pages.charge(CHANGE_WORK);
+    }
+    Ok(Progress::More)
+}
+
+pub(super) fn write_chunks(
+    pages: &mut dyn WritePages,
+    value: Value,
+    mut offset: u64,
+    bytes: &[u8],
+    unix_seconds: u64,
+) -> std::result::Result<(), TreeError> {
+    for chunk in bytes.chunks(CHUNK_BYTES) {
+        value.write_chunk(pages, offset, chunk, unix_seconds)?;
+        offset += chunk.len() as u64;
+    }
+    Ok(())
+}
+
+/// Pieces that are missing have been reclaimed, and sending the message again will work.
+fn explain(error: TreeError) -> Stop {
+    match error {
+        TreeError::DraftGone | TreeError::Gap { .. } => Refusal::Unavailable.into(),
+        TreeError::WrongLength { expected, stored } if stored < expected => {
+            Refusal::Unavailable.into()
+        }
+        TreeError::WrongLength { .. } | TreeError::Conflict => {
+            Stop::invalid("the upload holds other bytes than these")
+        }
+        other => other.into(),
+    }
+}

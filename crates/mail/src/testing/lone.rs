@@ -1,0 +1,133 @@
+//! A store that is its own quorum, and runs one job at a time.
+
+use candor_disk::{DatabaseId, MemoryDisk};
+use candor_replica::NodeId;
+use candor_store::{Config, Epoch, Identity, Interrupt, JobId, OpenMode, PageCache, Store};
+use candor_store::{ReadPages, WritePages};
+use candor_tree::Progress;
+
+use crate::model::{self, Stop};
+use crate::{Call, CallId, Operation, Refusal, Reply};
+
+const JOB: JobId = JobId(1);
+/// The smallest log that takes a record of 2 MiB.
+const LOG_BYTES: u64 = 32 << 20;
+const MAX_ATTEMPTS: usize = 4096;
+
+pub(crate) struct Lone {
+    pub store: Store,
+    pub disk: MemoryDisk,
+    pub unix_seconds: u64,
+    calls: u64,
+}
+
+impl Lone {
+    pub fn new(cache_bytes: usize) -> Self {
+        let config = Config {
+            log_bytes: LOG_BYTES,
+            ..Config::new(DatabaseId(1), Identity([1; 16]))
+        };
+        let disk = MemoryDisk::new();
+        let opening = Store::open(config, PageCache::new(cache_bytes), OpenMode::Create);
+        let mut lone = Self {
+            store: opening.finish(&disk).expect("memory does not fail"),
+            disk,
+            unix_seconds: 1_700_000_000,
+            calls: 0,
+        };
+        lone.lead();
+        lone
+    }
+
+    pub fn lead(&mut self) {
+        self.commit();
+        let epoch = Epoch(self.store.end().last.epoch.0 + 1);
+        self.store.lead(epoch).expect("the epoch is new");
+        self.commit();
+    }
+
+    pub fn next_id(&mut self) -> CallId {
+        self.calls += 1;
+        CallId {
+            origin: NodeId(0),
+            run: 0,
+            number: self.calls,
+            settled_below: self.calls,
+            is_retry: false,
+        }
+    }
+
+    /// One job of the call. `None` if it has begun a long change.
+    pub fn attempt(&mut self, call: &Call) -> Result<Option<Reply>, Stop> {
+        let now = self.unix_seconds;
+        match &call.request.operation {
+            Operation::Query(query) => {
+                self.read(|pages| model::query(pages, &call.request, query).map(Some))
+            }
+            Operation::Change(change) => {
+                self.write(|pages| model::change(pages, call, change, now))
+            }
+        }
+    }
+
+    pub fn call(&mut self, call: &Call) -> Result<Reply, Refusal> {
+        loop {
+            let stop = match self.attempt(call) {
+                Ok(Some(reply)) => return Ok(reply),
+                Ok(None) | Err(Stop::Unfinished) => {
+                    match self.write(|pages| model::resume(pages, &call.request.account)) {
+                        Ok(_) => continue,
+                        Err(stop) => stop,
+                    }
+                }
+                Err(stop) => stop,
+            };
+            match stop {
+                Stop::Refused(refusal) => return Err(refusal),
+                stop => panic!("{}: {stop}", call.request.account),
+            }
+        }
+    }
+
+    pub fn tidy(&mut self) {
+        let now = self.unix_seconds;
+        while self
+            .write(|pages| model::tidy(pages, now))
+            .expect("tidying")
+            == Progress::More
+        {}
+    }
+
+    pub fn read<T>(
+        &mut self,
+        mut job: impl FnMut(&mut dyn ReadPages) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        self.run(|store| store.read(JOB, &mut job))
+    }
+
+    pub fn write<T>(
+        &mut self,
+        mut job: impl FnMut(&mut dyn WritePages) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        self.run(|store| store.write(JOB, &mut job))
+    }
+
+    fn run<T>(
+        &mut self,
+        mut attempt: impl FnMut(&mut Store) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        for _ in 0..MAX_ATTEMPTS {
+            let result = attempt(&mut self.store);
+            self.commit();
+            if !matches!(result, Err(Stop::Interrupted(Interrupt::Wait))) {
+                return result;
+            }
+        }
+        panic!("the job makes no progress");
+    }
+
+    fn commit(&mut self) {
+        self.store.commit(self.store.end().position);
+        self.store.settle(&self.disk);
+    }
+}
