@@ -2,6 +2,7 @@
 //! nothing of databases, copies or failover: a [`MailService`] hides all that.
 
 pub mod intake;
+pub mod lmtp;
 mod service;
 
 pub use service::{Login, MailService};

@@ -1,0 +1,102 @@
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, timeout, timeout_at};
+
+const MAX_LINE_BYTES: usize = 2048;
+/// Replies wait for the client's commands to run out, but no more of them than this.
+const MAX_WAITING_REPLY_BYTES: usize = 32 * 1024;
+
+/// Why a session is over.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Ending {
+    #[error("the client said QUIT")]
+    Quit,
+    #[error("the client closed the connection")]
+    Closed,
+    #[error("the client sent too slowly")]
+    TimedOut,
+    #[error("the client made too many errors")]
+    TooManyErrors,
+    #[error(transparent)]
+    Broken(#[from] io::Error),
+}
+
+/// Buffers both ways. Replies go out when we are about to wait for the client, so that a batch of
+/// pipelined commands costs one write.
+pub(super) struct Connection<T> {
+    stream: T,
+    pub input: BytesMut,
+    output: Vec<u8>,
+    write_timeout: Duration,
+}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Connection<T> {
+    pub fn new(stream: T, write_timeout: Duration) -> Self {
+        Self {
+            stream,
+            input: BytesMut::new(),
+            output: Vec::new(),
+            write_timeout,
+        }
+    }
+
+    /// The next line, or `None` if it was too long. Either way it has been read to its end.
+    pub async fn line(&mut self, deadline: Instant) -> Result<Option<Vec<u8>>, Ending> {
+        if self.output.len() > MAX_WAITING_REPLY_BYTES {
+            self.flush().await?;
+        }
+        let mut fits = true;
+        loop {
+            if let Some(end) = memchr::memchr(b'\n', &self.input) {
+                let line = (fits && end < MAX_LINE_BYTES).then(|| self.input[..end].to_vec());
+                self.input.advance(end + 1);
+                return Ok(line);
+            }
+            if self.input.len() >= MAX_LINE_BYTES {
+                fits = false;
+                self.input.clear();
+            }
+            self.fill(MAX_LINE_BYTES, deadline).await?;
+        }
+    }
+
+    /// Reads some more input, having made room for `bytes`.
+    pub async fn fill(&mut self, bytes: usize, deadline: Instant) -> Result<(), Ending> {
+        self.flush().await?;
+        self.input.reserve(bytes);
+        // A timeout alone would never stop a client that always has more to give.
+        if Instant::now() >= deadline {
+            return Err(Ending::TimedOut);
+        }
+        let read = timeout_at(deadline, self.stream.read_buf(&mut self.input));
+        match read.await.map_err(|_| Ending::TimedOut)?? {
+            0 => Err(Ending::Closed),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn put_line(&mut self, text: &str) {
+        self.output.extend(text.as_bytes());
+        self.output.extend(b"\r\n");
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        if !self.output.is_empty() {
+            let write = async {
+                self.stream.write_all(&self.output).await?;
+                self.stream.flush().await
+            };
+            timeout(self.write_timeout, write).await??;
+            self.output.clear();
+        }
+        Ok(())
+    }
+
+    pub async fn close(mut self) -> io::Result<()> {
+        self.flush().await?;
+        timeout(self.write_timeout, self.stream.shutdown()).await?
+    }
+}

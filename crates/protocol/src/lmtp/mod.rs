@@ -1,0 +1,58 @@
+//! LMTP (RFC 2033). A `250` after the final dot means saved, and a `4xx` means try again.
+
+mod command;
+mod connection;
+mod data;
+mod reply;
+mod session;
+mod trace;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::MailService;
+use crate::intake::Budget;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// For the greeting and the `Received` field.
+    pub hostname: String,
+    /// Without our trace fields.
+    pub max_message_bytes: u64,
+    pub max_recipients: usize,
+    /// For a whole command, or for the next bytes of a message.
+    pub idle_timeout: Duration,
+    /// For a whole message, so that a trickle can't hold memory for ever.
+    pub message_timeout: Duration,
+    /// For the client to take our replies.
+    pub write_timeout: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            hostname: "localhost".into(),
+            max_message_bytes: 64 << 20,
+            max_recipients: 1000,
+            idle_timeout: Duration::from_secs(5 * 60),
+            message_timeout: Duration::from_secs(30 * 60),
+            write_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// Serves one client until it leaves or is sent away.
+pub async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    peer: SocketAddr,
+    settings: Arc<Settings>,
+    service: impl MailService,
+    budget: Budget,
+) {
+    let session = session::Session::new(stream, peer, settings, service, budget);
+    let ending = session.run().await;
+    tracing::debug!(%peer, %ending, "an LMTP session ended");
+}

@@ -1,0 +1,256 @@
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Buf;
+use candor_mail::{Address, Flags, INBOX, InternalDate, Operation, Query, Request};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
+
+use super::Settings;
+use super::command::{self, Command};
+use super::connection::{Connection, Ending};
+use super::data::Unstuffer;
+use super::reply::Reply;
+use super::trace::{HostName, Trace};
+use crate::MailService;
+use crate::intake::{Budget, Intake, Target};
+
+const MAX_ERRORS_IN_A_ROW: usize = 20;
+const MESSAGE_READ_BYTES: usize = 64 * 1024;
+
+pub(super) struct Session<T, S> {
+    connection: Connection<T>,
+    peer: SocketAddr,
+    settings: Arc<Settings>,
+    service: S,
+    budget: Budget,
+    server: HostName,
+    /// Present once the client has said LHLO.
+    client: Option<HostName>,
+    transaction: Option<Transaction>,
+    errors_in_a_row: usize,
+    /// RCPTs that are pipelined behind a refused MAIL are out of order, but not the client's fault.
+    excused_recipients: usize,
+}
+
+struct Transaction {
+    sender: Vec<u8>,
+    /// Each once, in the order of their first mention.
+    accounts: Vec<Address>,
+    /// For each accepted RCPT, its place in `accounts`.
+    recipients: Vec<usize>,
+}
+
+impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
+    pub fn new(
+        stream: T,
+        peer: SocketAddr,
+        settings: Arc<Settings>,
+        service: S,
+        budget: Budget,
+    ) -> Self {
+        Self {
+            connection: Connection::new(stream, settings.write_timeout),
+            server: HostName::new(settings.hostname.as_bytes()),
+            peer,
+            settings,
+            service,
+            budget,
+            client: None,
+            transaction: None,
+            errors_in_a_row: 0,
+            excused_recipients: 0,
+        }
+    }
+
+    pub async fn run(mut self) -> Ending {
+        let greeting = format!("220 {} Candor LMTP ready", self.server.0);
+        self.connection.put_line(&greeting);
+        let ending = loop {
+            if let Err(ending) = self.serve_command().await {
+                break ending;
+            }
+        };
+        self.reply(match ending {
+            Ending::Quit => Reply::BYE,
+            Ending::TimedOut => Reply::TIMED_OUT,
+            Ending::TooManyErrors => Reply::TOO_MANY_ERRORS,
+            Ending::Closed | Ending::Broken(_) => return ending,
+        });
+        let closed = self.connection.close().await;
+        closed.map_or_else(Ending::Broken, |()| ending)
+    }
+
+    async fn serve_command(&mut self) -> Result<(), Ending> {
+        if self.errors_in_a_row >= MAX_ERRORS_IN_A_ROW {
+            return Err(Ending::TooManyErrors);
+        }
+        let deadline = Instant::now() + self.settings.idle_timeout;
+        let line = self.connection.line(deadline).await?;
+        let line = line.as_deref().ok_or(Reply::LINE_TOO_LONG);
+        let reply = match line.and_then(command::parse) {
+            Err(reply) => reply,
+            Ok(Command::Hello { name }) => self.hello(name),
+            Ok(Command::Mail { sender, size }) => self.mail(sender, size),
+            Ok(Command::Recipient(address)) => self.recipient(address).await,
+            Ok(Command::Data) => return self.data().await,
+            Ok(Command::Reset) => {
+                self.transaction = None;
+                Reply::OK
+            }
+            Ok(Command::Noop) => Reply::OK,
+            Ok(Command::Verify) => Reply::CANNOT_VERIFY,
+            Ok(Command::Quit) => return Err(Ending::Quit),
+        };
+        self.reply(reply);
+        Ok(())
+    }
+
+    fn reply(&mut self, reply: Reply) {
+        self.connection.put_line(reply.0);
+        if !reply.is_protocol_error() {
+            self.errors_in_a_row = 0;
+        } else if reply == Reply::NEED_SENDER && self.excused_recipients > 0 {
+            self.excused_recipients -= 1;
+        } else {
+            self.errors_in_a_row += 1;
+        }
+        self.excused_recipients = match reply {
+            Reply::NEED_SENDER => self.excused_recipients,
+            Reply::TOO_BIG | Reply::BAD_SENDER | Reply::UNKNOWN_PARAMETER => {
+                self.settings.max_recipients
+            }
+            _ => 0,
+        };
+    }
+
+    fn hello(&mut self, name: &[u8]) -> Reply {
+        self.client = Some(HostName::new(name));
+        self.transaction = None;
+        let size = format!("SIZE {}", self.settings.max_message_bytes);
+        for line in [&self.server.0, "PIPELINING", "8BITMIME", "SMTPUTF8", &size] {
+            self.connection.put_line(&format!("250-{line}"));
+        }
+        Reply("250 ENHANCEDSTATUSCODES")
+    }
+
+    fn mail(&mut self, sender: &[u8], size: Option<u64>) -> Reply {
+        if self.client.is_none() {
+            return Reply::NEED_LHLO;
+        }
+        if self.transaction.is_some() {
+            return Reply::HAVE_SENDER;
+        }
+        if size.is_some_and(|size| size > self.settings.max_message_bytes) {
+            return Reply::TOO_BIG;
+        }
+        self.transaction = Some(Transaction {
+            sender: sender.to_vec(),
+            accounts: Vec::new(),
+            recipients: Vec::new(),
+        });
+        Reply::SENDER_OK
+    }
+
+    async fn recipient(&mut self, address: Option<Address>) -> Reply {
+        let Some(transaction) = &mut self.transaction else {
+            return Reply::NEED_SENDER;
+        };
+        if transaction.recipients.len() >= self.settings.max_recipients {
+            return Reply::TOO_MANY_RECIPIENTS;
+        }
+        let Some(address) = address else {
+            return Reply::NO_SUCH_USER;
+        };
+        let accounts = &mut transaction.accounts;
+        let known = accounts.iter().position(|account| *account == address);
+        let place = known.unwrap_or(accounts.len());
+        if known.is_none() {
+            let request = Request {
+                account: address.clone(),
+                operation: Operation::Query(Query::Account),
+                watch: None,
+            };
+            if let Err(refusal) = self.service.call(request).await {
+                return Reply::from(&refusal);
+            }
+            accounts.push(address);
+        }
+        transaction.recipients.push(place);
+        Reply::RECIPIENT_OK
+    }
+
+    async fn data(&mut self) -> Result<(), Ending> {
+        let Some(transaction) = self.transaction.take_if(|it| !it.recipients.is_empty()) else {
+            self.reply(match self.transaction {
+                Some(_) => Reply::NEED_RECIPIENT,
+                None => Reply::NEED_SENDER,
+            });
+            return Ok(());
+        };
+        self.reply(Reply::SEND_MESSAGE);
+        let targets = self.targets(&transaction);
+        let intake = Intake::new(self.service.clone(), self.budget.clone(), targets);
+        let replies = match self.read_message(intake).await? {
+            Some(intake) => (intake.finish().await.iter())
+                .map(|result| result.as_ref().map_or_else(Reply::from, |_| Reply::SAVED))
+                .collect(),
+            None => vec![Reply::TOO_BIG; transaction.accounts.len()],
+        };
+        for place in transaction.recipients {
+            self.reply(replies[place]);
+        }
+        // These don't wait behind later commands: a client that misses them delivers twice.
+        Ok(self.connection.flush().await?)
+    }
+
+    /// Reads to the final dot. Gives the intake back unless the message was too big.
+    async fn read_message(&mut self, intake: Intake<S>) -> Result<Option<Intake<S>>, Ending> {
+        let mut intake = Some(intake);
+        let mut unstuffer = Unstuffer::default();
+        let mut bytes = 0;
+        let message_deadline = Instant::now() + self.settings.message_timeout;
+        loop {
+            let input = &mut self.connection.input;
+            let done = unstuffer.unstuff(input);
+            bytes += done.message_bytes as u64;
+            intake.take_if(|_| bytes > self.settings.max_message_bytes);
+            if let Some(intake) = &mut intake {
+                intake.write(&input[..done.message_bytes]).await;
+            }
+            input.advance(done.used);
+            if done.has_ended {
+                return Ok(intake);
+            }
+            // Counting what is left over keeps the buffer from growing.
+            let room = MESSAGE_READ_BYTES - input.len();
+            let deadline = message_deadline.min(Instant::now() + self.settings.idle_timeout);
+            self.connection.fill(room, deadline).await?;
+        }
+    }
+
+    fn targets(&self, transaction: &Transaction) -> Vec<Target> {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH);
+        let unix_seconds = now.unwrap_or_default().as_secs() as i64;
+        let trace = Trace {
+            sender: &transaction.sender,
+            client: self.client.as_ref().expect("MAIL is refused before LHLO"),
+            peer: self.peer.ip(),
+            server: &self.server,
+            date: candor_mime::format_date(unix_seconds),
+        };
+        let target = |account: &Address| Target {
+            account: account.clone(),
+            folder: INBOX.into(),
+            prefix: trace.fields(account),
+            flags: Flags::default(),
+            date: InternalDate {
+                unix_seconds,
+                zone_minutes: 0,
+            },
+            watch: None,
+        };
+        transaction.accounts.iter().map(target).collect()
+    }
+}
