@@ -1,0 +1,99 @@
+//! What only the built-in coordinator has: a file and a secret.
+
+use std::fs;
+use std::path::Path;
+
+use candor_cluster::{
+    BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, Secret,
+};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::server::{Kind, SECRET, Server};
+use crate::support::*;
+
+async fn serve(file: &Path) -> (Coordinator, JoinHandle<CoordinatorError>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Kind::BuiltIn.client(listener.local_addr().unwrap(), layout());
+    let serving = BuiltInCoordinator::serve(listener, file.into(), SECRET);
+    (client, tokio::spawn(async { serving.await.unwrap_err() }))
+}
+
+async fn failure(server: JoinHandle<CoordinatorError>) -> CoordinatorError {
+    timeout(LONG, server).await.expect("it stops").unwrap()
+}
+
+#[tokio::test]
+async fn any_damage_to_the_file_is_reported_and_the_file_kept() {
+    let folder = TempDir::new().unwrap();
+    let (good, bad) = (folder.path().join("good"), folder.path().join("bad"));
+    advance(&serve(&good).await.0).await;
+    let whole = fs::read(good).unwrap();
+    for offset in 0..whole.len() {
+        let mut flipped = whole.clone();
+        flipped[offset] ^= 1;
+        for damaged in [&flipped[..], &whole[..offset]] {
+            fs::write(&bad, damaged).unwrap();
+            let error = failure(serve(&bad).await.1).await;
+            assert!(
+                matches!(error, CoordinatorError::DamagedFile { .. }),
+                "{error}"
+            );
+            assert_eq!(fs::read(&bad).unwrap(), damaged);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_swap_that_cannot_be_saved_is_never_acknowledged() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("coordinator");
+    let (client, server) = serve(&file).await;
+    let saved = advance(&client).await;
+    let obstacle = folder.path().join("coordinator.new");
+    fs::create_dir(&obstacle).unwrap();
+    assert_unavailable(client.ask(FIRST, swap_request(&saved, &claimed(&saved, 9)))).await;
+    assert!(matches!(
+        failure(server).await,
+        CoordinatorError::File { .. }
+    ));
+    fs::remove_dir(&obstacle).unwrap();
+    fs::write(&obstacle, "half of a draft").unwrap();
+    assert_eq!(read(&serve(&file).await.0, FIRST).await, saved);
+}
+
+#[tokio::test]
+async fn a_file_has_one_server() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("coordinator");
+    let (client, _server) = serve(&file).await;
+    advance(&client).await;
+    let error = failure(serve(&file).await.1).await;
+    assert!(
+        matches!(error, CoordinatorError::FileInUse { .. }),
+        "{error}"
+    );
+    advance(&client).await;
+}
+
+#[tokio::test]
+async fn strangers_are_turned_away() {
+    let server = Server::start(Kind::BuiltIn).await;
+    let address = CoordinatorAddress::BuiltIn {
+        address: server.address.to_string(),
+        secret: Secret([0; 32]),
+    };
+    let stranger = Coordinator::new(address, layout()).unwrap();
+    let request = swap_request(&initial(FIRST), &claimed(&initial(FIRST), 1));
+    let error = stranger.ask(FIRST, request).await.unwrap_err();
+    assert!(error.to_string().contains("secret"), "{error}");
+    for greeting in ["", "GET / HTTP/1.0\r\n\r\n"] {
+        let mut stream = TcpStream::connect(server.address).await.unwrap();
+        stream.write_all(greeting.as_bytes()).await.unwrap();
+        assert!(timeout(LONG, stream.read_u8()).await.unwrap().is_err());
+    }
+    assert_eq!(read(&server.client(), FIRST).await, initial(FIRST));
+}

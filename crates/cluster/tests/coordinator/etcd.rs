@@ -1,0 +1,208 @@
+//! What only etcd has: several members, compaction, and operators who edit its keys.
+
+use std::collections::BTreeSet;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use candor_cluster::{Coordinator, CoordinatorAddress, CoordinatorError};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::server::{Kind, Server, url};
+use crate::support::*;
+
+const FIRST_KEY: &str = "/candor/01010101010101010101010101010101/databases/0";
+const FIRST_VALUE: &str = concat!(
+    r#"{"format":1,"assignment":{"version":1,"epoch":0,"candidate":1,"published_epoch":0,"#,
+    r#""active":1,"ackers":[2,3],"copies":[1,2,3],"doubted":false}}"#
+);
+
+async fn http(server: &Server, method_and_path: &str, body: &str) -> String {
+    let mut stream = TcpStream::connect(server.address).await.unwrap();
+    let length = body.len();
+    let request = format!("{method_and_path} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.0 200"), "{response}");
+    response.split_once("\r\n\r\n").unwrap().1.to_owned()
+}
+
+/// Through etcd's JSON gateway, which shares no code with our client.
+async fn gateway(server: &Server, call: &str, body: Value) -> Value {
+    let response = http(server, &format!("POST /v3/kv/{call}"), &body.to_string()).await;
+    serde_json::from_str(&response).unwrap()
+}
+
+async fn put(server: &Server, key: &str, value: &str) -> Value {
+    let [key, value] = [key, value].map(|text| BASE64_STANDARD.encode(text));
+    gateway(server, "put", json!({ "key": key, "value": value })).await
+}
+
+async fn get(server: &Server, key: &str) -> String {
+    let found = gateway(
+        server,
+        "range",
+        json!({ "key": BASE64_STANDARD.encode(key) }),
+    )
+    .await;
+    assert_eq!(found["count"], "1");
+    // The gateway leaves out a value that is empty.
+    let value = BASE64_STANDARD.decode(found["kvs"][0]["value"].as_str().unwrap_or_default());
+    String::from_utf8(value.unwrap()).unwrap()
+}
+
+async fn metric(server: &Server, prefix: &str) -> u64 {
+    let metrics = http(server, "GET /metrics", "").await;
+    let line = metrics.lines().find(|line| line.starts_with(prefix));
+    line.unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+fn client_of(members: &[Server]) -> Coordinator {
+    let urls = members.iter().map(|member| url(member.address)).collect();
+    Coordinator::new(CoordinatorAddress::Etcd(urls), layout()).unwrap()
+}
+
+/// With the leader last, so that losing the first causes no election.
+async fn three_members() -> Vec<Server> {
+    let mut members = Server::start_cluster(Kind::Etcd, 3).await;
+    for index in 0..2 {
+        if metric(&members[index], "etcd_server_is_leader").await == 1 {
+            members.swap(index, 2);
+        }
+    }
+    members
+}
+
+#[test]
+fn unusable_urls_are_refused() {
+    for urls in [
+        &[][..],
+        &["host:2379"],
+        &["https://host:2379"],
+        &["http://a:1", "http://a b:1"],
+    ] {
+        let address = CoordinatorAddress::Etcd(urls.iter().map(|url| url.to_string()).collect());
+        let result = Coordinator::new(address, layout());
+        assert!(
+            matches!(result, Err(CoordinatorError::BadAddress { .. })),
+            "{urls:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_operator_can_read_the_records() {
+    let server = Server::start(Kind::Etcd).await;
+    read(&server.client(), FIRST).await;
+    note(&server.client(), 2, &[(FIRST, 4096)]).await;
+    assert_eq!(get(&server, FIRST_KEY).await, FIRST_VALUE);
+    let notes = get(&server, &FIRST_KEY.replace("databases/0", "commits/2")).await;
+    assert_eq!(notes, r#"{"format":1,"commits":{"0":4096}}"#);
+}
+
+#[tokio::test]
+async fn a_swap_takes_one_round_trip_whether_it_wins_or_not() {
+    const TRANSACTIONS: &str = r#"grpc_server_started_total{grpc_method="Txn""#;
+    let server = Server::start(Kind::Etcd).await;
+    let client = server.client();
+    let old = read(&client, FIRST).await;
+    let before = metric(&server, TRANSACTIONS).await;
+    for epoch in [1, 2] {
+        assert_eq!(
+            swap(&client, &old, &claimed(&old, epoch)).await,
+            claimed(&old, 1)
+        );
+    }
+    assert_eq!(metric(&server, TRANSACTIONS).await, before + 2);
+}
+
+#[tokio::test]
+async fn an_equal_record_in_another_spelling_is_swapped() {
+    let server = Server::start(Kind::Etcd).await;
+    let sorted: Value = serde_json::from_str(FIRST_VALUE).unwrap();
+    put(&server, FIRST_KEY, &format!("{sorted:#}\n")).await;
+    let new = claimed(&initial(FIRST), 1);
+    assert_eq!(swap(&server.client(), &initial(FIRST), &new).await, new);
+}
+
+#[tokio::test]
+async fn an_unreadable_record_is_reported_kept_and_hides_no_other() {
+    let server = Server::start(Kind::Etcd).await;
+    let client = server.client();
+    read(&client, SECOND).await;
+    let later_format = FIRST_VALUE.replace(r#""format":1"#, r#""format":2"#);
+    for value in [
+        "",
+        "{}",
+        &later_format,
+        &FIRST_VALUE.replace("[1,2,3]", "[]"),
+    ] {
+        put(&server, FIRST_KEY, value).await;
+        let request = swap_request(&initial(FIRST), &claimed(&initial(FIRST), 1));
+        let result = client.ask(FIRST, request).await;
+        assert!(matches!(result, Err(CoordinatorError::BadRecord { key, .. }) if key == FIRST_KEY));
+        assert_eq!(get(&server, FIRST_KEY).await, value);
+        assert_eq!(next(&mut client.watch()).await.0, SECOND);
+    }
+}
+
+#[tokio::test]
+async fn a_compaction_under_a_watch_makes_it_list_again() {
+    let server = Server::start(Kind::Etcd).await;
+    let client = server.client();
+    create(&client, 0..1100).await;
+    let mut watch = client.watch();
+    let mut listed = BTreeSet::from([next(&mut watch).await.0]);
+    let revision = &put(&server, "/other", "").await["header"]["revision"];
+    gateway(
+        &server,
+        "compaction",
+        json!({ "revision": revision, "physical": true }),
+    )
+    .await;
+    let mut events = 1;
+    while listed.len() < 1100 {
+        listed.insert(next(&mut watch).await.0);
+        events += 1;
+    }
+    assert!(events > 1100, "the list was meant to break");
+}
+
+#[tokio::test]
+async fn a_dead_or_hung_member_fails_no_call() {
+    let faults: [fn(&mut Server); 2] = [Server::kill, |member| member.pause()];
+    for fault in faults {
+        let mut members = three_members().await;
+        let (client, watcher) = (client_of(&members), client_of(&members));
+        advance(&client).await;
+        let mut watch = watcher.watch();
+        next(&mut watch).await;
+        fault(&mut members[0]);
+        advance(&client_of(&members)).await;
+        wait_for(&mut watch, FIRST, &advance(&client).await).await;
+    }
+}
+
+#[tokio::test]
+async fn losing_the_leader_loses_no_swap() {
+    let mut members = three_members().await;
+    members.reverse();
+    let client = client_of(&members);
+    let record = advance(&client).await;
+    members[0].pause();
+    let reply = eventually(async || try_read(&client, FIRST).await).await;
+    assert_eq!(reply.assignment, record);
+}
+
+#[tokio::test]
+async fn a_member_without_a_quorum_answers_no_read() {
+    let mut members = three_members().await;
+    let (client, watcher) = (client_of(&members[2..]), client_of(&members[2..]));
+    advance(&client).await;
+    let mut watch = watcher.watch();
+    next(&mut watch).await;
+    members[..2].iter_mut().for_each(Server::kill);
+    assert_unavailable(try_read(&client, FIRST)).await;
+    until(|| !watcher.is_reachable()).await;
+}
