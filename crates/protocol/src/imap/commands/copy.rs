@@ -1,0 +1,83 @@
+//! COPY and MOVE.
+
+use candor_mail::{Answer, Change};
+
+use super::stored_name;
+use crate::MailService;
+use crate::imap::connection::Stream;
+use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::output::spell_set;
+use crate::imap::selection::Selection;
+use crate::imap::syntax::{Name, Target};
+
+pub async fn copy(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    target: Target,
+    to: Name,
+) -> Outcome {
+    let code = transfer(selection, &target, &to, false).await?;
+    Ok(code.map_or(Done::Plainly, Done::With))
+}
+
+pub async fn move_to(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    target: Target,
+    to: Name,
+) -> Outcome {
+    if selection.view.is_read_only {
+        return Err(Failure::READ_ONLY);
+    }
+    // The client must learn the new UIDs before the EXPUNGE responses make it forget the old.
+    if let Some(code) = transfer(selection, &target, &to, true).await? {
+        let out = &mut selection.connection.out;
+        out.put("* OK [").put(code).put("] Moved\r\n");
+    }
+    Ok(Done::Plainly)
+}
+
+/// Gives the COPYUID code, unless there was nothing to copy.
+async fn transfer(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    target: &Target,
+    to: &Name,
+    remove: bool,
+) -> Result<Option<String>, Failure> {
+    let to = stored_name(to)?;
+    let uids = selection.uids_to_change(target).await?;
+    let is_by_sequence = target.is_by_sequence();
+    if is_by_sequence {
+        // RFC 2180 wants none copied if one is gone, but the store would copy the others. One
+        // that goes after this look is merely missing from COPYUID, as it would be by UID.
+        if uids.len() > 1 {
+            selection.refresh().await?;
+        }
+        if !uids.is_disjoint(selection.view.expunged()) {
+            return Err(Failure::EXPUNGED);
+        }
+    }
+    let change = Change::Copy {
+        folder: selection.view.folder(),
+        uids,
+        to,
+        remove,
+    };
+    match (selection.change(change).await).map_err(Failure::or_try_create)? {
+        Answer::Copied { source, .. } if source.is_empty() => match is_by_sequence {
+            true => Err(Failure::EXPUNGED),
+            false => Ok(None),
+        },
+        Answer::Copied {
+            uid_validity,
+            source,
+            first,
+        } => {
+            let copies = match source.len() - 1 {
+                0 => first.0.to_string(),
+                more => format!("{}:{}", first.0, u64::from(first.0) + more),
+            };
+            let (validity, source) = (uid_validity.0, spell_set(&source));
+            Ok(Some(format!("COPYUID {validity} {source} {copies}")))
+        }
+        other => Err(Failure::unexpected(other)),
+    }
+}

@@ -1,0 +1,44 @@
+//! EXPUNGE and CLOSE.
+
+use candor_mail::{Change, Operation, Refusal};
+
+use crate::MailService;
+use crate::imap::connection::Stream;
+use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::selection::Selection;
+use crate::imap::syntax::Target;
+use crate::imap::user::User;
+use crate::imap::view::View;
+
+/// The EXPUNGE responses come from the news, like those for any other session's expunges.
+pub async fn expunge(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    target: Option<Target>,
+) -> Outcome {
+    if selection.view.is_read_only {
+        return Err(Failure::READ_ONLY);
+    }
+    let uids = match target {
+        Some(target) => Some(selection.uids_to_change(&target).await?),
+        None => None,
+    };
+    let folder = selection.view.folder();
+    selection.change(Change::Expunge { folder, uids }).await?;
+    Ok(Done::Plainly)
+}
+
+/// If this fails, the folder stays selected, so that the client can try again.
+pub async fn close(user: &User<impl MailService>, selected: &mut Option<View>) -> Outcome {
+    if let Some(view) = selected.as_ref().filter(|view| !view.is_read_only) {
+        let change = Change::Expunge {
+            folder: view.folder(),
+            uids: None,
+        };
+        match user.ask(Operation::Change(change)).await {
+            Ok(_) | Err(Refusal::NoSuchFolder) => {}
+            Err(refusal) => return Err(refusal.into()),
+        }
+    }
+    *selected = None;
+    Ok(Done::Plainly)
+}

@@ -1,0 +1,191 @@
+//! The FETCH items that are some of a message's own bytes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use candor_mail::PIECE_BYTES;
+use candor_mime::Structure;
+
+use crate::MailService;
+use crate::imap::connection::{Connection, Stream};
+use crate::imap::content::{Content, LIKELY_HEADER_BYTES};
+use crate::imap::header::{Block, Blocks};
+use crate::imap::outcome::Failure;
+use crate::imap::output::Output;
+use crate::imap::syntax::{Excerpt, Label, Partial, Section, SectionText};
+
+/// Where a part lies is not known before the structure is. This much holds most messages' text.
+const LIKELY_PART_REACH: u64 = 64 * 1024;
+/// If the chosen fields are longer than this, they are read twice: to count, and to send.
+const MAX_HELD_FIELD_BYTES: usize = 128 * 1024;
+
+pub fn needs_structure(excerpt: &Excerpt) -> bool {
+    !excerpt.section.path.is_empty() || excerpt.section.text != SectionText::Whole
+}
+
+/// How much of the start of the message to ask for along with its row.
+pub fn likely_reach(excerpt: &Excerpt) -> u64 {
+    let piece = PIECE_BYTES as u64;
+    let partial_end = |start: u64| match excerpt.partial {
+        Some(partial) if partial.offset >= LIKELY_PART_REACH => 0,
+        Some(partial) => piece.min((start + partial.offset).saturating_add(partial.length)),
+        None => piece,
+    };
+    match excerpt.section.text {
+        _ if !excerpt.section.path.is_empty() => LIKELY_PART_REACH,
+        SectionText::Whole => partial_end(0),
+        SectionText::Text => partial_end(LIKELY_HEADER_BYTES),
+        _ => LIKELY_HEADER_BYTES,
+    }
+}
+
+/// A section that does not exist is empty.
+pub fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Range<u64> {
+    let Some(structure) = structure.filter(|_| needs_structure(excerpt)) else {
+        return 0..size;
+    };
+    let section = match excerpt.section.text {
+        SectionText::Whole => candor_mime::Section::Whole,
+        SectionText::Header | SectionText::Fields { .. } => candor_mime::Section::Header,
+        SectionText::Text => candor_mime::Section::Text,
+        SectionText::Mime => candor_mime::Section::Mime,
+    };
+    (structure.section(&excerpt.section.path, section)).unwrap_or_default()
+}
+
+pub async fn put(
+    connection: &mut Connection<impl Stream>,
+    content: &mut Content<'_, impl MailService>,
+    excerpt: &Excerpt,
+    place: Range<u64>,
+) -> Result<(), Failure> {
+    put_label(&mut connection.out, excerpt);
+    if let SectionText::Fields { names, negated } = &excerpt.section.text {
+        let fields = || ChosenFields {
+            blocks: Blocks::new(place.clone()),
+            names,
+            negated: *negated,
+            is_last_chosen: false,
+        };
+        return put_fields(connection, content, fields, excerpt.partial).await;
+    }
+    let mut range = narrow(place, excerpt.partial);
+    connection.out.announce_literal(range.end - range.start);
+    while let Some(piece) = content.next(&mut range, PIECE_BYTES).await? {
+        connection.make_room().await?;
+        connection.out.share(piece);
+    }
+    Ok(())
+}
+
+fn narrow(range: Range<u64>, partial: Option<Partial>) -> Range<u64> {
+    let Some(Partial { offset, length }) = partial else {
+        return range;
+    };
+    let start = range.start.saturating_add(offset).min(range.end);
+    start..start.saturating_add(length).min(range.end)
+}
+
+async fn put_fields<'a>(
+    connection: &mut Connection<impl Stream>,
+    content: &mut Content<'_, impl MailService>,
+    fields: impl Fn() -> ChosenFields<'a>,
+    partial: Option<Partial>,
+) -> Result<(), Failure> {
+    let (mut counting, mut held, mut dropped) = (fields(), Vec::new(), 0);
+    while counting.append_next(content, &mut held).await? {
+        if held.len() > MAX_HELD_FIELD_BYTES {
+            dropped += held.len() as u64;
+            held.clear();
+        }
+    }
+    let wanted = narrow(0..dropped + held.len() as u64, partial);
+    connection.out.announce_literal(wanted.end - wanted.start);
+    if dropped == 0 {
+        connection.make_room().await?;
+        let bytes = Bytes::from(held).slice(wanted.start as usize..wanted.end as usize);
+        connection.out.share(bytes);
+        return Ok(());
+    }
+    let (mut sending, mut offset) = (fields(), 0);
+    held.clear();
+    while offset < wanted.end && sending.append_next(content, &mut held).await? {
+        let within = |place: u64| place.saturating_sub(offset).min(held.len() as u64) as usize;
+        let share = within(wanted.start)..within(wanted.end);
+        connection.make_room().await?;
+        connection.out.put(&held[share]);
+        offset += held.len() as u64;
+        held.clear();
+    }
+    Ok(())
+}
+
+struct ChosenFields<'a> {
+    blocks: Blocks,
+    names: &'a [Vec<u8>],
+    negated: bool,
+    is_last_chosen: bool,
+}
+
+impl ChosenFields<'_> {
+    /// False at the end of the header.
+    async fn append_next(
+        &mut self,
+        content: &mut Content<'_, impl MailService>,
+        chosen: &mut Vec<u8>,
+    ) -> Result<bool, Failure> {
+        match self.blocks.next(content).await? {
+            None => return Ok(false),
+            Some(Block::Rest(bytes)) if self.is_last_chosen => chosen.extend_from_slice(&bytes),
+            Some(Block::Rest(_)) => {}
+            Some(Block::Fields(bytes)) => {
+                let mut passed = 0;
+                for field in candor_mime::fields(&bytes) {
+                    let is_named = self.names.iter().any(|name| field.is(name));
+                    self.is_last_chosen = is_named != self.negated;
+                    if self.is_last_chosen {
+                        chosen.extend_from_slice(field.raw);
+                    }
+                    passed += field.raw.len();
+                }
+                // The empty line, which belongs to any choice of fields.
+                chosen.extend_from_slice(&bytes[passed..]);
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn put_label(out: &mut Output, excerpt: &Excerpt) {
+    match excerpt.label {
+        Label::Fixed(label) => out.put(label),
+        Label::Body => put_section(out.put("BODY["), &excerpt.section).put("]"),
+    };
+    if let Some(partial) = excerpt.partial {
+        out.put("<").number(partial.offset).put(">");
+    }
+    out.put(" ");
+}
+
+fn put_section<'a>(out: &'a mut Output, section: &Section) -> &'a mut Output {
+    let mut gap = "";
+    for number in &section.path {
+        out.put(gap).number(*number);
+        gap = ".";
+    }
+    match &section.text {
+        SectionText::Whole => out,
+        SectionText::Header => out.put(gap).put("HEADER"),
+        SectionText::Text => out.put(gap).put("TEXT"),
+        SectionText::Mime => out.put(gap).put("MIME"),
+        SectionText::Fields { names, negated } => {
+            out.put(gap).put("HEADER.FIELDS");
+            let mut gap = if *negated { ".NOT (" } else { " (" };
+            for name in names {
+                out.put(gap).atom_or_string(name);
+                gap = " ";
+            }
+            out.put(")")
+        }
+    }
+}

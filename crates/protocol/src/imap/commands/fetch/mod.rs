@@ -1,0 +1,167 @@
+mod excerpt;
+mod structure;
+
+use candor_mail::{Change, FlagEdit, Flags, Message, Refusal, UidSet};
+use candor_mime::Structure;
+
+use crate::MailService;
+use crate::imap::connection::Stream;
+use crate::imap::content::{Content, structure_of};
+use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::output::Output;
+use crate::imap::rows::{Extras, Rows};
+use crate::imap::selection::{OUT_OF_RANGE, Selection};
+use crate::imap::syntax::{Attribute, Fetch, date};
+use crate::imap::view::View;
+
+pub async fn fetch(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    command: &Fetch,
+) -> Outcome {
+    let target = &command.target;
+    let extras = extras(command);
+    let (mut rows, mut missing);
+    if target.is_by_sequence() {
+        if !selection.view.is_in_range(target) {
+            // The client may have heard of new mail on another of its connections.
+            selection.refresh().await?;
+        }
+        if !selection.view.is_in_range(target) {
+            return Err(OUT_OF_RANGE);
+        }
+        let uids = selection.view.resolve(target);
+        missing = uids.len();
+        rows = Rows::of(uids, extras);
+    } else {
+        let guess = selection.view.lookahead_for(&target.set);
+        let choose = |view: &View| view.resolve(target);
+        rows = Rows::fresh(selection, choose, guess, extras).await?;
+        missing = 0;
+    }
+    let marks_seen =
+        !selection.view.is_read_only && command.excerpts.iter().any(|excerpt| excerpt.marks_seen);
+    while let Some(messages) = rows.next(selection).await? {
+        let newly_seen = match marks_seen {
+            true => mark_seen(selection, &messages).await?,
+            false => UidSet::new(),
+        };
+        for message in messages {
+            let is_newly_seen = newly_seen.contains(message.uid.0);
+            if respond(selection, command, extras, message, is_newly_seen).await? {
+                missing = missing.saturating_sub(1);
+            }
+        }
+    }
+    match missing {
+        0 => Ok(Done::Plainly),
+        _ => Err(Failure::EXPUNGED),
+    }
+}
+
+fn extras(command: &Fetch) -> Extras {
+    use Attribute::{Body, BodyStructure, Envelope};
+
+    let is_structural = |attribute| matches!(attribute, &(Envelope | Body | BodyStructure));
+    let excerpts = command.excerpts.iter();
+    Extras {
+        structure: command.attributes.iter().any(is_structural)
+            || excerpts.clone().any(excerpt::needs_structure),
+        content_bytes: excerpts.map(excerpt::likely_reach).max().unwrap_or(0),
+    }
+}
+
+/// Only the messages that are about to be sent are marked, so that a download that breaks off
+/// leaves the others unread. Gives those that were unseen.
+async fn mark_seen(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    messages: &[Message],
+) -> Result<UidSet, Failure> {
+    let unseen = messages.iter().filter(|it| !it.flags.has(Flags::SEEN));
+    let uids: UidSet = unseen.map(|message| message.uid.0).collect();
+    if !uids.is_empty() {
+        let change = Change::Store {
+            folder: selection.view.folder(),
+            uids: uids.clone(),
+            edit: FlagEdit::Add,
+            flags: Flags {
+                system: Flags::SEEN,
+                keywords: Vec::new(),
+            },
+            unchanged_since: None,
+        };
+        selection.change(change).await?;
+    }
+    Ok(uids)
+}
+
+/// Puts one whole response, or none. False if the message was expunged meanwhile.
+async fn respond(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    command: &Fetch,
+    extras: Extras,
+    mut message: Message,
+    is_newly_seen: bool,
+) -> Result<bool, Failure> {
+    let Selection {
+        connection,
+        user,
+        view,
+    } = selection;
+    connection.make_room().await?;
+    let structure = (extras.structure.then(|| structure_of(&message))).transpose()?;
+    let adds_flags = is_newly_seen && !command.attributes.contains(&Attribute::Flags);
+    let has_flags = is_newly_seen || command.attributes.contains(&Attribute::Flags);
+    if has_flags {
+        message.flags.system |= if is_newly_seen { Flags::SEEN } else { 0 };
+        view.freshen(&mut message);
+        view.announce_keywords(&message.flags, &mut connection.out);
+    }
+    let start = connection.out.mark();
+    let out = &mut connection.out;
+    out.put("* ").number(view.sequence_number(message.uid));
+    let mut gap = " FETCH (";
+    let added = adds_flags.then_some(Attribute::Flags);
+    for attribute in command.attributes.iter().copied().chain(added) {
+        put_attribute(out.put(gap), attribute, &message, structure.as_ref());
+        gap = " ";
+    }
+    let mut content = Content::new(user, view.folder(), &mut message);
+    for excerpt in &command.excerpts {
+        connection.out.put(gap);
+        gap = " ";
+        let place = excerpt::locate(excerpt, structure.as_ref(), message.bytes);
+        if let Err(failure) = excerpt::put(connection, &mut content, excerpt, place).await {
+            // Once part of a literal has gone, only closing the connection can say that it failed.
+            return match failure {
+                _ if !connection.out.retract(start) => Err(Failure::Broken),
+                Failure::Refused(Refusal::NoSuchMessage) => Ok(false),
+                failure => Err(failure),
+            };
+        }
+    }
+    connection.out.put(")\r\n");
+    if has_flags {
+        view.note_flags_told(message.uid);
+    }
+    Ok(true)
+}
+
+fn put_attribute(
+    out: &mut Output,
+    attribute: Attribute,
+    message: &Message,
+    structure: Option<&Structure>,
+) {
+    let structure = || structure.expect("`extras` asks for it");
+    match attribute {
+        Attribute::Uid => _ = out.put("UID ").number(message.uid.0),
+        Attribute::Flags => _ = out.flags_item(&message.flags),
+        Attribute::InternalDate => _ = out.put("INTERNALDATE ").string(date::spell(message.date)),
+        Attribute::Size => _ = out.put("RFC822.SIZE ").number(message.bytes),
+        Attribute::Envelope => structure::put_envelope(out.put("ENVELOPE "), &structure().envelope),
+        Attribute::Body => structure::put_part(out.put("BODY "), &structure().root, false),
+        Attribute::BodyStructure => {
+            structure::put_part(out.put("BODYSTRUCTURE "), &structure().root, true);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What can be said of a search from whole sets, without reading any message.
+
+use candor_mail::{Flags, UidSet};
+
+use crate::imap::syntax::Key;
+use crate::imap::view::View;
+
+/// The sets that the store can give at once.
+pub struct Marks {
+    pub unseen: UidSet,
+    pub deleted: UidSet,
+}
+
+impl Marks {
+    pub fn cover(key: &Key) -> bool {
+        matches!(key, Key::Flag(Flags::SEEN | Flags::DELETED))
+    }
+}
+
+/// The result holds all of `certain`, and nothing outside `possible`.
+pub struct Bounds {
+    pub certain: UidSet,
+    pub possible: UidSet,
+}
+
+impl Bounds {
+    pub fn of(key: &Key, view: &View, marks: Option<&Marks>) -> Self {
+        Self::among(&view.existing(), key, view, marks)
+    }
+
+    fn among(all: &UidSet, key: &Key, view: &View, marks: Option<&Marks>) -> Self {
+        let of = |key| Self::among(all, key, view, marks);
+        match (key, marks) {
+            (Key::All, _) => Self::exactly(all.clone()),
+            (Key::Among(target), _) => Self::exactly(view.resolve(target) & all),
+            (Key::Flag(Flags::SEEN), Some(marks)) => Self::exactly(all - &marks.unseen),
+            (Key::Flag(Flags::DELETED), Some(marks)) => Self::exactly(all & &marks.deleted),
+            (Key::Not(key), _) => {
+                let opposite = of(key);
+                Self {
+                    certain: all - opposite.possible,
+                    possible: all - opposite.certain,
+                }
+            }
+            (Key::And(keys), _) => {
+                (keys.iter().map(of)).fold(Self::exactly(all.clone()), |a, b| Self {
+                    certain: a.certain & b.certain,
+                    possible: a.possible & b.possible,
+                })
+            }
+            (Key::Or(keys), _) => {
+                (keys.iter().map(of)).fold(Self::exactly(UidSet::new()), |a, b| Self {
+                    certain: a.certain | b.certain,
+                    possible: a.possible | b.possible,
+                })
+            }
+            _ => Self {
+                certain: UidSet::new(),
+                possible: all.clone(),
+            },
+        }
+    }
+
+    fn exactly(uids: UidSet) -> Self {
+        Self {
+            certain: uids.clone(),
+            possible: uids,
+        }
+    }
+}

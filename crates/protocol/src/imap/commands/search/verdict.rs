@@ -1,0 +1,92 @@
+//! Whether one message matches a search.
+
+use candor_mail::{InternalDate, Message};
+use candor_mime::{Structure, parse_date};
+
+use crate::imap::syntax::date::Day;
+use crate::imap::syntax::flags::has_keyword;
+use crate::imap::syntax::{Key, Numbering};
+use crate::imap::view::View;
+
+/// What `*` meant when the search began.
+#[derive(Clone, Copy)]
+pub struct Stars {
+    sequence_number: u32,
+    uid: u32,
+}
+
+impl Stars {
+    pub fn of(view: &View) -> Self {
+        Self {
+            sequence_number: view.star(Numbering::Sequence),
+            uid: view.star(Numbering::Uid),
+        }
+    }
+}
+
+/// What only the message's text can tell.
+pub struct Text {
+    sent: Option<Day>,
+    /// For each of the search's strings.
+    has_string: Vec<bool>,
+}
+
+impl Text {
+    pub fn new(structure: &Structure, has_string: Vec<bool>) -> Self {
+        let date = structure.envelope.date.as_deref().and_then(parse_date);
+        let sent = date.map(|date| {
+            Day::of(InternalDate {
+                unix_seconds: date.unix_seconds,
+                zone_minutes: date.zone_minutes,
+            })
+        });
+        Self { sent, has_string }
+    }
+}
+
+pub struct Facts<'a> {
+    pub message: &'a Message,
+    pub sequence_number: u32,
+    pub stars: Stars,
+    pub text: Option<&'a Text>,
+}
+
+impl Facts<'_> {
+    /// None if it depends on the text, and that has not been read.
+    pub fn verdict(&self, key: &Key) -> Option<bool> {
+        let message = self.message;
+        Some(match key {
+            Key::All => true,
+            Key::Among(target) => match target.numbering {
+                Numbering::Uid => target.set.contains(message.uid.0, self.stars.uid),
+                Numbering::Sequence => {
+                    (target.set).contains(self.sequence_number, self.stars.sequence_number)
+                }
+            },
+            Key::Flag(bit) => message.flags.has(*bit),
+            Key::Keyword(keyword) => has_keyword(&message.flags.keywords, keyword),
+            Key::Larger(bytes) => message.bytes > *bytes,
+            Key::Smaller(bytes) => message.bytes < *bytes,
+            Key::Arrived(relation, day) => relation.holds(Day::of(message.date), *day),
+            Key::Sent(relation, day) => {
+                (self.text?.sent).is_some_and(|sent| relation.holds(sent, *day))
+            }
+            Key::Contains(index) => self.text?.has_string[*index],
+            Key::Not(key) => !self.verdict(key)?,
+            Key::And(keys) => !self.any_is(false, keys)?,
+            Key::Or(keys) => self.any_is(true, keys)?,
+        })
+    }
+
+    fn any_is(&self, wanted: bool, keys: &[Key]) -> Option<bool> {
+        let mut otherwise = Some(false);
+        for key in keys {
+            match self.verdict(key) {
+                Some(verdict) if verdict == wanted => return Some(true),
+                Some(_) => {}
+                None => otherwise = None,
+            }
+        }
+        otherwise
+    }
+}

@@ -1,0 +1,169 @@
+//! The client's end: whole commands in, responses out, and the limits on both.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
+
+use super::Settings;
+use super::input::{Input, Line};
+use super::outcome::Failure;
+use super::output::Output;
+use super::syntax::{self, Literal};
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
+
+/// What a command may cost before it has been looked at.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// With its literals, but not the message of an APPEND.
+    pub command_bytes: usize,
+    pub literal_bytes: usize,
+    /// A refused literal that is on its way anyway is skipped, up to this length.
+    pub skipped_bytes: u64,
+    pub deadline: Instant,
+}
+
+pub struct Frame {
+    pub text: Bytes,
+    /// `text` ends by announcing a literal that is too long to accept.
+    pub is_cut_short: bool,
+}
+
+pub struct Connection<T> {
+    stream: T,
+    input: Input,
+    /// A literal that was announced, and of which this much has not been read.
+    unread: Option<Literal>,
+    pub out: Output,
+    pub settings: Arc<Settings>,
+}
+
+impl<T: Stream> Connection<T> {
+    pub fn new(stream: T, settings: Arc<Settings>) -> Self {
+        Self {
+            stream,
+            input: Input::default(),
+            unread: None,
+            out: Output::default(),
+            settings,
+        }
+    }
+
+    /// Reads a command. That of an APPEND stops short of the message.
+    pub async fn read_command(&mut self, limits: Limits) -> Result<Frame, Failure> {
+        self.input.shrink();
+        self.out.shrink();
+        self.skip_rest_of_command(limits).await?;
+        loop {
+            let line = self.read_line(limits).await?;
+            let mut is_cut_short = false;
+            if let Some(literal) = line.literal
+                && !syntax::awaits_message(self.input.command(&line))
+            {
+                let room = limits.command_bytes - line.command_bytes;
+                if literal.bytes <= room.min(limits.literal_bytes) as u64 {
+                    self.invite(literal).await?;
+                    let bytes = literal.bytes as usize;
+                    (self.input.literal(&mut self.stream, bytes, limits.deadline)).await?;
+                    continue;
+                }
+                is_cut_short = true;
+            }
+            self.unread = line.literal;
+            let text = self.input.take_command(&line);
+            return Ok(Frame { text, is_cut_short });
+        }
+    }
+
+    async fn read_line(&mut self, limits: Limits) -> Result<Line, Failure> {
+        let line = (self.input).line(&mut self.stream, limits.command_bytes, limits.deadline);
+        // There is no telling whether the unread end of the line announces a literal.
+        line.await?.ok_or(Failure::Bye("The command is too long"))
+    }
+
+    async fn invite(&mut self, literal: Literal) -> Result<(), Failure> {
+        if literal.waits {
+            self.out.put("+ Ready\r\n");
+            self.send().await?;
+        }
+        Ok(())
+    }
+
+    /// Passes over what the client has yet to send of a command that was refused.
+    async fn skip_rest_of_command(&mut self, limits: Limits) -> Result<(), Failure> {
+        let mut allowance = limits.skipped_bytes;
+        while let Some(Literal {
+            bytes: mut left,
+            waits: false,
+        }) = self.unread.take()
+        {
+            allowance = (allowance.checked_sub(left.max(1)))
+                .ok_or(Failure::Bye("The literal is too long to skip"))?;
+            while left > 0 {
+                let piece = self.input.stream(&mut self.stream, left, limits.deadline);
+                left -= piece.await?.len() as u64;
+            }
+            let line = self.read_line(limits).await?;
+            self.unread = line.literal;
+            self.input.take_command(&line);
+            self.input.shrink();
+        }
+        Ok(())
+    }
+
+    /// The next bytes of the message that the command announced. None at its end.
+    pub async fn read_message(&mut self) -> Result<Option<Bytes>, Failure> {
+        let Some(mut literal) = self.unread else {
+            return Ok(None);
+        };
+        self.invite(literal).await?;
+        literal.waits = false;
+        let mut piece = None;
+        if literal.bytes > 0 {
+            let deadline = Instant::now() + self.settings.transfer_timeout;
+            let bytes = (self.input.stream(&mut self.stream, literal.bytes, deadline)).await?;
+            literal.bytes -= bytes.len() as u64;
+            piece = Some(bytes);
+        }
+        self.unread = Some(literal);
+        Ok(piece)
+    }
+
+    /// Reads the rest of the command's line, after the whole of its message.
+    pub async fn read_end_of_message(&mut self) -> Result<(), Failure> {
+        let limits = Limits {
+            command_bytes: 4096,
+            literal_bytes: 0,
+            skipped_bytes: 0,
+            deadline: Instant::now() + self.settings.transfer_timeout,
+        };
+        let line = self.read_line(limits).await?;
+        self.unread = line.literal;
+        match self.input.take_command(&line).is_empty() {
+            true => Ok(()),
+            false => Err(Failure::Bad("Unexpected text after the message")),
+        }
+    }
+
+    pub async fn send(&mut self) -> Result<(), Failure> {
+        let patience = self.settings.transfer_timeout;
+        (self.out.send(&mut self.stream, patience).await).map_err(|_| Failure::Broken)
+    }
+
+    /// Long responses call this as they go, which is how a slow reader slows them down.
+    pub async fn make_room(&mut self) -> Result<(), Failure> {
+        match self.out.is_full() {
+            true => self.send().await,
+            false => Ok(()),
+        }
+    }
+
+    pub async fn close(&mut self) {
+        // The session is over whether or not the client hears of it.
+        let _ = timeout(self.settings.transfer_timeout, self.stream.shutdown()).await;
+    }
+}

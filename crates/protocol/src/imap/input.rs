@@ -1,0 +1,124 @@
+//! Cuts the client's bytes into commands.
+
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::{Instant, timeout_at};
+
+use super::outcome::Failure;
+use super::syntax::Literal;
+
+/// All that an idle connection keeps.
+const IDLE_BYTES: usize = 1024;
+const MAX_READ_BYTES: usize = 64 * 1024;
+
+/// What has been read of the current command, and whatever the client sent behind it.
+#[derive(Default)]
+pub struct Input {
+    buffer: BytesMut,
+    /// How much of the buffer is known to belong to the current command.
+    accepted: usize,
+    has_grown: bool,
+}
+
+/// The latest line of a command.
+pub struct Line {
+    /// The length of the command so far, without the last line break.
+    pub command_bytes: usize,
+    pub literal: Option<Literal>,
+}
+
+impl Input {
+    /// Adds a line to the command. None if that would make the command longer than `limit`.
+    pub async fn line(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        limit: usize,
+        deadline: Instant,
+    ) -> Result<Option<Line>, Failure> {
+        let start = self.accepted;
+        let mut searched = start;
+        let end = loop {
+            if let Some(offset) = memchr::memchr(b'\n', &self.buffer[searched..]) {
+                break searched + offset;
+            }
+            searched = self.buffer.len();
+            if searched > limit {
+                return Ok(None);
+            }
+            self.fill(stream, searched, deadline).await?;
+        };
+        self.accepted = end + 1;
+        let line = &self.buffer[start..end];
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        Ok((end <= limit).then(|| Line {
+            command_bytes: start + line.len(),
+            literal: Literal::ending(line),
+        }))
+    }
+
+    /// Adds a literal, whose length the caller has checked, to the command.
+    pub async fn literal(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        bytes: usize,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        self.accepted += bytes;
+        while self.buffer.len() < self.accepted {
+            let missing = self.accepted - self.buffer.len();
+            self.fill(stream, missing, deadline).await?;
+        }
+        Ok(())
+    }
+
+    pub fn command(&self, line: &Line) -> &[u8] {
+        &self.buffer[..line.command_bytes]
+    }
+
+    /// Ends the command at `line`.
+    pub fn take_command(&mut self, line: &Line) -> Bytes {
+        let command = self.buffer.split_to(line.command_bytes).freeze();
+        self.buffer.advance(self.accepted - line.command_bytes);
+        self.accepted = 0;
+        command
+    }
+
+    /// The next bytes of a streamed literal: at least one, and at most `left`.
+    pub async fn stream(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        left: u64,
+        deadline: Instant,
+    ) -> Result<Bytes, Failure> {
+        let left = usize::try_from(left).unwrap_or(usize::MAX);
+        if self.buffer.is_empty() {
+            // With room for the line break that follows, to save a read.
+            self.fill(stream, left.saturating_add(2), deadline).await?;
+        }
+        Ok(self.buffer.split_to(left.min(self.buffer.len())).freeze())
+    }
+
+    /// Gives back the room that a long command needed.
+    pub fn shrink(&mut self) {
+        if self.has_grown && self.buffer.len() < IDLE_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+            self.has_grown = false;
+        }
+    }
+
+    async fn fill(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        expected: usize,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        self.has_grown |= expected > IDLE_BYTES;
+        self.buffer
+            .reserve(expected.clamp(IDLE_BYTES, MAX_READ_BYTES));
+        match timeout_at(deadline, stream.read_buf(&mut self.buffer)).await {
+            Ok(Ok(1..)) => Ok(()),
+            Ok(_) => Err(Failure::Broken),
+            Err(_) => Err(Failure::Bye("Idle for too long")),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! IMAP4rev1 sessions.
+//!
+//! `syntax` is the grammar, `connection` the client's socket, and `session` the state machine that
+//! hands each command to its file in `commands`. A session remembers of its selected folder only
+//! what the client has been told (`view`). Every answer comes from the store, along with the
+//! folder's news, and usually in one round trip.
+
+mod commands;
+mod connection;
+mod content;
+mod header;
+mod input;
+mod outcome;
+mod output;
+mod pattern;
+mod rows;
+mod selection;
+mod session;
+mod syntax;
+mod user;
+mod view;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::intake::Budget;
+use crate::{Login, MailService};
+use connection::Connection;
+use session::Session;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub max_message_bytes: u64,
+    /// From the greeting until the client has logged in.
+    pub login_timeout: Duration,
+    /// From the end of one command until the whole of the next has come, apart from a message.
+    pub idle_timeout: Duration,
+    /// For any progress in sending a response, or in receiving a message.
+    pub transfer_timeout: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            max_message_bytes: 64 << 20,
+            login_timeout: Duration::from_secs(60),
+            // RFC 9051 allows no less than 30 minutes.
+            idle_timeout: Duration::from_secs(31 * 60),
+            transfer_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Runs one client's session to its end. Whatever goes wrong concerns that client alone.
+pub async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    peer: SocketAddr,
+    settings: Arc<Settings>,
+    service: impl MailService,
+    login: impl Login,
+    budget: Budget,
+) {
+    let connection = Connection::new(stream, settings);
+    let mut session = Session::new(connection, peer, service, login, budget);
+    session.run().await;
+}

@@ -1,0 +1,207 @@
+//! Gathers responses, so that a command usually costs one write.
+
+use std::io::{self, IoSlice};
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_mail::{Flags, UidSet};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
+
+use super::syntax::{flags, is_atom_byte};
+
+/// All that an idle connection keeps.
+const IDLE_BYTES: usize = 2048;
+const FULL_BYTES: usize = 128 * 1024;
+/// Below this, copying costs less than another slice in the write.
+const SHARE_FROM_BYTES: usize = 2048;
+const MAX_QUOTED_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub struct Output {
+    text: Vec<u8>,
+    /// Pieces of messages, each with its place in `text`. They are written from where they are.
+    shared: Vec<(usize, Bytes)>,
+    shared_bytes: usize,
+    sends: u64,
+}
+
+/// A point that the output may be able to go back to.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    text: usize,
+    shared: usize,
+    shared_bytes: usize,
+    sends: u64,
+}
+
+impl Output {
+    pub fn put(&mut self, text: impl AsRef<[u8]>) -> &mut Self {
+        self.text.extend_from_slice(text.as_ref());
+        self
+    }
+
+    pub fn number(&mut self, number: impl itoa::Integer) -> &mut Self {
+        self.put(itoa::Buffer::new().format(number))
+    }
+
+    pub fn share(&mut self, bytes: Bytes) {
+        if bytes.len() < SHARE_FROM_BYTES {
+            self.put(bytes);
+        } else {
+            self.shared_bytes += bytes.len();
+            self.shared.push((self.text.len(), bytes));
+        }
+    }
+
+    pub fn announce_literal(&mut self, bytes: u64) -> &mut Self {
+        self.put("{").number(bytes).put("}\r\n")
+    }
+
+    /// Quoted if it can be, and otherwise as a literal.
+    pub fn string(&mut self, text: impl AsRef<[u8]>) -> &mut Self {
+        let text = text.as_ref();
+        let is_quotable = |byte: &u8| matches!(byte, b' '..=b'~' | b'\t');
+        if text.len() > MAX_QUOTED_BYTES || !text.iter().all(is_quotable) {
+            self.announce_literal(text.len() as u64);
+            // No string may hold NUL.
+            let cleaned = text.iter().map(|&byte| if byte == 0 { b' ' } else { byte });
+            self.text.extend(cleaned);
+            return self;
+        }
+        self.text.push(b'"');
+        for &byte in text {
+            if matches!(byte, b'"' | b'\\') {
+                self.text.push(b'\\');
+            }
+            self.text.push(byte);
+        }
+        self.put("\"")
+    }
+
+    pub fn string_or_nil(&mut self, text: Option<impl AsRef<[u8]>>) -> &mut Self {
+        match text {
+            Some(text) => self.string(text),
+            None => self.put("NIL"),
+        }
+    }
+
+    pub fn atom_or_string(&mut self, text: &[u8]) -> &mut Self {
+        match !text.is_empty() && text.iter().copied().all(is_atom_byte) {
+            true => self.put(text),
+            false => self.string(text),
+        }
+    }
+
+    /// Words for people. They may come from elsewhere, and must not be able to end the line.
+    pub fn prose(&mut self, text: &str) -> &mut Self {
+        let printable = |byte| match byte {
+            b' '..=b'~' => byte,
+            _ => b'?',
+        };
+        self.text.extend(text.bytes().map(printable));
+        self
+    }
+
+    /// Without the parentheses.
+    pub fn flag_names(&mut self, system: u8, keywords: &[String]) -> &mut Self {
+        let system = flags::SYSTEM.iter().filter(|(bit, _)| system & bit != 0);
+        let keywords = keywords.iter().map(String::as_str);
+        let mut gap = "";
+        for name in system.map(|(_, name)| *name).chain(keywords) {
+            self.put(gap).put(name);
+            gap = " ";
+        }
+        self
+    }
+
+    pub fn flags_item(&mut self, flags: &Flags) -> &mut Self {
+        self.put("FLAGS (")
+            .flag_names(flags.system, &flags.keywords)
+            .put(")")
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark {
+            text: self.text.len(),
+            shared: self.shared.len(),
+            shared_bytes: self.shared_bytes,
+            sends: self.sends,
+        }
+    }
+
+    /// Takes back all that was put since `mark`. False if some of it has been sent.
+    pub fn retract(&mut self, mark: Mark) -> bool {
+        if mark.sends != self.sends {
+            return false;
+        }
+        self.text.truncate(mark.text);
+        self.shared.truncate(mark.shared);
+        self.shared_bytes = mark.shared_bytes;
+        true
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.text.len() + self.shared_bytes >= FULL_BYTES
+    }
+
+    /// Fails if the client takes nothing for as long as `patience`.
+    pub async fn send(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        patience: Duration,
+    ) -> io::Result<()> {
+        self.sends += 1;
+        if self.shared.is_empty() {
+            write_all(stream, &mut [IoSlice::new(&self.text)], patience).await?;
+        } else {
+            let mut slices = Vec::with_capacity(2 * self.shared.len() + 1);
+            let mut done = 0;
+            for (place, bytes) in &self.shared {
+                slices.extend([IoSlice::new(&self.text[done..*place]), IoSlice::new(bytes)]);
+                done = *place;
+            }
+            slices.push(IoSlice::new(&self.text[done..]));
+            write_all(stream, &mut slices, patience).await?;
+        }
+        self.text.clear();
+        self.shared.clear();
+        self.shared_bytes = 0;
+        timeout(patience, stream.flush()).await?
+    }
+
+    /// Gives back the room that a long response needed.
+    pub fn shrink(&mut self) {
+        self.text.shrink_to(IDLE_BYTES);
+        self.shared.shrink_to(4);
+    }
+}
+
+async fn write_all(
+    stream: &mut (impl AsyncWrite + Unpin),
+    mut slices: &mut [IoSlice<'_>],
+    patience: Duration,
+) -> io::Result<()> {
+    // Drops empty slices from the front, so that a write of nothing can only mean a failure.
+    IoSlice::advance_slices(&mut slices, 0);
+    while !slices.is_empty() {
+        match timeout(patience, stream.write_vectored(slices)).await?? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut slices, written),
+        }
+    }
+    Ok(())
+}
+
+/// Spells a set as ranges: `1:3,7`.
+pub fn spell_set(uids: &UidSet) -> String {
+    let mut ranges = Vec::new();
+    let mut iterator = uids.iter();
+    while let Some(range) = iterator.next_range() {
+        ranges.push(match range.into_inner() {
+            (first, last) if first == last => first.to_string(),
+            (first, last) => format!("{first}:{last}"),
+        });
+    }
+    ranges.join(",")
+}

@@ -1,0 +1,105 @@
+//! Reads many messages' rows, a reply's worth at a time.
+
+use candor_mail::{Answer, Message, ModSeq, Query, Uid, UidSet};
+
+use super::connection::Stream;
+use super::outcome::Failure;
+use super::selection::Selection;
+use super::view::View;
+use crate::MailService;
+
+const MAX_UNTOLD_FLAG_CHANGES: usize = 4096;
+
+/// What to read besides a message's flags, date and size.
+#[derive(Clone, Copy, Default)]
+pub struct Extras {
+    pub structure: bool,
+    pub content_bytes: u64,
+}
+
+pub struct Rows {
+    extras: Extras,
+    ready: Vec<Message>,
+    unread: UidSet,
+}
+
+impl Rows {
+    /// For messages that the view already has.
+    pub fn of(uids: UidSet, extras: Extras) -> Self {
+        Self {
+            extras,
+            ready: Vec::new(),
+            unread: uids,
+        }
+    }
+
+    /// For the messages that `choose` picks once the view is up to date. To need just one round
+    /// trip, it asks for what `choose` picks now and for `guess`, and then sees if that was enough.
+    pub async fn fresh(
+        selection: &mut Selection<'_, impl Stream, impl MailService>,
+        choose: impl Fn(&View) -> UidSet,
+        guess: UidSet,
+        extras: Extras,
+    ) -> Result<Self, Failure> {
+        let mut asked = UidSet::new();
+        let answer = selection.settled_query(|view| {
+            asked = choose(view) | &guess;
+            query(view, asked.clone(), extras)
+        });
+        let (mut messages, next) = unpack(answer.await?)?;
+        let wanted = choose(selection.view);
+        if !wanted.is_subset(&asked) {
+            return Ok(Self::of(wanted, extras));
+        }
+        messages.retain(|message| wanted.contains(message.uid.0));
+        let mut rows = Self::of(wanted, extras);
+        rows.ready = messages;
+        rows.advance(next);
+        Ok(rows)
+    }
+
+    /// The next of the messages that still exist, in order. None at the end.
+    pub async fn next(
+        &mut self,
+        selection: &mut Selection<'_, impl Stream, impl MailService>,
+    ) -> Result<Option<Vec<Message>>, Failure> {
+        if !self.ready.is_empty() {
+            return Ok(Some(std::mem::take(&mut self.ready)));
+        }
+        if self.unread.is_empty() {
+            return Ok(None);
+        }
+        if selection.view.untold_flag_changes() > MAX_UNTOLD_FLAG_CHANGES {
+            selection.tell_flag_changes().await?;
+        }
+        selection.connection.make_room().await?;
+        let query = query(selection.view, self.unread.clone(), self.extras);
+        let (messages, next) = unpack(selection.query(query).await?)?;
+        self.advance(next);
+        Ok(Some(messages))
+    }
+
+    fn advance(&mut self, next: Option<Uid>) {
+        match next {
+            Some(next) => _ = self.unread.remove_range(..next.0),
+            None => self.unread.clear(),
+        }
+    }
+}
+
+fn query(view: &View, uids: UidSet, extras: Extras) -> Query {
+    Query::Messages {
+        folder: view.folder(),
+        uids,
+        changed_since: ModSeq::default(),
+        with_structure: extras.structure,
+        content_bytes: extras.content_bytes,
+    }
+}
+
+fn unpack(answer: Answer) -> Result<(Vec<Message>, Option<Uid>), Failure> {
+    match answer {
+        Answer::Messages { messages, next } => Ok((messages, next)),
+        other => Err(Failure::unexpected(other)),
+    }
+}

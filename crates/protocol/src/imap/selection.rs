@@ -1,0 +1,130 @@
+//! What a command has to work with while a folder is selected.
+
+use candor_mail::{Answer, Change, ModSeq, Operation, Query, Refusal, Uid, UidSet};
+
+use super::connection::{Connection, Stream};
+use super::outcome::Failure;
+use super::syntax::Target;
+use super::user::User;
+use super::view::View;
+use crate::MailService;
+
+/// A folder that changes faster than its news can be read must not hold a command for ever.
+const MAX_NEWS_ROUNDS: usize = 4096;
+const MAX_SETTLING_TRIES: usize = 4;
+
+pub const OUT_OF_RANGE: Failure = Failure::Bad("No message has that sequence number");
+
+pub struct Selection<'a, T, S> {
+    pub connection: &'a mut Connection<T>,
+    pub user: &'a User<S>,
+    pub view: &'a mut View,
+}
+
+impl<T: Stream, S: MailService> Selection<'_, T, S> {
+    /// Asks about the selected folder, and takes in its news.
+    pub async fn query(&mut self, query: Query) -> Result<Answer, Failure> {
+        match self.ask(Operation::Query(query)).await {
+            Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
+            _ if self.view.is_folder_gone() => Err(Failure::FOLDER_GONE),
+            result => Ok(result?),
+        }
+    }
+
+    /// Like [`Self::query`], but the view is left exactly as the folder was for the answer.
+    pub async fn settled_query(
+        &mut self,
+        mut query: impl FnMut(&View) -> Query,
+    ) -> Result<Answer, Failure> {
+        for _ in 0..MAX_SETTLING_TRIES {
+            let answer = self.query(query(self.view)).await?;
+            if !self.view.is_behind() {
+                return Ok(answer);
+            }
+            self.catch_up().await?;
+        }
+        Err(Refusal::Unavailable.into())
+    }
+
+    /// Changes the selected folder, and takes in its news.
+    pub async fn change(&mut self, change: Change) -> Result<Answer, Failure> {
+        let names_another_folder = matches!(change, Change::Copy { .. });
+        match self.ask(Operation::Change(change)).await {
+            Err(Refusal::NoSuchFolder) if !names_another_folder => Err(Failure::FOLDER_GONE),
+            result => Ok(result?),
+        }
+    }
+
+    async fn ask(&mut self, operation: Operation) -> Result<Answer, Refusal> {
+        let out = &mut self.connection.out;
+        (self.user.ask_watching(operation, Some(self.view), out)).await
+    }
+
+    pub async fn refresh(&mut self) -> Result<(), Failure> {
+        self.query(Query::Nothing).await?;
+        self.catch_up().await
+    }
+
+    /// Reads the rest of incomplete news, passing on changes of flags so that they don't pile up.
+    pub async fn catch_up(&mut self) -> Result<(), Failure> {
+        self.catch_up_telling(|_, _| true).await
+    }
+
+    /// Like [`Self::catch_up`], but the client hears only of the changes that `is_told` picks.
+    pub async fn catch_up_telling(
+        &mut self,
+        mut is_told: impl FnMut(Uid, ModSeq) -> bool,
+    ) -> Result<(), Failure> {
+        for _ in 0..MAX_NEWS_ROUNDS {
+            self.tell_some_flag_changes(&mut is_told).await?;
+            if !self.view.is_behind() {
+                return Ok(());
+            }
+            self.query(Query::Nothing).await?;
+        }
+        Err(Refusal::Unavailable.into())
+    }
+
+    /// The UIDs to put in a change. They include those of messages that the session has not
+    /// heard of yet, if `target` names them by UID.
+    pub async fn uids_to_change(&mut self, target: &Target) -> Result<UidSet, Failure> {
+        if !self.view.is_in_range(target) {
+            return Err(OUT_OF_RANGE);
+        }
+        if target.is_by_sequence() {
+            return Ok(self.view.resolve(target));
+        }
+        // A change can't be made on a guess and put right afterwards, as a read can.
+        if target.set.has_star() || target.set.highest_named() > self.view.horizon() {
+            self.refresh().await?;
+            return Ok(self.view.resolve(target));
+        }
+        Ok(self.view.resolve(target) | self.view.lookahead_for(&target.set))
+    }
+
+    pub async fn tell_flag_changes(&mut self) -> Result<(), Failure> {
+        self.tell_some_flag_changes(|_, _| true).await
+    }
+
+    async fn tell_some_flag_changes(
+        &mut self,
+        mut is_told: impl FnMut(Uid, ModSeq) -> bool,
+    ) -> Result<(), Failure> {
+        while let Some((uid, modseq, flags)) = self.view.next_flag_change() {
+            self.connection.make_room().await?;
+            let out = &mut self.connection.out;
+            match is_told(uid, modseq) {
+                true => self.view.tell_flags(uid, &flags, out),
+                false => self.view.announce_keywords(&flags, out),
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn tell_expunges(&mut self) -> Result<(), Failure> {
+        while self.view.tell_one_expunge(&mut self.connection.out) {
+            self.connection.make_room().await?;
+        }
+        Ok(())
+    }
+}

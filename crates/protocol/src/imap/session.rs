@@ -1,0 +1,253 @@
+//! The states of a session, and the order of what it says around each command.
+
+use std::net::SocketAddr;
+
+use candor_mail::Address;
+use tokio::time::Instant;
+
+use super::commands::{append, copy, expunge, fetch, folders, search, select, store};
+use super::connection::{Connection, Frame, Limits, Stream};
+use super::outcome::{Done, Failure, Outcome, put_completion};
+use super::selection::Selection;
+use super::syntax::{self, Command, Key, Numbering};
+use super::user::User;
+use super::view::View;
+use crate::intake::Budget;
+use crate::{Login, MailService};
+
+const CAPABILITY: &str = "CAPABILITY IMAP4rev1 LITERAL+ CHILDREN MOVE UIDPLUS UNSELECT";
+const MAX_BAD_COMMANDS_IN_A_ROW: u32 = 20;
+const MAX_FAILED_LOGINS: u32 = 5;
+
+pub struct Session<T, S, L> {
+    connection: Connection<T>,
+    peer: SocketAddr,
+    service: S,
+    login: L,
+    budget: Budget,
+    user: Option<User<S>>,
+    selected: Option<View>,
+    login_deadline: Instant,
+    failed_logins: u32,
+    bad_commands_in_a_row: u32,
+    has_logged_out: bool,
+}
+
+impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
+    pub fn new(
+        connection: Connection<T>,
+        peer: SocketAddr,
+        service: S,
+        login: L,
+        budget: Budget,
+    ) -> Self {
+        Self {
+            login_deadline: Instant::now() + connection.settings.login_timeout,
+            connection,
+            peer,
+            service,
+            login,
+            budget,
+            user: None,
+            selected: None,
+            failed_logins: 0,
+            bad_commands_in_a_row: 0,
+            has_logged_out: false,
+        }
+    }
+
+    pub async fn run(&mut self) {
+        match self.converse().await {
+            // No shutdown either: it could wait on a client that has stopped reading.
+            Err(Failure::Broken) => return,
+            Err(farewell) => {
+                tracing::debug!(peer = %self.peer, ?farewell, "ending an IMAP session");
+                put_completion(&mut self.connection.out, b"*", &Err(farewell));
+            }
+            Ok(()) => {}
+        }
+        if self.connection.send().await.is_ok() {
+            self.connection.close().await;
+        }
+    }
+
+    async fn converse(&mut self) -> Result<(), Failure> {
+        let out = &mut self.connection.out;
+        out.put("* OK [").put(CAPABILITY).put("] Candor ready\r\n");
+        while !self.has_logged_out {
+            self.connection.send().await?;
+            let frame = self.connection.read_command(self.limits()).await?;
+            self.answer(frame).await?;
+            if self.selected.as_ref().is_some_and(View::is_folder_gone) {
+                return Err(Failure::FOLDER_GONE);
+            }
+            if self.bad_commands_in_a_row == MAX_BAD_COMMANDS_IN_A_ROW {
+                return Err(Failure::Bye("Too many invalid commands"));
+            }
+            if self.failed_logins == MAX_FAILED_LOGINS {
+                return Err(Failure::Bye("Too many failed logins"));
+            }
+        }
+        Ok(())
+    }
+
+    fn limits(&self) -> Limits {
+        let settings = &self.connection.settings;
+        match self.user {
+            None => Limits {
+                command_bytes: 4096,
+                literal_bytes: 1024,
+                skipped_bytes: 16 * 1024,
+                deadline: self.login_deadline,
+            },
+            Some(_) => Limits {
+                command_bytes: 256 * 1024,
+                literal_bytes: 64 * 1024,
+                skipped_bytes: settings.max_message_bytes.saturating_mul(2).max(1 << 20),
+                deadline: Instant::now() + settings.idle_timeout,
+            },
+        }
+    }
+
+    /// Fails only if the session must end.
+    async fn answer(&mut self, frame: Frame) -> Result<(), Failure> {
+        let command = match frame.is_cut_short {
+            true => Err(Failure::Bad("[TOOBIG] The literal is too long")),
+            false => syntax::parse(&frame.text).map_err(Failure::from),
+        };
+        let may_renumber = command.as_ref().is_ok_and(may_renumber);
+        let outcome = match command {
+            Ok(command) => self.execute(command).await,
+            Err(failure) => Err(failure),
+        };
+        let outcome = match outcome {
+            Err(failure) if failure.ends_session() => return Err(failure),
+            outcome => outcome,
+        };
+        self.bad_commands_in_a_row = match outcome {
+            Err(Failure::Bad(_)) => self.bad_commands_in_a_row + 1,
+            _ => 0,
+        };
+        self.tell_news(may_renumber, outcome.is_ok()).await?;
+        let tag = syntax::tag(&frame.text).unwrap_or(b"*");
+        put_completion(&mut self.connection.out, tag, &outcome);
+        Ok(())
+    }
+
+    async fn tell_news(&mut self, may_renumber: bool, may_ask: bool) -> Result<(), Failure> {
+        let Ok(mut selection) = self.selection() else {
+            return Ok(());
+        };
+        // The command's outcome stands. News that can't be had now comes with a later command.
+        if may_ask && let Err(Failure::Broken) = selection.catch_up().await {
+            return Err(Failure::Broken);
+        }
+        selection.tell_flag_changes().await?;
+        if may_renumber {
+            selection.tell_expunges().await?;
+        }
+        Ok(())
+    }
+
+    fn selection(&mut self) -> Result<Selection<'_, T, S>, Failure> {
+        match (&self.user, &mut self.selected) {
+            (Some(user), Some(view)) => Ok(Selection {
+                connection: &mut self.connection,
+                user,
+                view,
+            }),
+            _ => Err(Failure::Bad("No folder is selected")),
+        }
+    }
+
+    /// The rarer commands are boxed, because an idle session is as large as its largest future.
+    async fn execute(&mut self, command: Command) -> Outcome {
+        let (connection, selected) = (&mut self.connection, &mut self.selected);
+        let out = &mut connection.out;
+        match (command, &self.user) {
+            (Command::Capability, _) => {
+                out.put("* ").put(CAPABILITY).put("\r\n");
+                Ok(Done::Plainly)
+            }
+            (Command::Logout, _) => {
+                out.put("* BYE Logging out\r\n");
+                (*selected, self.has_logged_out) = (None, true);
+                Ok(Done::Plainly)
+            }
+            (Command::Noop, _) if selected.is_none() => Ok(Done::Plainly),
+            (Command::Login { user, password }, None) => {
+                Box::pin(self.log_in(&user, &password)).await
+            }
+            (Command::Login { .. }, Some(_)) => Err(Failure::Bad("Already logged in")),
+            (_, None) => Err(Failure::Bad("Log in first")),
+            (Command::List(list), Some(user)) => {
+                Box::pin(folders::list(connection, user, selected.as_mut(), list)).await
+            }
+            (Command::Create(name), Some(user)) => {
+                folders::create(out, user, selected.as_mut(), name).await
+            }
+            (Command::Status(name, items), Some(user)) => {
+                folders::status(out, user, selected.as_mut(), name, &items).await
+            }
+            (Command::Select { name, is_read_only }, Some(user)) => {
+                select::select(out, user, selected, name, is_read_only).await
+            }
+            (Command::Append(command), Some(user)) => {
+                let (view, budget) = (selected.as_mut(), self.budget.clone());
+                Box::pin(append::append(connection, user, view, budget, command)).await
+            }
+            (Command::Close, Some(user)) if selected.is_some() => {
+                expunge::close(user, selected).await
+            }
+            (Command::Unselect, _) if selected.is_some() => {
+                *selected = None;
+                Ok(Done::Plainly)
+            }
+            (Command::Close | Command::Unselect, _) => Err(Failure::Bad("No folder is selected")),
+            (Command::Noop | Command::Check, _) => {
+                self.selection()?.refresh().await.map(|()| Done::Plainly)
+            }
+            (Command::Fetch(command), _) => fetch::fetch(&mut self.selection()?, &command).await,
+            (Command::Store(command), _) => store::store(&mut self.selection()?, command).await,
+            (Command::Search(command), _) => {
+                Box::pin(search::search(&mut self.selection()?, &command)).await
+            }
+            (Command::Expunge(target), _) => expunge::expunge(&mut self.selection()?, target).await,
+            (Command::Copy(target, to), _) => copy::copy(&mut self.selection()?, target, to).await,
+            (Command::Move(target, to), _) => {
+                copy::move_to(&mut self.selection()?, target, to).await
+            }
+        }
+    }
+
+    async fn log_in(&mut self, user: &[u8], password: &[u8]) -> Outcome {
+        let account = str::from_utf8(user).ok().map(str::parse::<Address>);
+        if let Some(Ok(account)) = account
+            && (self.login.check(&account, password).await).map_err(Failure::Refused)?
+        {
+            let service = self.service.clone();
+            self.user = Some(User { service, account });
+            return Ok(Done::With(CAPABILITY.to_owned()));
+        }
+        tracing::info!(peer = %self.peer, "an IMAP login failed");
+        self.failed_logins += 1;
+        Err(Failure::No(
+            "AUTHENTICATIONFAILED",
+            "Wrong user name or password",
+        ))
+    }
+}
+
+/// Whether EXPUNGE responses may be sent. Around some commands, the client could not tell which
+/// numbering the sequence numbers belong to.
+fn may_renumber(command: &Command) -> bool {
+    let by_sequence = |key: &Key| matches!(key, Key::Among(target) if target.is_by_sequence());
+    match command {
+        Command::Fetch(fetch) => !fetch.target.is_by_sequence(),
+        Command::Store(store) => !store.target.is_by_sequence(),
+        Command::Search(search) => {
+            search.numbering == Numbering::Uid && !search.key.any_leaf(&by_sequence)
+        }
+        _ => true,
+    }
+}

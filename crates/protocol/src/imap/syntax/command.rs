@@ -1,0 +1,237 @@
+use candor_mail::{FlagEdit, Flags, InternalDate};
+
+use super::cursor::{Cursor, is_atom_byte};
+use super::{Fetch, Literal, Malformed, Numbering, Parsed, Search, SequenceSet, Target};
+use super::{date, flags};
+
+const MAX_TAG_BYTES: usize = 128;
+const MAX_NAME_BYTES: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    Capability,
+    Noop,
+    Logout,
+    Login { user: Vec<u8>, password: Vec<u8> },
+    List(List),
+    Create(Name),
+    Select { name: Name, is_read_only: bool },
+    Status(Name, Vec<StatusItem>),
+    Append(Append),
+    Check,
+    Close,
+    Unselect,
+    Expunge(Option<Target>),
+    Fetch(Fetch),
+    Store(Store),
+    Search(Search),
+    Copy(Target, Name),
+    Move(Target, Name),
+}
+
+/// A folder's name as the client spelled it. Its encoding is the session's business.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Name(pub Vec<u8>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct List {
+    pub is_lsub: bool,
+    pub reference: Name,
+    pub pattern: Name,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StatusItem {
+    Messages,
+    Recent,
+    UidNext,
+    UidValidity,
+    Unseen,
+}
+
+/// APPEND, as far as the announcement of the message. The message itself is streamed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Append {
+    pub folder: Name,
+    pub flags: Flags,
+    pub date: Option<InternalDate>,
+    pub message: Literal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Store {
+    pub target: Target,
+    pub edit: FlagEdit,
+    pub silent: bool,
+    pub flags: Flags,
+}
+
+fn take_tag<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [u8]> {
+    let tag = cursor.take_while(|byte| byte != b'+' && (is_atom_byte(byte) || byte == b']'));
+    let is_whole = matches!(cursor.peek(), None | Some(b' '));
+    (is_whole && (1..=MAX_TAG_BYTES).contains(&tag.len())).then_some(tag)
+}
+
+/// Even a malformed command usually has a tag that its answer can carry.
+pub fn tag(text: &[u8]) -> Option<&[u8]> {
+    take_tag(&mut Cursor::new(text))
+}
+
+/// Whether the literal announced at the end of `text` is a message, rather than an argument.
+pub fn awaits_message(text: &[u8]) -> bool {
+    let mut cursor = Cursor::new(text);
+    take_tag(&mut cursor).is_some()
+        && cursor.eat_text(" APPEND ")
+        && cursor.string().is_ok()
+        && cursor.eat(b' ')
+}
+
+/// `text` is a command with its tag and its literals, but without its last line break.
+pub fn parse(text: &[u8]) -> Parsed<Command> {
+    let cursor = &mut Cursor::new(text);
+    take_tag(cursor).ok_or(Malformed("A command must start with a tag"))?;
+    cursor.expect(b' ', "Expected a command after the tag")?;
+    let command = match cursor.eat_text("UID ") {
+        true => message_command(cursor.keyword().as_bytes(), cursor, Numbering::Uid)?,
+        false => command(cursor)?,
+    };
+    cursor.end()?;
+    Ok(command)
+}
+
+fn command(cursor: &mut Cursor) -> Parsed<Command> {
+    Ok(match cursor.keyword().as_bytes() {
+        b"CAPABILITY" => Command::Capability,
+        b"NOOP" => Command::Noop,
+        b"LOGOUT" => Command::Logout,
+        b"CHECK" => Command::Check,
+        b"CLOSE" => Command::Close,
+        b"UNSELECT" => Command::Unselect,
+        b"EXPUNGE" => Command::Expunge(None),
+        b"LOGIN" => Command::Login {
+            user: string(cursor)?,
+            password: string(cursor)?,
+        },
+        word @ (b"LIST" | b"LSUB") => Command::List(List {
+            is_lsub: word == b"LSUB",
+            reference: name(cursor)?,
+            pattern: pattern(cursor)?,
+        }),
+        b"CREATE" => Command::Create(name(cursor)?),
+        word @ (b"SELECT" | b"EXAMINE") => Command::Select {
+            name: name(cursor)?,
+            is_read_only: word == b"EXAMINE",
+        },
+        b"STATUS" => Command::Status(name(cursor)?, status_items(cursor)?),
+        b"APPEND" => Command::Append(append(cursor)?),
+        word => message_command(word, cursor, Numbering::Sequence)?,
+    })
+}
+
+/// The commands that have a UID form.
+fn message_command(word: &[u8], cursor: &mut Cursor, numbering: Numbering) -> Parsed<Command> {
+    let target = |cursor: &mut Cursor| {
+        cursor.space()?;
+        SequenceSet::parse(cursor).map(|set| Target { numbering, set })
+    };
+    Ok(match word {
+        b"FETCH" => {
+            let target = target(cursor)?;
+            cursor.space()?;
+            Command::Fetch(Fetch::parse(cursor, target)?)
+        }
+        b"SEARCH" => {
+            cursor.space()?;
+            Command::Search(Search::parse(cursor, numbering)?)
+        }
+        b"STORE" => Command::Store(store(target(cursor)?, cursor)?),
+        b"COPY" => Command::Copy(target(cursor)?, name(cursor)?),
+        b"MOVE" => Command::Move(target(cursor)?, name(cursor)?),
+        b"EXPUNGE" => Command::Expunge(Some(target(cursor)?)),
+        _ => return Err(Malformed("Unknown command")),
+    })
+}
+
+fn string(cursor: &mut Cursor) -> Parsed<Vec<u8>> {
+    cursor.space()?;
+    Ok(cursor.string()?.into_owned())
+}
+
+fn name(cursor: &mut Cursor) -> Parsed<Name> {
+    bounded_name(string(cursor)?)
+}
+
+fn pattern(cursor: &mut Cursor) -> Parsed<Name> {
+    cursor.space()?;
+    bounded_name(cursor.pattern()?.into_owned())
+}
+
+fn bounded_name(bytes: Vec<u8>) -> Parsed<Name> {
+    match bytes.len() {
+        0..=MAX_NAME_BYTES => Ok(Name(bytes)),
+        _ => Err(Malformed("The folder name is too long")),
+    }
+}
+
+fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
+    cursor.space()?;
+    let mut items = Vec::new();
+    cursor.each_in_list(|cursor| {
+        let item = match cursor.keyword().as_bytes() {
+            b"MESSAGES" => StatusItem::Messages,
+            b"RECENT" => StatusItem::Recent,
+            b"UIDNEXT" => StatusItem::UidNext,
+            b"UIDVALIDITY" => StatusItem::UidValidity,
+            b"UNSEEN" => StatusItem::Unseen,
+            _ => return Err(Malformed("Unknown STATUS item")),
+        };
+        if !items.contains(&item) {
+            items.push(item);
+        }
+        Ok(())
+    })?;
+    Ok(items)
+}
+
+fn append(cursor: &mut Cursor) -> Parsed<Append> {
+    let folder = name(cursor)?;
+    cursor.space()?;
+    let (mut flags, mut date) = (Flags::default(), None);
+    if cursor.peek() == Some(b'(') {
+        flags = flags::parse(cursor)?;
+        cursor.space()?;
+    }
+    if cursor.peek() == Some(b'"') {
+        date = Some(date::date_time(cursor)?);
+        cursor.space()?;
+    }
+    Ok(Append {
+        folder,
+        flags,
+        date,
+        message: cursor.announcement()?,
+    })
+}
+
+fn store(target: Target, cursor: &mut Cursor) -> Parsed<Store> {
+    cursor.space()?;
+    let edit = if cursor.eat(b'+') {
+        FlagEdit::Add
+    } else if cursor.eat(b'-') {
+        FlagEdit::Remove
+    } else {
+        FlagEdit::Replace
+    };
+    let silent = match cursor.keyword().as_bytes() {
+        b"FLAGS" => false,
+        b"FLAGS.SILENT" => true,
+        _ => return Err(Malformed("Expected FLAGS, +FLAGS or -FLAGS")),
+    };
+    cursor.space()?;
+    Ok(Store {
+        target,
+        edit,
+        silent,
+        flags: flags::parse(cursor)?,
+    })
+}

@@ -1,0 +1,95 @@
+//! IMAP's two ways of writing a date.
+
+use candor_mail::InternalDate;
+use jiff::Timestamp;
+use jiff::civil::{Date, DateTime};
+use jiff::tz::Offset;
+
+use super::cursor::Cursor;
+use super::{Malformed, Parsed};
+
+const MONTHS: [&str; 12] = [
+    "Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec",
+];
+const SECONDS_A_DAY: i64 = 24 * 60 * 60;
+const BAD_DATE: Malformed = Malformed("A date looks like 17-Jul-1996");
+const BAD_DATE_TIME: Malformed = Malformed("A time looks like \"17-Jul-1996 02:44:25 -0700\"");
+
+/// A day of the calendar, in no particular zone, counted from 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Day(i64);
+
+impl Day {
+    /// The day as it was in the date's own zone.
+    pub fn of(date: InternalDate) -> Self {
+        Self(local_seconds(date).div_euclid(SECONDS_A_DAY))
+    }
+}
+
+fn local_seconds(date: InternalDate) -> i64 {
+    date.unix_seconds
+        .saturating_add(i64::from(date.zone_minutes) * 60)
+}
+
+fn seconds_since_1970(time: DateTime) -> i64 {
+    time.duration_since(DateTime::constant(1970, 1, 1, 0, 0, 0, 0))
+        .as_secs()
+}
+
+pub(super) fn day(cursor: &mut Cursor) -> Parsed<Day> {
+    let is_quoted = cursor.eat(b'"');
+    let date = date(cursor).filter(|_| !is_quoted || cursor.eat(b'"'));
+    Ok(Day(
+        seconds_since_1970(date.ok_or(BAD_DATE)?.into()) / SECONDS_A_DAY
+    ))
+}
+
+pub(super) fn date_time(cursor: &mut Cursor) -> Parsed<InternalDate> {
+    let text = cursor.quoted()?;
+    date_time_inside(&mut Cursor::new(text.trim_ascii_start())).ok_or(BAD_DATE_TIME)
+}
+
+fn date_time_inside(cursor: &mut Cursor) -> Option<InternalDate> {
+    let date = date(cursor)?;
+    let mut after = |byte| cursor.eat(byte).then(|| cursor.number::<i8>().ok())?;
+    let (hour, minute, second) = (after(b' ')?, after(b':')?, after(b':')?);
+    // Leap seconds are not counted.
+    let second = if second == 60 { 59 } else { second };
+    let time = jiff::civil::Time::new(hour, minute, second, 0).ok()?;
+    let is_west = cursor.eat_text(" -");
+    (is_west || cursor.eat_text(" +")).then_some(())?;
+    let zone: i16 = cursor.number().ok()?;
+    (zone < 2400 && zone % 100 < 60 && cursor.end().is_ok()).then_some(())?;
+    let zone_minutes = (zone / 100 * 60 + zone % 100) * if is_west { -1 } else { 1 };
+    Some(InternalDate {
+        unix_seconds: seconds_since_1970(date.to_datetime(time)) - i64::from(zone_minutes) * 60,
+        zone_minutes,
+    })
+}
+
+fn date(cursor: &mut Cursor) -> Option<Date> {
+    let day = cursor.number().ok()?;
+    cursor.eat(b'-').then_some(())?;
+    let (month, _) = (1..).zip(MONTHS).find(|(_, name)| cursor.eat_text(name))?;
+    cursor.eat(b'-').then_some(())?;
+    Date::new(cursor.number().ok()?, month, day).ok()
+}
+
+/// Without the quotes.
+pub fn spell(date: InternalDate) -> String {
+    let instant = Timestamp::from_second(local_seconds(date)).unwrap_or(Timestamp::MAX);
+    let time = Offset::UTC.to_datetime(instant);
+    let zone = date.zone_minutes.unsigned_abs();
+    format!(
+        "{:02}-{}-{:04} {:02}:{:02}:{:02} {}{:02}{:02}",
+        time.day(),
+        MONTHS[time.month() as usize - 1],
+        time.year(),
+        time.hour(),
+        time.minute(),
+        time.second(),
+        if date.zone_minutes < 0 { '-' } else { '+' },
+        zone / 60,
+        zone % 60,
+    )
+}

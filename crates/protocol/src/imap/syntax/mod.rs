@@ -1,0 +1,27 @@
+//! The grammar of commands. It knows nothing of sessions, sockets or stored mail.
+
+mod command;
+mod cursor;
+pub mod date;
+mod fetch;
+pub mod flags;
+mod literal;
+mod search;
+mod sequence;
+#[cfg(test)]
+mod tests;
+pub mod utf7;
+
+pub use command::{Append, Command, List, Name, StatusItem, Store, awaits_message, parse, tag};
+pub use cursor::is_atom_byte;
+pub use fetch::{Attribute, Excerpt, Fetch, Label, Partial, Section, SectionText};
+pub use literal::Literal;
+pub use search::{Key, Place, Search};
+pub use sequence::{Numbering, SequenceSet, Target};
+
+/// What is wrong with a command, in words for the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Malformed(pub &'static str);
+
+type Parsed<T> = Result<T, Malformed>;

@@ -1,0 +1,95 @@
+use std::ops::RangeInclusive;
+
+use super::Parsed;
+use super::cursor::Cursor;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Numbering {
+    Sequence,
+    Uid,
+}
+
+/// The messages that a command names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    pub numbering: Numbering,
+    pub set: SequenceSet,
+}
+
+impl Target {
+    pub fn is_by_sequence(&self) -> bool {
+        self.numbering == Numbering::Sequence
+    }
+}
+
+/// A set of numbers, in a form whose cost does not depend on how the client spelled it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SequenceSet {
+    /// In order, with gaps between them.
+    closed: Vec<RangeInclusive<u32>>,
+    /// The least `n` of all `n:*`. A lone `*` counts as the highest `n`, since both name just the
+    /// last message.
+    open_from: Option<u32>,
+}
+
+impl SequenceSet {
+    pub(super) fn parse(cursor: &mut Cursor) -> Parsed<Self> {
+        let mut set = Self::default();
+        loop {
+            let first = number_or_star(cursor)?;
+            let second = match cursor.eat(b':') {
+                true => number_or_star(cursor)?,
+                false => first,
+            };
+            if let (Some(first), Some(second)) = (first, second) {
+                set.closed.push(first.min(second)..=first.max(second));
+            } else {
+                let from = first.or(second).unwrap_or(u32::MAX);
+                set.open_from = Some(set.open_from.map_or(from, |other| other.min(from)));
+            }
+            if !cursor.eat(b',') {
+                break;
+            }
+        }
+        set.closed.sort_unstable_by_key(|range| *range.start());
+        set.closed.dedup_by(|next, kept| {
+            let touches = *next.start() <= kept.end().saturating_add(1);
+            if touches {
+                *kept = *kept.start()..=*kept.end().max(next.end());
+            }
+            touches
+        });
+        Ok(set)
+    }
+
+    pub fn has_star(&self) -> bool {
+        self.open_from.is_some()
+    }
+
+    /// The highest number apart from ranges with a star, or zero.
+    pub fn highest_named(&self) -> u32 {
+        self.closed.last().map_or(0, |range| *range.end())
+    }
+
+    /// The set's ranges, as far as they lie within `first..=last`, with `last` for the star.
+    pub fn within(&self, first: u32, last: u32) -> impl Iterator<Item = RangeInclusive<u32>> {
+        let open = self.open_from.map(|from| from.min(last)..=last);
+        (self.closed.iter().cloned().chain(open))
+            .map(move |range| first.max(*range.start())..=last.min(*range.end()))
+            .filter(|range| !range.is_empty())
+    }
+
+    pub fn contains(&self, number: u32, star: u32) -> bool {
+        let index = self.closed.partition_point(|range| *range.end() < number);
+        let closed = self.closed.get(index);
+        closed.is_some_and(|range| range.contains(&number))
+            || self.open_from.is_some_and(|from| number >= from.min(star))
+    }
+}
+
+fn number_or_star(cursor: &mut Cursor) -> Parsed<Option<u32>> {
+    match cursor.eat(b'*') {
+        true => Ok(None),
+        false => cursor.positive_number().map(Some),
+    }
+}

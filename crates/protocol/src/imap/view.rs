@@ -1,0 +1,245 @@
+//! The selected folder as the client knows it, and the news that it has yet to be told.
+//!
+//! The view gives messages their sequence numbers. It never answers for the store.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use candor_mail::{Expunged, Flags, FolderId, Message, ModSeq, News, Uid, UidSet, Watch};
+
+use super::output::Output;
+use super::syntax::{Numbering, SequenceSet, Target};
+
+/// How far beyond the known UIDs a request reaches, to catch messages that have just arrived.
+const LOOKAHEAD: u32 = 4096;
+/// Beyond this, the list of announced keywords starts afresh.
+const MAX_KEYWORDS_BYTES: usize = 32 * 1024;
+
+pub struct View {
+    pub is_read_only: bool,
+    /// Every message that has a sequence number.
+    numbered: UidSet,
+    /// Those of them that are gone, but keep their numbers until the client may be told.
+    expunged: UidSet,
+    untold_flags: BTreeMap<Uid, (ModSeq, Flags)>,
+    /// Those that have been announced, in the order of [`without_case`].
+    keywords: Vec<String>,
+    watch: Watch,
+    /// The latest news was incomplete.
+    is_behind: bool,
+    is_folder_gone: bool,
+}
+
+impl View {
+    pub fn new(uids: UidSet, mut keywords: Vec<String>, watch: Watch, is_read_only: bool) -> Self {
+        keywords.sort_unstable_by(|a, b| without_case(a, b));
+        Self {
+            is_read_only,
+            numbered: uids,
+            expunged: UidSet::new(),
+            untold_flags: BTreeMap::new(),
+            keywords,
+            watch,
+            is_behind: false,
+            is_folder_gone: false,
+        }
+    }
+
+    pub fn watch(&self) -> Watch {
+        self.watch
+    }
+
+    pub fn folder(&self) -> FolderId {
+        self.watch.folder
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    pub fn is_folder_gone(&self) -> bool {
+        self.is_folder_gone
+    }
+
+    pub fn count(&self) -> u32 {
+        self.numbered.len() as u32
+    }
+
+    pub fn sequence_number(&self, uid: Uid) -> u32 {
+        self.numbered.rank(uid.0) as u32
+    }
+
+    pub fn expunged(&self) -> &UidSet {
+        &self.expunged
+    }
+
+    pub fn existing(&self) -> UidSet {
+        &self.numbered - &self.expunged
+    }
+
+    pub fn existing_among(&self, uids: UidSet) -> UidSet {
+        (uids & &self.numbered) - &self.expunged
+    }
+
+    /// What `*` stands for. Zero in an empty folder.
+    pub fn star(&self, numbering: Numbering) -> u32 {
+        match numbering {
+            Numbering::Sequence => self.count(),
+            Numbering::Uid => {
+                let mut downwards = self.numbered.iter().rev();
+                (downwards.find(|&uid| !self.expunged.contains(uid))).unwrap_or(0)
+            }
+        }
+    }
+
+    /// It is an error to name a sequence number that no message has, but not such a UID.
+    pub fn is_in_range(&self, target: &Target) -> bool {
+        target.numbering == Numbering::Uid || target.set.highest_named().max(1) <= self.count()
+    }
+
+    /// The known messages that `target` names. Only sequence numbers can name expunged ones.
+    pub fn resolve(&self, target: &Target) -> UidSet {
+        let mut uids = UidSet::new();
+        let ranges = target.set.within(1, self.star(target.numbering));
+        for range in ranges {
+            let (first, last) = range.into_inner();
+            let uid_of = |number: u32| match target.numbering {
+                Numbering::Sequence => self.numbered.select(number - 1),
+                Numbering::Uid => Some(number),
+            };
+            if let (Some(first), Some(last)) = (uid_of(first), uid_of(last)) {
+                uids.insert_range(first..=last);
+            }
+        }
+        uids &= &self.numbered;
+        if target.numbering == Numbering::Uid {
+            uids -= &self.expunged;
+        }
+        uids
+    }
+
+    /// The UIDs that the next messages will get.
+    pub fn lookahead(&self) -> UidSet {
+        let mut uids = UidSet::new();
+        uids.insert_range(self.watch.uid_next.0..=self.horizon());
+        uids
+    }
+
+    /// Those of the lookahead that `set` might turn out to name.
+    pub fn lookahead_for(&self, set: &SequenceSet) -> UidSet {
+        if set.has_star() {
+            return self.lookahead();
+        }
+        let mut uids = UidSet::new();
+        for range in set.within(self.watch.uid_next.0, self.horizon()) {
+            uids.insert_range(range);
+        }
+        uids
+    }
+
+    /// The last UID of the lookahead.
+    pub fn horizon(&self) -> u32 {
+        self.watch.uid_next.0.saturating_add(LOOKAHEAD)
+    }
+
+    /// Announces new messages at once, since any later response may refer to them.
+    pub fn absorb(&mut self, news: News, out: &mut Output) {
+        let News::Changes(changes) = news else {
+            self.is_folder_gone = true;
+            self.is_behind = false;
+            return;
+        };
+        self.watch = changes.watch;
+        self.is_behind = !changes.complete;
+        match changes.expunged {
+            Expunged::These(uids) => self.expunged |= uids & &self.numbered,
+            Expunged::AllBut(uids) => self.expunged |= &self.numbered - uids,
+        }
+        if !changes.added.is_empty() {
+            self.numbered |= changes.added;
+            out.put("* ").number(self.count()).put(" EXISTS\r\n");
+        }
+        let flags = changes.flags.into_iter();
+        (self.untold_flags).extend(flags.map(|(uid, modseq, flags)| (uid, (modseq, flags))));
+    }
+
+    pub fn untold_flag_changes(&self) -> usize {
+        self.untold_flags.len()
+    }
+
+    /// Gives `message` the flags from the news, if those are later than its own.
+    pub fn freshen(&self, message: &mut Message) {
+        if let Some((modseq, flags)) = self.untold_flags.get(&message.uid)
+            && *modseq > message.modseq
+        {
+            message.modseq = *modseq;
+            message.flags.clone_from(flags);
+        }
+    }
+
+    /// The client has been given the message's latest flags in another way.
+    pub fn note_flags_told(&mut self, uid: Uid) {
+        self.untold_flags.remove(&uid);
+    }
+
+    /// Takes the next change of flags that the client must hear of.
+    pub fn next_flag_change(&mut self) -> Option<(Uid, ModSeq, Flags)> {
+        loop {
+            let (uid, (modseq, flags)) = self.untold_flags.pop_first()?;
+            if self.numbered.contains(uid.0) && !self.expunged.contains(uid.0) {
+                return Some((uid, modseq, flags));
+            }
+        }
+    }
+
+    pub fn tell_flags(&mut self, uid: Uid, flags: &Flags, out: &mut Output) {
+        self.announce_keywords(flags, out);
+        out.put("* ").number(self.sequence_number(uid));
+        out.put(" FETCH (UID ").number(uid.0).put(" ");
+        out.flags_item(flags).put(")\r\n");
+    }
+
+    /// Tells of one expunge, if any is untold. The highest goes first, which renumbers no other.
+    pub fn tell_one_expunge(&mut self, out: &mut Output) -> bool {
+        let Some(uid) = self.expunged.max() else {
+            return false;
+        };
+        let number = self.sequence_number(Uid(uid));
+        out.put("* ").number(number).put(" EXPUNGE\r\n");
+        self.expunged.remove(uid);
+        self.numbered.remove(uid);
+        true
+    }
+
+    /// Must come before any response that holds `flags`.
+    pub fn announce_keywords(&mut self, flags: &Flags, out: &mut Output) {
+        let is_announced = |keyword: &String| {
+            let place = (self.keywords).binary_search_by(|other| without_case(other, keyword));
+            place.is_ok()
+        };
+        if flags.keywords.iter().all(is_announced) {
+            return;
+        }
+        if self.keywords.iter().map(String::len).sum::<usize>() > MAX_KEYWORDS_BYTES {
+            self.keywords.clear();
+        }
+        self.keywords.extend_from_slice(&flags.keywords);
+        self.keywords.sort_by(|a, b| without_case(a, b));
+        self.keywords.dedup_by(|a, b| a.eq_ignore_ascii_case(b));
+        self.tell_flag_names(out);
+    }
+
+    pub fn tell_flag_names(&self, out: &mut Output) {
+        out.put("* FLAGS (").flag_names(u8::MAX, &self.keywords);
+        out.put(")\r\n* OK [PERMANENTFLAGS (");
+        if !self.is_read_only {
+            out.flag_names(u8::MAX, &self.keywords).put(" \\*");
+        }
+        out.put(")] Flags that can be stored\r\n");
+    }
+}
+
+fn without_case(a: &str, b: &str) -> Ordering {
+    let lower = |byte: u8| byte.to_ascii_lowercase();
+    a.bytes().map(lower).cmp(b.bytes().map(lower))
+}
