@@ -112,7 +112,13 @@ impl Passive {
     }
 
     pub fn seed(&mut self, cx: &mut Context, session: Session, index: u32, part: MapPart) {
-        if matches!(self.stage, Stage::Offered(offered) if offered == session) {
+        // A leader that finds a hole in its own log turns to a seed in the middle of a session.
+        let begins = match &self.stage {
+            Stage::Offered(offered) => *offered == session,
+            Stage::Streaming(stream) => stream.ack.session == session,
+            _ => false,
+        };
+        if begins {
             let (next, map) = (0, Box::default());
             self.stage = Stage::Seeding { session, next, map };
         }
