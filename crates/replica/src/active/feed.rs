@@ -95,7 +95,10 @@ impl Feed {
 
     /// Trusted, and keeping up its end.
     pub fn is_sound(&self, cx: &Context) -> bool {
-        self.ack.is_some_and(|ack| ack.caught_up) && cx.since(self.progressed) < SILENT_AFTER
+        // An idle database gets no ticks, so `progressed` is old although nothing is owed.
+        let owes_nothing = self.durable() == Some(cx.store.end().position);
+        self.ack.is_some_and(|ack| ack.caught_up)
+            && (owes_nothing || cx.since(self.progressed) < SILENT_AFTER)
     }
 
     pub fn follow(&mut self, cx: &mut Context, session: Session, standing: &Standing) {
