@@ -1,18 +1,25 @@
 //! A copy that obeys another: fenced by it, then seeded or fed its log.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use candor_store::{Epoch, MapBuilder, MapPart, Position, Record};
 
 use crate::active::WINDOW_BYTES;
 use crate::context::Context;
+use crate::failover::Canvass;
 use crate::message::{Ack, Append, Session};
 use crate::{Message, NodeId, Notice};
+
+/// The first claim may rest on an outdated record, or meet a change of the ackers.
+const TAKE_OVER_WITHIN: Duration = Duration::from_secs(2);
 
 pub(crate) struct Passive {
     pub leader: NodeId,
     pub epoch: Epoch,
     stage: Stage,
+    /// When the leader asked this copy to replace it.
+    pub asked_to_take_over: Option<Duration>,
 }
 
 enum Stage {
@@ -46,6 +53,7 @@ impl Passive {
             leader,
             epoch,
             stage,
+            asked_to_take_over: None,
         }
     }
 
@@ -170,6 +178,9 @@ impl Passive {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
+            Canvass::take_over(cx);
+        }
         match &mut self.stage {
             Stage::ToOffer if !cx.store.is_seeding() => {
                 let session = Session(cx.nonce.wrapping_add(cx.next_id()));

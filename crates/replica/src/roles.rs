@@ -198,7 +198,9 @@ impl Role {
                     index,
                     part,
                 } => passive.seed(cx, session, index, part),
-                Message::TakeOver { epoch } if epoch == passive.epoch => Canvass::take_over(cx),
+                Message::TakeOver { epoch } if epoch == passive.epoch => {
+                    passive.asked_to_take_over = Some(cx.now);
+                }
                 // One from before it claimed this epoch says nothing about now.
                 Message::Leaderless(standing) if standing.promised < passive.epoch => {}
                 Message::Leaderless(_) | Message::Closed => {
