@@ -1,0 +1,59 @@
+//! Failures, as a status code and `{"error": "..."}`.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use candor_disk::DatabaseId;
+use candor_mail::{Address, BadAddress, Refusal};
+use candor_replica::NodeId;
+use serde::de::DeserializeOwned;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error("the admin token is missing or wrong")]
+    BadToken,
+    #[error("{0}")]
+    BadRequest(String),
+    #[error(transparent)]
+    BadAddress(#[from] BadAddress),
+    #[error("there is no database {0}")]
+    NoSuchDatabase(u32),
+    #[error("{0} exists already")]
+    UserExists(Address),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("database {0} is not online; see `candor status`")]
+    Offline(DatabaseId),
+    #[error("the copy on node {0} could not write out its pages; see `candor status`")]
+    CheckpointFailed(NodeId),
+    #[error("{0}; nothing was moved")]
+    NoSuccessor(String),
+    #[error("node {0} has not taken over yet, and may still do so; see `candor status`")]
+    SwitchoverUnfinished(NodeId),
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = match &self {
+            Self::BadToken => StatusCode::UNAUTHORIZED,
+            Self::NoSuchDatabase(_) | Self::Refused(Refusal::NoSuchAccount) => {
+                StatusCode::NOT_FOUND
+            }
+            Self::UserExists(_) | Self::NoSuccessor(_) => StatusCode::CONFLICT,
+            Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
+            Self::BadRequest(_) | Self::BadAddress(_) | Self::Refused(_) => StatusCode::BAD_REQUEST,
+            Self::Offline(_) | Self::CheckpointFailed(_) | Self::SwitchoverUnfinished(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+        };
+        let body = serde_json::json!({ "error": self.to_string() });
+        (code, Json(body)).into_response()
+    }
+}
+
+/// Needs no content type, so a plain `curl -d` works. No body is the same as `{}`.
+pub fn parse_body<T: DeserializeOwned>(body: &Bytes) -> Result<T, ApiError> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+        .map_err(|error| ApiError::BadRequest(format!("bad JSON body: {error}")))
+}

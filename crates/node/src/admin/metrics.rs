@@ -1,0 +1,147 @@
+//! `GET /metrics`: this node alone, since Prometheus asks every node.
+
+use std::sync::atomic::AtomicU64;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use candor_host::{CopyReport, NodeReport};
+use candor_replica::{CopyStatus, RoleName};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use super::{Admin, Shared};
+
+const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Labels = Vec<(&'static str, String)>;
+type Gauges = Family<Labels, Gauge<f64, AtomicU64>>;
+/// A name, its help, and how to read it.
+type CopyFigure = (&'static str, &'static str, fn(&CopyStatus) -> u64);
+
+const COPY_GAUGES: [CopyFigure; 8] = [
+    (
+        "copy_active",
+        "Whether the copy is the active one",
+        |copy| (copy.role == RoleName::Active).into(),
+    ),
+    (
+        "copy_caught_up",
+        "Whether the copy is trusted and abreast",
+        |copy| copy.caught_up.into(),
+    ),
+    ("copy_seeding", "Whether the copy is being seeded", |copy| {
+        copy.seeding.into()
+    }),
+    (
+        "copy_waiting",
+        "Whether the copy says that its database waits",
+        |copy| copy.waiting.is_some().into(),
+    ),
+    (
+        "copy_disk_trouble",
+        "Whether the disk refuses writes or hangs",
+        |copy| copy.disk_trouble.is_some().into(),
+    ),
+    (
+        "copy_epoch",
+        "The highest epoch that the copy knows of",
+        |copy| copy.epoch.0.into(),
+    ),
+    (
+        "copy_applied_bytes",
+        "How far the copy has applied the log",
+        |copy| copy.applied.0,
+    ),
+    ("pages_pending", "Pages that await a good image", |copy| {
+        copy.pages_pending
+    }),
+];
+
+const COPY_COUNTERS: [CopyFigure; 2] = [
+    ("pages_detected", "Bad pages found", |copy| {
+        copy.pages_detected
+    }),
+    ("pages_repaired", "Bad pages repaired", |copy| {
+        copy.pages_repaired
+    }),
+];
+
+pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
+    let mut registry = Registry::with_prefix("candor");
+    add_links(&mut registry, &admin);
+    if let Some(report) = admin.host().report(admin.host().me()).await {
+        add_copies(&mut registry, &report);
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any text");
+    ([(CONTENT_TYPE, FORMAT)], text)
+}
+
+fn gauges(registry: &mut Registry, name: &str, help: &str) -> impl Fn(&Labels, f64) + use<> {
+    let family = Gauges::default();
+    registry.register(name, help, family.clone());
+    move |labels, value| _ = family.get_or_create(labels).set(value)
+}
+
+fn counters(registry: &mut Registry, name: &str, help: &str) -> impl Fn(&Labels, u64) + use<> {
+    let family = Family::<Labels, Counter>::default();
+    registry.register(name, help, family.clone());
+    move |labels, value| _ = family.get_or_create(labels).inc_by(value)
+}
+
+fn add_links(registry: &mut Registry, admin: &Admin) {
+    let open = gauges(registry, "connections_open", "Clients connected now");
+    let accepted = counters(registry, "connections_accepted", "Clients let in");
+    let refused = counters(registry, "connections_refused", "Clients over the limit");
+    for (protocol, connections) in &admin.connections {
+        let labels = vec![("protocol", protocol.to_string())];
+        open(&labels, connections.open.get() as f64);
+        accepted(&labels, connections.accepted.get());
+        refused(&labels, connections.refused.get());
+    }
+    let up = gauges(registry, "peer_up", "Whether this node hears that one");
+    for &node in &admin.host().layout().nodes {
+        let labels = vec![("peer", node.to_string())];
+        up(&labels, admin.host().is_up(node).into());
+    }
+    let coordinator: Gauge = Gauge::default();
+    coordinator.set(admin.coordinator.is_reachable().into());
+    registry.register(
+        "coordinator_up",
+        "Whether the coordinator answers",
+        coordinator,
+    );
+}
+
+fn add_copies(registry: &mut Registry, report: &NodeReport) {
+    let is_open = gauges(registry, "copy_open", "Whether the copy is open");
+    let mut open = Vec::new();
+    for (database, copy) in &report.copies {
+        let labels = vec![("database", database.to_string())];
+        is_open(&labels, matches!(copy, CopyReport::Open(_)).into());
+        if let CopyReport::Open(copy) = copy {
+            open.push((labels, copy));
+        }
+    }
+    for (name, help, read) in COPY_GAUGES {
+        let set = gauges(registry, name, help);
+        (open.iter()).for_each(|(labels, copy)| set(labels, read(copy) as f64));
+    }
+    for (name, help, read) in COPY_COUNTERS {
+        let set = counters(registry, name, help);
+        (open.iter()).for_each(|(labels, copy)| set(labels, read(copy)));
+    }
+    let bytes = gauges(registry, "passive_lag_bytes", "Log that a passive lacks");
+    let seconds = gauges(registry, "passive_lag_seconds", "The age of that log");
+    for (labels, copy) in open {
+        for passive in &copy.passives {
+            let labels = [labels.clone(), vec![("passive", passive.node.to_string())]].concat();
+            bytes(&labels, passive.lag_bytes as f64);
+            seconds(&labels, passive.lag.as_secs_f64());
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! The admin API, over HTTP. Any node answers for the whole cluster.
+
+mod chores;
+mod error;
+mod metrics;
+pub mod status;
+pub mod switchover;
+pub mod test_users;
+pub mod users;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use candor_cluster::Coordinator;
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpStream;
+
+use crate::login::Passwords;
+use crate::server::{Connections, HostService};
+use error::ApiError;
+use status::{ClusterStatus, DatabaseState, Survey};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Admin {
+    pub service: HostService,
+    pub coordinator: Coordinator,
+    pub passwords: Passwords,
+    /// Hashes compare in constant time, whatever the lengths of the tokens.
+    pub token_hash: blake3::Hash,
+    /// By protocol.
+    pub connections: Vec<(&'static str, Connections)>,
+}
+
+type Shared = State<Arc<Admin>>;
+
+impl Admin {
+    pub fn into_router(self) -> Router {
+        let admin = Arc::new(self);
+        let ensure = put(test_users::ensure).layer(DefaultBodyLimit::max(test_users::MAX_BYTES));
+        Router::new()
+            .route("/v1/status", get(cluster_status))
+            .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
+            .route("/v1/databases/{id}/verify", post(chores::verify))
+            .route("/v1/databases/{id}/switchover", post(switchover::run))
+            .route("/v1/users", get(users::list).post(users::add))
+            .route(
+                "/v1/users/{address}",
+                get(users::show).delete(users::delete),
+            )
+            .route("/v1/users/{address}/password", put(users::set_password))
+            .route("/v1/users/{address}/quota", put(users::set_quota))
+            .route("/v1/test-users", ensure)
+            .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
+            .route("/metrics", get(metrics::scrape))
+            .route("/healthz", get(async || "ok\n"))
+            .route("/readyz", get(readiness))
+            .with_state(admin)
+    }
+
+    fn host(&self) -> &Host {
+        &self.service.0
+    }
+
+    fn database(&self, id: u32) -> Result<DatabaseId, ApiError> {
+        match id < self.host().layout().databases {
+            true => Ok(DatabaseId(id)),
+            false => Err(ApiError::NoSuchDatabase(id)),
+        }
+    }
+
+    async fn status(&self) -> ClusterStatus {
+        let (host, layout) = (self.host(), self.host().layout());
+        let survey = Survey::take(host, &layout.nodes).await;
+        let databases = layout.database_ids().map(|id| survey.describe(host, id));
+        ClusterStatus {
+            page_bytes: candor_store::PAGE_BYTES,
+            answered_by: host.me(),
+            coordinator_reachable: self.coordinator.is_reachable(),
+            nodes: layout.nodes.iter().map(|&id| survey.node(id)).collect(),
+            databases: databases.collect(),
+        }
+    }
+}
+
+pub async fn serve(stream: TcpStream, router: Router) -> hyper::Result<()> {
+    hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await
+}
+
+async fn authorize(
+    State(admin): Shared,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let header = request.headers().get(AUTHORIZATION);
+    match header.and_then(|header| header.to_str().ok()?.split_once(' ')) {
+        Some((scheme, token))
+            if scheme.eq_ignore_ascii_case("Bearer")
+                && blake3::hash(token.as_bytes()) == admin.token_hash =>
+        {
+            Ok(next.run(request).await)
+        }
+        _ => Err(ApiError::BadToken),
+    }
+}
+
+async fn cluster_status(State(admin): Shared) -> Json<ClusterStatus> {
+    Json(admin.status().await)
+}
+
+/// One database is enough: if all had to be online, one that waits would take every node out of
+/// the load balancer.
+async fn readiness(State(admin): Shared) -> (StatusCode, &'static str) {
+    let databases = admin.status().await.databases;
+    match (databases.iter()).any(|database| database.state == DatabaseState::Online) {
+        true => (StatusCode::OK, "ready\n"),
+        false => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "this node reaches no database that is online\n",
+        ),
+    }
+}

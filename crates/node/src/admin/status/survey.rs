@@ -1,0 +1,159 @@
+//! Asks the nodes about their copies, and concludes how each database is.
+//!
+//! The copies are believed, not the coordinator: its record may name an active that has just died,
+//! and it may be down while mail flows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_host::{CopyReport, Host, NodeReport};
+use candor_replica::{CopyStatus, NodeId, PassiveStatus, RoleName};
+use candor_store::Epoch;
+use futures_util::future::join_all;
+
+use super::{CopyState, CopySummary, DatabaseState, DatabaseStatus, NodeStatus};
+
+/// Under load a passive is always a little behind.
+const HEALTHY_LAG: Duration = Duration::from_secs(1);
+const HEALTHY_LAG_BYTES: u64 = 16 << 20;
+
+/// The reports of the nodes that answered.
+pub struct Survey(pub(super) BTreeMap<NodeId, NodeReport>);
+
+type Leader<'a> = (NodeId, &'a CopyStatus);
+
+impl Survey {
+    pub async fn take(host: &Host, nodes: &[NodeId]) -> Self {
+        let ask = async |&node: &NodeId| Some((node, host.report(node).await?));
+        let reports = join_all(nodes.iter().map(ask)).await;
+        Self(reports.into_iter().flatten().collect())
+    }
+
+    pub async fn of_database(host: &Host, database: DatabaseId) -> Self {
+        Self::take(host, &host.layout().copies(database)).await
+    }
+
+    pub fn node(&self, id: NodeId) -> NodeStatus {
+        let up = self.0.contains_key(&id);
+        NodeStatus { id, up }
+    }
+
+    pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
+        (self.0.iter()).filter_map(move |(&node, report)| match report.copies.get(&database)? {
+            CopyReport::Open(status) => Some((node, status)),
+            CopyReport::Closed(_) => None,
+        })
+    }
+
+    fn epoch(&self, database: DatabaseId) -> Option<Epoch> {
+        (self.open_copies(database).map(|(_, copy)| copy.epoch)).max()
+    }
+
+    /// The active copy, unless another knows of a later epoch. It may be waiting for a passive.
+    pub fn leader(&self, database: DatabaseId) -> Option<Leader<'_>> {
+        let epoch = self.epoch(database)?;
+        (self.open_copies(database))
+            .find(|(_, copy)| copy.role == RoleName::Active && copy.epoch == epoch)
+    }
+
+    pub fn describe(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {
+        let recorded = host.assignment(database).map(|record| record.epoch);
+        let nodes = host.layout().copies(database);
+        self.conclude(database, &nodes, recorded.unwrap_or_default())
+    }
+
+    pub(super) fn conclude(
+        &self,
+        id: DatabaseId,
+        nodes: &[NodeId],
+        recorded_epoch: Epoch,
+    ) -> DatabaseStatus {
+        let leader = self.leader(id);
+        let waiting = match leader {
+            Some((_, leader)) => leader.waiting.as_ref(),
+            None => (self.open_copies(id))
+                .filter_map(|(_, copy)| Some((copy.epoch, copy.waiting.as_ref()?)))
+                .max_by_key(|&(epoch, _)| epoch)
+                .map(|(_, waiting)| waiting),
+        };
+        let is_unheard = nodes.iter().all(|node| !self.0.contains_key(node));
+        let (waiting_for, reason) = match waiting {
+            Some(waiting) => (waiting.nodes.clone(), Some(waiting.reason.to_string())),
+            None if is_unheard => (nodes.to_vec(), Some("no copy answers".to_owned())),
+            None => (Vec::new(), None),
+        };
+        let (state, active) = match (&reason, leader) {
+            (Some(_), _) => (DatabaseState::Waiting, None),
+            (None, Some((node, _))) => (DatabaseState::Online, Some(node)),
+            (None, None) => (DatabaseState::Activating, None),
+        };
+        let summarize = |&node: &NodeId| {
+            let report = self.0.get(&node).and_then(|report| report.copies.get(&id));
+            match report {
+                Some(CopyReport::Open(copy)) => summarize_open(node, copy, leader),
+                Some(CopyReport::Closed(why)) => summarize_down(node, Some(why.clone())),
+                None => summarize_down(node, None),
+            }
+        };
+        DatabaseStatus {
+            id,
+            epoch: self.epoch(id).unwrap_or(recorded_epoch),
+            active,
+            state,
+            waiting_for,
+            reason,
+            copies: nodes.iter().map(summarize).collect(),
+            quarantined_mailboxes: 0,
+        }
+    }
+}
+
+fn summarize_open(node: NodeId, copy: &CopyStatus, leader: Option<Leader>) -> CopySummary {
+    let feed = leader.and_then(|(_, leader)| leader.passives.iter().find(|fed| fed.node == node));
+    let is_close = |feed: &PassiveStatus| {
+        feed.is_acker && feed.lag <= HEALTHY_LAG && feed.lag_bytes <= HEALTHY_LAG_BYTES
+    };
+    // A passive that was cut off still thinks itself caught up, so the active has to agree.
+    let is_abreast = leader.is_some_and(|(leader, _)| {
+        let follows = copy.role == RoleName::Passive { of: leader };
+        node == leader || follows && copy.caught_up && feed.is_some_and(is_close)
+    });
+    let state = if copy.disk_trouble.is_some() {
+        CopyState::Down
+    } else if copy.seeding {
+        CopyState::Seeding
+    } else if copy.pages_pending > 0 {
+        CopyState::Repairing
+    } else if is_abreast {
+        CopyState::Healthy
+    } else {
+        CopyState::CatchingUp
+    };
+    let behind = leader.map_or(0, |(_, leader)| {
+        leader.log_end.0.saturating_sub(copy.log_end.0)
+    });
+    CopySummary {
+        node,
+        state,
+        lag_bytes: feed.map_or(behind, |feed| feed.lag_bytes),
+        lag_ms: feed.map_or(0, |feed| feed.lag.as_millis() as u64),
+        pages_detected: copy.pages_detected,
+        pages_repaired: copy.pages_repaired,
+        pages_pending: copy.pages_pending,
+        problem: copy.disk_trouble.clone(),
+    }
+}
+
+fn summarize_down(node: NodeId, problem: Option<String>) -> CopySummary {
+    CopySummary {
+        node,
+        state: CopyState::Down,
+        lag_bytes: 0,
+        lag_ms: 0,
+        pages_detected: 0,
+        pages_repaired: 0,
+        pages_pending: 0,
+        problem,
+    }
+}

@@ -1,0 +1,177 @@
+//! Accounts, one at a time.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{self, Path, State};
+use axum::http::StatusCode;
+use candor_disk::DatabaseId;
+use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal, Request};
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::{Admin, ApiError, Shared};
+use crate::login::read_account;
+
+const MAX_PASSWORD_BYTES: usize = 1024;
+/// Long enough for a failover.
+const SHOW_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewUser {
+    pub address: Address,
+    pub password: String,
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewPassword {
+    pub password: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewQuota {
+    /// Null lifts the quota. It may not be left out, lest an empty body do that.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct User {
+    pub address: Address,
+    pub database: DatabaseId,
+    /// False if the database did not answer. Then all that is known is where the account belongs,
+    /// which is just what an operator asks during an outage.
+    pub available: bool,
+    pub messages: Option<u64>,
+    pub bytes: Option<u64>,
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Cursor {
+    /// The last address of the previous page.
+    pub after: Option<Address>,
+}
+
+/// By database, then by address. An empty page is the end.
+#[derive(Serialize, Deserialize)]
+pub struct UserPage {
+    pub users: Vec<Address>,
+}
+
+impl Admin {
+    async fn ask(&self, account: &Address, operation: Operation) -> Result<Answer, Refusal> {
+        let request = Request {
+            account: account.clone(),
+            operation,
+            watch: None,
+        };
+        Ok(self.host().call(request).await?.answer)
+    }
+
+    pub(super) async fn change(
+        &self,
+        account: &Address,
+        change: Change,
+    ) -> Result<Answer, Refusal> {
+        self.ask(account, Operation::Change(change)).await
+    }
+
+    pub(super) async fn hash(&self, password: &str) -> Result<String, ApiError> {
+        if !(1..=MAX_PASSWORD_BYTES).contains(&password.len()) || password.contains('\0') {
+            let rule = format!("a password has 1 to {MAX_PASSWORD_BYTES} bytes, and no NUL");
+            return Err(ApiError::BadRequest(rule));
+        }
+        Ok(self.passwords.hash(password.as_bytes()).await?)
+    }
+}
+
+pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<StatusCode, ApiError> {
+    let user: NewUser = parse_body(&body)?;
+    let account = Account {
+        password_hash: admin.hash(&user.password).await?,
+        quota_bytes: user.quota_bytes,
+    };
+    let create = Change::CreateAccounts(vec![(user.address.clone(), account)]);
+    match admin.change(&user.address, create).await? {
+        Answer::Created(0) => Err(ApiError::UserExists(user.address)),
+        _ => Ok(StatusCode::CREATED),
+    }
+}
+
+pub(super) async fn list(
+    State(admin): Shared,
+    extract::Query(Cursor { mut after }): extract::Query<Cursor>,
+) -> Result<Json<UserPage>, ApiError> {
+    let host = admin.host();
+    let first = after.as_ref().map_or(0, |last| host.database_of(last).0);
+    for database in (first..host.layout().databases).map(DatabaseId) {
+        let users = host.accounts(database, after.take()).await?;
+        if !users.is_empty() {
+            return Ok(Json(UserPage { users }));
+        }
+    }
+    Ok(Json(UserPage { users: Vec::new() }))
+}
+
+pub(super) async fn show(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<Json<User>, ApiError> {
+    let address: Address = address.parse()?;
+    let details = async {
+        tokio::try_join!(
+            read_account(&admin.service, &address),
+            admin.ask(&address, Operation::Query(Query::Usage))
+        )
+    };
+    let details = match tokio::time::timeout(SHOW_PATIENCE, details).await {
+        Ok(Ok((account, Answer::Usage { messages, bytes }))) => Some((account, messages, bytes)),
+        Ok(Err(refusal)) if !refusal.is_temporary() => return Err(refusal.into()),
+        _ => None,
+    };
+    Ok(Json(User {
+        database: admin.host().database_of(&address),
+        address,
+        available: details.is_some(),
+        messages: details.as_ref().map(|&(_, messages, _)| messages),
+        bytes: details.as_ref().map(|&(_, _, bytes)| bytes),
+        quota_bytes: details.and_then(|(account, ..)| account.quota_bytes),
+    }))
+}
+
+pub(super) async fn set_password(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    body: Bytes,
+) -> Result<StatusCode, ApiError> {
+    let NewPassword { password } = parse_body(&body)?;
+    let hash = admin.hash(&password).await?;
+    edit(&admin, &address, Change::SetPassword { hash }).await
+}
+
+pub(super) async fn set_quota(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    body: Bytes,
+) -> Result<StatusCode, ApiError> {
+    let NewQuota { quota_bytes: bytes } = parse_body(&body)?;
+    edit(&admin, &address, Change::SetQuota { bytes }).await
+}
+
+pub(super) async fn delete(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    edit(&admin, &address, Change::DeleteAccount).await
+}
+
+async fn edit(admin: &Admin, address: &str, change: Change) -> Result<StatusCode, ApiError> {
+    admin.change(&address.parse()?, change).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,168 @@
+//! Finds the admin API, and talks to it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use futures_util::future::select_ok;
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::config::Config;
+use crate::dev::{DEFAULT_DIR, Manifest};
+
+/// How long a node may be silent before the next is tried as well.
+const HEAD_START: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Which cluster")]
+pub struct Target {
+    /// Admin addresses of one or more nodes. Used unless --config or --dir is given
+    #[arg(
+        long,
+        global = true,
+        env = "CANDOR_ADMIN",
+        value_name = "HOST:PORT,..",
+        value_delimiter = ','
+    )]
+    admin: Vec<String>,
+    /// The admin token, to go with --admin
+    #[arg(long, global = true, env = "CANDOR_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Take addresses and token from a node's configuration file
+    #[arg(long, global = true, value_name = "FILE", conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// Take them from a folder of `candor dev` [default: ./candor-dev]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+}
+
+pub struct Client {
+    http: reqwest::Client,
+    nodes: Vec<Url>,
+    token: String,
+}
+
+/// The API's own account of a failure.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Rejection {
+    pub code: StatusCode,
+    message: String,
+}
+
+impl Target {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        if let Some(file) = &self.config {
+            let Config { node, cluster, .. } = Config::load(file)?;
+            let mut members: Vec<_> = cluster.members.into_iter().collect();
+            members.sort_by_key(|(id, _)| *id != node);
+            let addresses = members.into_iter().map(|(_, member)| member.admin);
+            return Client::new(addresses, &cluster.keys.admin_token);
+        }
+        if self.dir.is_none() && !self.admin.is_empty() {
+            let token = (self.token.as_ref()).context("--admin needs --token, or CANDOR_TOKEN")?;
+            return Client::new(self.admin.clone(), token);
+        }
+        let manifest = Manifest::load(self.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()));
+        (manifest.context("no cluster found; name one with --dir, --config or --admin")?).client()
+    }
+}
+
+impl Client {
+    /// The addresses are in order of preference, and there is at least one.
+    pub fn new(addresses: impl IntoIterator<Item = String>, token: &str) -> anyhow::Result<Self> {
+        let to_url = |address: String| {
+            let address = address.strip_prefix("http://").unwrap_or(&address);
+            Url::parse(&format!("http://{address}/"))
+                .with_context(|| format!("{address} is not an address like host:port"))
+        };
+        let nodes: Vec<_> = addresses
+            .into_iter()
+            .map(to_url)
+            .collect::<Result<_, _>>()?;
+        if nodes.is_empty() {
+            bail!("the cluster lists no nodes");
+        }
+        Ok(Self {
+            // The token is for the nodes alone.
+            http: reqwest::Client::builder().no_proxy().build()?,
+            nodes,
+            token: token.to_owned(),
+        })
+    }
+
+    /// `path` is what follows `/v1`.
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        query: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let mut tries_left = self.nodes.len().min(3);
+        loop {
+            let request = self.request(Method::GET, path).await?.query(query);
+            tries_left -= 1;
+            match request.timeout(READ_TIMEOUT).send().await {
+                Err(_) if tries_left > 0 => {}
+                answer => return Ok(accept(answer?).await?.json().await?),
+            }
+        }
+    }
+
+    /// Sent once only, because a node that fell silent may have made the change.
+    pub async fn change(
+        &self,
+        method: Method,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> anyhow::Result<Response> {
+        let request = self.request(method, path).await?.json(body);
+        let answer = request.timeout(CHANGE_TIMEOUT).send().await;
+        accept(answer.context("no answer, so the change may or may not have been made")?).await
+    }
+
+    async fn request(&self, method: Method, path: &[&str]) -> anyhow::Result<RequestBuilder> {
+        let url = with_path(&with_path(self.live_node().await?, &["v1"]), path);
+        Ok(self.http.request(method, url).bearer_auth(&self.token))
+    }
+
+    /// A paused node still accepts connections, so only an answer shows that one is alive.
+    async fn live_node(&self) -> anyhow::Result<&Url> {
+        let probes = self.nodes.iter().zip(0..).map(|(node, rank)| {
+            Box::pin(async move {
+                tokio::time::sleep(HEAD_START * rank).await;
+                let probe = self.http.get(with_path(node, &["healthz"]));
+                let answer = probe.timeout(PROBE_TIMEOUT).send().await?;
+                answer.error_for_status().map(|_| node)
+            })
+        });
+        let (node, _) = select_ok(probes).await.map_err(|error| {
+            let tried: Vec<_> = self.nodes.iter().map(Url::authority).collect();
+            let cause = anyhow!(error).root_cause().to_string();
+            anyhow!("no node answers at {}: {cause}", tried.join(", "))
+        })?;
+        Ok(node)
+    }
+}
+
+fn with_path(base: &Url, segments: &[&str]) -> Url {
+    let mut url = base.clone();
+    (url.path_segments_mut().expect("an http URL has a path"))
+        .pop_if_empty()
+        .extend(segments);
+    url
+}
+
+async fn accept(answer: Response) -> anyhow::Result<Response> {
+    let code = answer.status();
+    if code.is_success() {
+        return Ok(answer);
+    }
+    let body: serde_json::Value = answer.json().await.unwrap_or_default();
+    let message = (body["error"].as_str()).map_or_else(|| code.to_string(), str::to_owned);
+    Err(Rejection { code, message }.into())
+}

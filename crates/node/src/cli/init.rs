@@ -1,0 +1,126 @@
+//! `candor init`.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use candor_replica::NodeId;
+use reqwest::Url;
+
+use crate::config::{
+    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Keys, Limits, Listen, Member,
+    check_etcd_url,
+};
+use crate::files;
+use crate::process::say;
+
+const DEFAULT_PORT: u16 = 11000;
+const LOG_MIB: u64 = 256;
+const DATABASES_PER_HOST: usize = 4;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  candor init mail1 mail2 mail3 --etcd http://etcd1:2379")]
+pub struct Options {
+    /// Three or more hosts. IMAP, LMTP, admin and peers get four ports, from PORT (11000) up
+    #[arg(required = true, value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = parse_host)]
+    hosts: Vec<Host>,
+    /// The client URLs of etcd
+    #[arg(long, required = true, value_name = "URL,..", value_delimiter = ',', value_parser = check_etcd_url)]
+    etcd: Vec<String>,
+    /// How many databases to spread the accounts over. It cannot change later [default: 4 a host]
+    #[arg(long)]
+    databases: Option<u32>,
+    /// Node N keeps its mail in this folder's `nodeN`
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/candor")]
+    data_dir: PathBuf,
+    /// Where to write node1.toml, node2.toml and so on
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+}
+
+#[derive(Clone)]
+struct Host {
+    name: String,
+    listen: Listen,
+}
+
+pub fn run(options: Options) -> anyhow::Result<()> {
+    let hosts: Vec<_> = (1..).map(NodeId).zip(&options.hosts).collect();
+    if hosts.len() < COPIES {
+        bail!("a cluster needs at least {COPIES} hosts, one for each copy of a database");
+    }
+    for (index, (_, host)) in hosts.iter().enumerate() {
+        if hosts[..index].iter().any(|(_, other)| host.overlaps(other)) {
+            bail!("{} is listed twice, with ports that overlap", host.name);
+        }
+    }
+    let cluster = Cluster {
+        keys: Keys::generate(),
+        databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
+        log_mib: LOG_MIB,
+        coordinator: CoordinatorChoice::Etcd(options.etcd),
+        members: (hosts.iter().map(|(id, host)| (*id, host.member()))).collect(),
+    };
+    cluster.layout().validate()?;
+
+    let file_of = |node: NodeId| options.out.join(format!("node{node}.toml"));
+    if let Some(file) = (hosts.iter().map(|(id, _)| file_of(*id))).find(|file| file.exists()) {
+        let file = file.display();
+        bail!("{file} exists, and may hold a cluster's only keys; nothing was written");
+    }
+    std::fs::create_dir_all(&options.out)
+        .with_context(|| format!("cannot create {}", options.out.display()))?;
+    for (node, host) in hosts {
+        let config = Config {
+            node,
+            data_dir: options.data_dir.join(format!("node{node}")),
+            cache_mib: DEFAULT_CACHE_MIB,
+            faulty_disks: false,
+            listen: host.listen,
+            limits: Limits::default(),
+            cluster: cluster.clone(),
+        };
+        let file = file_of(node);
+        files::create_private(&file, &config.to_toml())
+            .with_context(|| format!("cannot write {}", file.display()))?;
+        say(format_args!("wrote {} for {}", file.display(), host.name));
+    }
+    say(
+        "\nCopy each file to its host, keeping it private, and run there:\n    \
+         candor node --config FILE\n\
+         Then, anywhere:\n    \
+         candor status --config FILE\n    \
+         candor user add you@example.org --config FILE\n\
+         No port speaks TLS, and LMTP trusts whoever connects: keep them on a private network.",
+    );
+    Ok(())
+}
+
+impl Host {
+    fn member(&self) -> Member {
+        Member {
+            peer: format!("{}:{}", self.name, self.listen.peer.port()),
+            admin: format!("{}:{}", self.name, self.listen.admin.port()),
+        }
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        let distance = self.listen.imap.port().abs_diff(other.listen.imap.port());
+        self.name == other.name && distance < Listen::PORTS
+    }
+}
+
+fn parse_host(text: &str) -> Result<Host, &'static str> {
+    let parse = || {
+        let url = Url::parse(&format!("candor://{text}")).ok()?;
+        let name = url.host_str().filter(|_| url.path().is_empty())?;
+        // What a name resolves to here says little about the host's own interfaces.
+        let ip: Option<IpAddr> = name.trim_matches(['[', ']']).parse().ok();
+        let port = url.port().unwrap_or(DEFAULT_PORT);
+        Some(Host {
+            name: name.to_owned(),
+            listen: Listen::from_port(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port)?,
+        })
+    };
+    parse().ok_or("expected a name or an IP address, and perhaps a port: mail1, 10.0.0.1:11000")
+}

@@ -1,0 +1,114 @@
+//! The command line.
+
+pub mod client;
+mod init;
+pub mod status;
+mod user;
+
+use std::path::PathBuf;
+
+use candor_replica::NodeId;
+use clap::{Parser, Subcommand};
+use reqwest::Method;
+
+use crate::admin::status::DatabaseStatus;
+use crate::admin::switchover::Switchover;
+use crate::process::say;
+use crate::{dev, server};
+use client::Target;
+
+/// A replicated mail store that stays correct when disks lie
+#[derive(Parser)]
+#[command(
+    name = "candor",
+    version,
+    after_help = "Start with `candor dev`.\n\n\
+                  Exit codes: 0 done, 1 failed, 2 bad usage.\n\
+                  CANDOR_LOG sets what a node logs, for example to `debug`."
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, to try it or to test against it
+    Dev(dev::Options),
+    /// Write the configuration files for a new cluster, one for each host
+    Init(init::Options),
+    /// Run one node
+    Node {
+        /// A file that `candor init` wrote
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Show how every node, database and copy is
+    Status {
+        /// Print the admin API's answer instead of a table
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Manage accounts
+    User {
+        #[command(subcommand)]
+        command: user::Command,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Make another copy of a database the active one. Clients see only a pause
+    Switchover {
+        /// The database's number
+        database: u32,
+        /// The node that takes over [default: one with a healthy passive]
+        #[arg(long, value_name = "NODE")]
+        to: Option<u32>,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let mut builder = match self.command {
+            Command::Node { .. } => tokio::runtime::Builder::new_multi_thread(),
+            _ => tokio::runtime::Builder::new_current_thread(),
+        };
+        let runtime = builder.enable_all().build()?;
+        let outcome = runtime.block_on(self.command.run());
+        // All that was acknowledged is on disk, so there is nothing to wait for.
+        runtime.shutdown_background();
+        outcome
+    }
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Dev(options) => dev::run(options).await,
+            Self::Init(options) => init::run(options),
+            Self::Node { config } => server::run(&config).await,
+            Self::Status { json, target } => status::run(&target.client()?, json).await,
+            Self::User { command, target } => command.run(&target.client()?).await,
+            Self::Switchover {
+                database,
+                to,
+                target,
+            } => switchover(&target, database, to.map(NodeId)).await,
+        }
+    }
+}
+
+async fn switchover(target: &Target, database: u32, to: Option<NodeId>) -> anyhow::Result<()> {
+    let path = ["databases", &database.to_string(), "switchover"];
+    let client = target.client()?;
+    let answer = (client.change(Method::POST, &path, &Switchover { to })).await?;
+    let DatabaseStatus { active, epoch, .. } = answer.json().await?;
+    let active = status::name_nodes(active.as_slice());
+    say(format_args!(
+        "database {database} is online on {active}, in epoch {epoch}"
+    ));
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! `candor status`.
+
+use bytesize::ByteSize;
+use candor_replica::NodeId;
+use comfy_table::Table;
+
+use super::client::Client;
+use crate::admin::status::{ClusterStatus, CopyState, CopySummary, DatabaseStatus};
+use crate::process::say;
+
+pub async fn run(client: &Client, json: bool) -> anyhow::Result<()> {
+    let answer: serde_json::Value = client.read(&["status"], &()).await?;
+    match json {
+        true => say(format_args!("{answer:#}")),
+        false => say(render(&serde_json::from_value(answer)?)),
+    }
+    Ok(())
+}
+
+pub fn render(status: &ClusterStatus) -> String {
+    let nodes: Vec<_> = (status.nodes.iter())
+        .map(|node| format!("{} {}", node.id, if node.up { "up" } else { "DOWN" }))
+        .collect();
+    let coordinator = match status.coordinator_reachable {
+        true => "up",
+        false => "DOWN (mail flows, but nothing can fail over)",
+    };
+    let mut table = Table::new();
+    table.load_preset(comfy_table::presets::NOTHING);
+    table.set_header([
+        "DATABASE",
+        "STATE",
+        "EPOCH",
+        "ACTIVE",
+        "COPIES",
+        "BAD PAGES",
+        "REPAIRED",
+    ]);
+    table.add_rows(status.databases.iter().map(row));
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 1));
+    }
+    let mut text = format!(
+        "Nodes: {} (as node {} sees them)\nCoordinator: {coordinator}\n",
+        nodes.join(", "),
+        status.answered_by
+    );
+    // The table's invisible left border is of no use.
+    text.extend(table.lines().map(|line| format!("\n{}", line.trim())));
+    let notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
+    if !notes.is_empty() {
+        text += &format!("\n\n{}", notes.join("\n"));
+    }
+    text
+}
+
+fn row(database: &DatabaseStatus) -> [String; 7] {
+    let copies = database.copies.iter();
+    let detected: u64 = copies.clone().map(|copy| copy.pages_detected).sum();
+    let repaired: u64 = copies.clone().map(|copy| copy.pages_repaired).sum();
+    [
+        database.id.to_string(),
+        database.state.to_string(),
+        database.epoch.to_string(),
+        database.active.map_or("-".into(), |node| node.to_string()),
+        copies.map(describe).collect::<Vec<_>>().join(", "),
+        detected.to_string(),
+        repaired.to_string(),
+    ]
+}
+
+fn describe(copy: &CopySummary) -> String {
+    let detail = match copy.state {
+        CopyState::CatchingUp if copy.lag_bytes > 0 => {
+            format!(" ({} behind)", ByteSize(copy.lag_bytes))
+        }
+        CopyState::Seeding | CopyState::Repairing => {
+            format!(" ({} pages left)", copy.pages_pending)
+        }
+        _ => String::new(),
+    };
+    format!("{} {}{detail}", copy.node, copy.state)
+}
+
+fn notes(database: &DatabaseStatus) -> impl Iterator<Item = String> {
+    let id = database.id;
+    let waits = (database.reason.iter()).map(move |reason| match &database.waiting_for[..] {
+        [] => format!("Database {id} waits: {reason}."),
+        nodes => format!("Database {id} waits for {}: {reason}.", name_nodes(nodes)),
+    });
+    waits.chain(database.copies.iter().filter_map(move |copy| {
+        let (node, problem) = (copy.node, copy.problem.as_ref()?);
+        Some(format!("Database {id}, on node {node}: {problem}"))
+    }))
+}
+
+pub fn name_nodes(nodes: &[NodeId]) -> String {
+    let names: Vec<_> = nodes.iter().map(|node| format!("node {node}")).collect();
+    names.join(", ")
+}

@@ -1,0 +1,160 @@
+//! `candor user`.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use candor_mail::Address;
+use reqwest::Method;
+
+use super::client::Client;
+use crate::admin::users::{Cursor, NewPassword, NewQuota, NewUser, User, UserPage};
+use crate::process::say;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create an account
+    Add {
+        address: Address,
+        #[command(flatten)]
+        password: Password,
+        /// The most mail that it may hold, such as 500MB or 2GiB
+        #[arg(long, value_name = "SIZE", default_value = "none", value_parser = parse_quota)]
+        quota: Quota,
+    },
+    /// Print every address, one a line
+    List,
+    /// Show an account's database, usage and quota
+    Show {
+        address: Address,
+        /// Print the admin API's answer
+        #[arg(long)]
+        json: bool,
+    },
+    /// Change a password
+    Passwd {
+        address: Address,
+        #[command(flatten)]
+        password: Password,
+    },
+    /// Change a quota. Mail that is already there stays
+    Quota {
+        address: Address,
+        /// Such as 500MB or 2GiB, or `none`
+        #[arg(value_name = "SIZE", value_parser = parse_quota)]
+        quota: Quota,
+    },
+    /// Delete an account and all its mail, for good
+    Delete { address: Address },
+}
+
+#[derive(clap::Args)]
+pub struct Password {
+    /// Without this, it is asked for, or read from standard input
+    #[arg(long)]
+    password: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Quota(Option<u64>);
+
+impl Command {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        match self {
+            Self::Add {
+                address,
+                password,
+                quota,
+            } => {
+                let user = NewUser {
+                    address,
+                    password: password.obtain()?,
+                    quota_bytes: quota.0,
+                };
+                client.change(Method::POST, &["users"], &user).await?;
+                say(format_args!("added {}", user.address));
+            }
+            Self::List => list(client).await?,
+            Self::Show { address, json } => show(client, &address, json).await?,
+            Self::Passwd { address, password } => {
+                let path = ["users", address.as_str(), "password"];
+                let password = password.obtain()?;
+                (client.change(Method::PUT, &path, &NewPassword { password })).await?;
+                say(format_args!("changed the password of {address}"));
+            }
+            Self::Quota { address, quota } => {
+                let path = ["users", address.as_str(), "quota"];
+                let quota_bytes = quota.0;
+                (client.change(Method::PUT, &path, &NewQuota { quota_bytes })).await?;
+                say(format_args!("the quota of {address} is {}", size(quota.0)));
+            }
+            Self::Delete { address } => {
+                let path = ["users", address.as_str()];
+                client.change(Method::DELETE, &path, &()).await?;
+                say(format_args!("deleted {address}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn list(client: &Client) -> anyhow::Result<()> {
+    let mut cursor = Cursor { after: None };
+    loop {
+        let UserPage { mut users } = client.read(&["users"], &cursor).await?;
+        let text: String = users.iter().map(|user| format!("{user}\n")).collect();
+        match io::stdout().write_all(text.as_bytes()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+            written => written?,
+        }
+        cursor.after = users.pop();
+        if cursor.after.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+async fn show(client: &Client, address: &Address, json: bool) -> anyhow::Result<()> {
+    let user: User = client.read(&["users", address.as_str()], &()).await?;
+    let database = user.database;
+    match (user.messages, user.bytes) {
+        _ if json => say(serde_json::to_string_pretty(&user)?),
+        (Some(messages), Some(bytes)) => say(format_args!(
+            "address   {address}\ndatabase  {database}\nmessages  {messages}\n\
+             size      {}\nquota     {}",
+            ByteSize(bytes),
+            size(user.quota_bytes)
+        )),
+        _ => bail!("{address} belongs in database {database}, which does not answer just now"),
+    }
+    Ok(())
+}
+
+impl Password {
+    fn obtain(self) -> anyhow::Result<String> {
+        if let Some(password) = self.password {
+            return Ok(password);
+        }
+        if !io::stdin().is_terminal() {
+            let line = io::stdin().lines().next();
+            return Ok(line.context("give --password, or a line on standard input")??);
+        }
+        let password = rpassword::prompt_password("Password: ")?;
+        if password != rpassword::prompt_password("Again: ")? {
+            bail!("the passwords differ");
+        }
+        Ok(password)
+    }
+}
+
+fn parse_quota(text: &str) -> Result<Quota, &'static str> {
+    match text.parse() {
+        Ok(ByteSize(bytes)) => Ok(Quota(Some(bytes))),
+        Err(_) if text == "none" => Ok(Quota(None)),
+        Err(_) => Err("expected a size such as 500MB or 2GiB, or `none`"),
+    }
+}
+
+fn size(bytes: Option<u64>) -> String {
+    bytes.map_or("none".into(), |bytes| ByteSize(bytes).to_string())
+}

@@ -1,0 +1,148 @@
+//! A node's configuration file.
+
+mod read;
+#[cfg(test)]
+mod tests;
+mod write;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use candor_cluster::{CoordinatorAddress, Layout, Secret};
+use candor_replica::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::process::random_bytes;
+
+pub use read::check_etcd_url;
+
+/// Every database has this many, each on a node of its own.
+pub const COPIES: usize = 3;
+pub const DEFAULT_CACHE_MIB: u64 = 1024;
+pub const MAX_CACHE_MIB: u64 = 1 << 24;
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, PartialEq)]
+pub struct Config {
+    pub node: NodeId,
+    pub data_dir: PathBuf,
+    pub cache_mib: u64,
+    pub faulty_disks: bool,
+    pub listen: Listen,
+    pub limits: Limits,
+    pub cluster: Cluster,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Listen {
+    pub imap: SocketAddr,
+    pub lmtp: SocketAddr,
+    pub admin: SocketAddr,
+    pub peer: SocketAddr,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Limits {
+    pub max_message_bytes: u64,
+    pub imap_connections: u64,
+    pub lmtp_connections: u64,
+}
+
+/// The part that is the same on every node.
+#[derive(Clone, PartialEq)]
+pub struct Cluster {
+    pub keys: Keys,
+    pub databases: u32,
+    pub log_mib: u64,
+    pub coordinator: CoordinatorChoice,
+    pub members: BTreeMap<NodeId, Member>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Keys {
+    #[serde(with = "hex")]
+    pub cluster_id: [u8; 16],
+    #[serde(with = "hex")]
+    pub peer_secret: [u8; 32],
+    pub admin_token: String,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum CoordinatorChoice {
+    Etcd(Vec<String>),
+    BuiltIn(String),
+}
+
+/// Where others reach a node, as `host:port`.
+#[derive(Clone, PartialEq)]
+pub struct Member {
+    pub peer: String,
+    pub admin: String,
+}
+
+impl Config {
+    pub fn cache_bytes(&self) -> usize {
+        usize::try_from(self.cache_mib * MIB).unwrap_or(usize::MAX)
+    }
+}
+
+impl Listen {
+    pub const PORTS: u16 = 4;
+
+    /// `None` if the ports would not all be valid.
+    pub fn from_port(ip: IpAddr, first: u16) -> Option<Self> {
+        let port = |index| Some(SocketAddr::new(ip, first.checked_add(index)?));
+        (first > 0).then_some(Self {
+            imap: port(0)?,
+            lmtp: port(1)?,
+            admin: port(2)?,
+            peer: port(3)?,
+        })
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_message_bytes: 64 * MIB,
+            imap_connections: 30_000,
+            lmtp_connections: 2_000,
+        }
+    }
+}
+
+impl Cluster {
+    pub fn layout(&self) -> Layout {
+        Layout {
+            cluster_id: self.keys.cluster_id,
+            nodes: self.members.keys().copied().collect(),
+            databases: self.databases,
+            log_bytes: self.log_mib * MIB,
+        }
+    }
+
+    pub fn secret(&self) -> Secret {
+        Secret(self.keys.peer_secret)
+    }
+
+    pub fn coordinator_address(&self) -> CoordinatorAddress {
+        match &self.coordinator {
+            CoordinatorChoice::Etcd(urls) => CoordinatorAddress::Etcd(urls.clone()),
+            CoordinatorChoice::BuiltIn(address) => CoordinatorAddress::BuiltIn {
+                address: address.clone(),
+                secret: self.secret(),
+            },
+        }
+    }
+}
+
+impl Keys {
+    pub fn generate() -> Self {
+        Self {
+            cluster_id: random_bytes(),
+            peer_secret: random_bytes(),
+            admin_token: hex::encode(random_bytes::<24>()),
+        }
+    }
+}

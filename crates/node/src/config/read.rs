@@ -1,0 +1,283 @@
+//! From TOML to a checked [`Config`]. Values keep their places, so that each error has a line.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::path::{Path, PathBuf};
+
+use candor_cluster::LayoutError;
+use candor_replica::NodeId;
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::*;
+
+const MAX_LOG_MIB: u64 = 1 << 20;
+const MIN_TOKEN_BYTES: usize = 16;
+const CONNECTIONS: RangeInclusive<u64> = 1..=10_000_000;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {file}: {cause}")]
+    Unreadable {
+        file: PathBuf,
+        cause: std::io::Error,
+    },
+    #[error("{file}, line {line}: {problem}")]
+    Invalid {
+        file: PathBuf,
+        line: usize,
+        problem: String,
+    },
+}
+
+struct Mistake {
+    place: Range<usize>,
+    problem: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    node: Spanned<u32>,
+    data_dir: Spanned<PathBuf>,
+    cache_mib: Option<Spanned<u64>>,
+    #[serde(default)]
+    faulty_disks: bool,
+    listen: ListenTable,
+    #[serde(default)]
+    limits: LimitsTable,
+    cluster: ClusterTable,
+    coordinator: Spanned<CoordinatorTable>,
+    nodes: Spanned<Vec<NodeTable>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListenTable {
+    imap: Spanned<SocketAddr>,
+    lmtp: Spanned<SocketAddr>,
+    admin: Spanned<SocketAddr>,
+    peer: Spanned<SocketAddr>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LimitsTable {
+    max_message_bytes: Option<Spanned<u64>>,
+    imap_connections: Option<Spanned<u64>>,
+    lmtp_connections: Option<Spanned<u64>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ClusterTable {
+    id: Spanned<String>,
+    databases: Spanned<u32>,
+    log_mib: Spanned<u64>,
+    peer_secret: Spanned<String>,
+    admin_token: Spanned<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CoordinatorTable {
+    etcd: Option<Spanned<Vec<Spanned<String>>>>,
+    built_in: Option<Spanned<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NodeTable {
+    id: Spanned<u32>,
+    peer: Spanned<String>,
+    admin: Spanned<String>,
+}
+
+impl Config {
+    pub fn load(file: &Path) -> Result<Self, ConfigError> {
+        let text = std::fs::read_to_string(file).map_err(|cause| ConfigError::Unreadable {
+            file: file.to_owned(),
+            cause,
+        })?;
+        Self::parse(&text, file)
+    }
+
+    pub(super) fn parse(text: &str, file: &Path) -> Result<Self, ConfigError> {
+        let document = toml::from_str::<Document>(text).map_err(|error| Mistake {
+            place: error.span().unwrap_or_default(),
+            problem: error.message().to_owned(),
+        });
+        let config = document.and_then(|document| document.check(file));
+        config.map_err(|Mistake { place, problem }| {
+            let before = text.bytes().take(place.start);
+            ConfigError::Invalid {
+                file: file.to_owned(),
+                line: 1 + before.filter(|&byte| byte == b'\n').count(),
+                problem,
+            }
+        })
+    }
+}
+
+impl Document {
+    fn check(&self, file: &Path) -> Result<Config, Mistake> {
+        let cluster = Cluster {
+            keys: self.cluster.keys()?,
+            databases: *self.cluster.databases.get_ref(),
+            log_mib: within(&self.cluster.log_mib, 1..=MAX_LOG_MIB)?,
+            coordinator: coordinator(&self.coordinator)?,
+            members: members(&self.nodes)?,
+        };
+        (cluster.layout().validate()).or_else(|error| match error {
+            LayoutError::DatabaseCount(_) => refuse(&self.cluster.databases, error),
+            LayoutError::LogSize(_) => refuse(&self.cluster.log_mib, error),
+            LayoutError::TooFewNodes(_) | LayoutError::RepeatedNode(_) => {
+                refuse(&self.nodes, error)
+            }
+        })?;
+        let node = NodeId(*self.node.get_ref());
+        if !cluster.members.contains_key(&node) {
+            return refuse(&self.node, format!("node {node} is not among [[nodes]]"));
+        }
+        if self.data_dir.get_ref().as_os_str().is_empty() {
+            return refuse(&self.data_dir, "data_dir must name a folder");
+        }
+        Ok(Config {
+            node,
+            data_dir: (file.parent().unwrap_or(Path::new(""))).join(self.data_dir.get_ref()),
+            cache_mib: optional(&self.cache_mib, 1..=MAX_CACHE_MIB)?.unwrap_or(DEFAULT_CACHE_MIB),
+            faulty_disks: self.faulty_disks,
+            listen: self.listen.check()?,
+            limits: self.limits.check()?,
+            cluster,
+        })
+    }
+}
+
+impl ListenTable {
+    fn check(&self) -> Result<Listen, Mistake> {
+        let all = [&self.imap, &self.lmtp, &self.admin, &self.peer];
+        for (index, address) in all.iter().enumerate() {
+            if address.get_ref().port() == 0 {
+                return refuse(address, "nobody could find port 0");
+            }
+            if all[..index].contains(address) {
+                return refuse(address, "another listener has this address");
+            }
+        }
+        let [imap, lmtp, admin, peer] = all.map(|address| *address.get_ref());
+        Ok(Listen {
+            imap,
+            lmtp,
+            admin,
+            peer,
+        })
+    }
+}
+
+impl LimitsTable {
+    fn check(&self) -> Result<Limits, Mistake> {
+        let usual = Limits::default();
+        Ok(Limits {
+            max_message_bytes: optional(&self.max_message_bytes, 1024..=1024 * MIB)?
+                .unwrap_or(usual.max_message_bytes),
+            imap_connections: optional(&self.imap_connections, CONNECTIONS)?
+                .unwrap_or(usual.imap_connections),
+            lmtp_connections: optional(&self.lmtp_connections, CONNECTIONS)?
+                .unwrap_or(usual.lmtp_connections),
+        })
+    }
+}
+
+impl ClusterTable {
+    fn keys(&self) -> Result<Keys, Mistake> {
+        let token = self.admin_token.get_ref();
+        if token.len() < MIN_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let problem = format!("expected {MIN_TOKEN_BYTES} or more visible ASCII characters");
+            return refuse(&self.admin_token, problem);
+        }
+        Ok(Keys {
+            cluster_id: hexadecimal(&self.id)?,
+            peer_secret: hexadecimal(&self.peer_secret)?,
+            admin_token: token.clone(),
+        })
+    }
+}
+
+fn coordinator(table: &Spanned<CoordinatorTable>) -> Result<CoordinatorChoice, Mistake> {
+    match (&table.get_ref().etcd, &table.get_ref().built_in) {
+        (Some(urls), None) if urls.get_ref().is_empty() => refuse(urls, "etcd needs a URL"),
+        (Some(urls), None) => (urls.get_ref().iter())
+            .map(|url| check_etcd_url(url.get_ref()).or_else(|problem| refuse(url, problem)))
+            .collect::<Result<_, _>>()
+            .map(CoordinatorChoice::Etcd),
+        (None, Some(address)) => host_and_port(address).map(CoordinatorChoice::BuiltIn),
+        _ => refuse(table, "give either `etcd` or `built_in`"),
+    }
+}
+
+pub fn check_etcd_url(text: &str) -> Result<String, &'static str> {
+    match reqwest::Url::parse(text) {
+        Ok(url) if url.scheme() == "http" => Ok(text.to_owned()),
+        _ => Err("expected a URL like http://10.0.0.1:2379"),
+    }
+}
+
+fn members(tables: &Spanned<Vec<NodeTable>>) -> Result<BTreeMap<NodeId, Member>, Mistake> {
+    let mut members = BTreeMap::<_, Member>::new();
+    for table in tables.get_ref() {
+        let member = Member {
+            peer: host_and_port(&table.peer)?,
+            admin: host_and_port(&table.admin)?,
+        };
+        if members.values().any(|other| other.peer == member.peer) {
+            return refuse(&table.peer, "another node has this address");
+        }
+        let id = NodeId(*table.id.get_ref());
+        if members.insert(id, member).is_some() {
+            return refuse(&table.id, format!("node {id} is listed twice"));
+        }
+    }
+    Ok(members)
+}
+
+fn host_and_port(value: &Spanned<String>) -> Result<String, Mistake> {
+    let is_sound = (value.get_ref().rsplit_once(':')).is_some_and(|(host, port)| {
+        let is_host = !host.is_empty() && !host.contains(['/', ' ']);
+        is_host && port.parse::<u16>().is_ok_and(|port| port > 0)
+    });
+    match is_sound {
+        true => Ok(value.get_ref().clone()),
+        false => refuse(value, "expected host:port"),
+    }
+}
+
+fn hexadecimal<const N: usize>(value: &Spanned<String>) -> Result<[u8; N], Mistake> {
+    let mut bytes = [0; N];
+    match hex::decode_to_slice(value.get_ref(), &mut bytes) {
+        Ok(()) => Ok(bytes),
+        Err(_) => refuse(value, format!("expected {} hexadecimal digits", 2 * N)),
+    }
+}
+
+fn within(value: &Spanned<u64>, range: RangeInclusive<u64>) -> Result<u64, Mistake> {
+    let (least, most) = (range.start(), range.end());
+    match range.contains(value.get_ref()) {
+        true => Ok(*value.get_ref()),
+        false => refuse(value, format!("expected a number from {least} to {most}")),
+    }
+}
+
+fn optional(
+    value: &Option<Spanned<u64>>,
+    range: RangeInclusive<u64>,
+) -> Result<Option<u64>, Mistake> {
+    value.as_ref().map(|value| within(value, range)).transpose()
+}
+
+fn refuse<T, U>(value: &Spanned<T>, problem: impl ToString) -> Result<U, Mistake> {
+    Err(Mistake {
+        place: value.span(),
+        problem: problem.to_string(),
+    })
+}

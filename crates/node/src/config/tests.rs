@@ -1,0 +1,109 @@
+use std::path::Path;
+
+use super::*;
+
+const FILE: &str = "/etc/candor/node.toml";
+
+fn example() -> Config {
+    let member = |id| Member {
+        peer: format!("host{id}:4"),
+        admin: format!("host{id}:3"),
+    };
+    Config {
+        node: NodeId(2),
+        data_dir: "/mail/it's \"odd\"".into(),
+        cache_mib: 4,
+        faulty_disks: true,
+        listen: Listen::from_port([127, 0, 0, 1].into(), 1).unwrap(),
+        limits: Limits {
+            max_message_bytes: 5000,
+            imap_connections: 7,
+            lmtp_connections: 8,
+        },
+        cluster: Cluster {
+            keys: Keys::generate(),
+            databases: 6,
+            log_mib: 64,
+            coordinator: CoordinatorChoice::Etcd(vec!["http://etcd:2379".into()]),
+            members: (1..=3).map(|id| (NodeId(id), member(id))).collect(),
+        },
+    }
+}
+
+/// Returns the example with its first line that has this start replaced, and that line's number.
+fn edited(start: &str, replacement: &str) -> (String, usize) {
+    let text = example().to_toml();
+    let mut lines: Vec<_> = text.lines().collect();
+    let index = (lines.iter().position(|line| line.starts_with(start))).unwrap();
+    lines[index] = replacement;
+    (lines.join("\n"), index + 1)
+}
+
+#[track_caller]
+fn assert_refused(text: &str, line: usize, words: &str) {
+    let error = Config::parse(text, Path::new(FILE)).err();
+    let message = error.expect("a refusal").to_string();
+    let place = format!("{FILE}, line {line}: ");
+    assert!(
+        message.starts_with(&place) && message.contains(words),
+        "expected {place}..{words}.., got {message}"
+    );
+}
+
+#[test]
+fn what_is_written_reads_back_the_same() {
+    let mut config = example();
+    assert!(Config::parse(&config.to_toml(), Path::new(FILE)).unwrap() == config);
+    config.cluster.coordinator = CoordinatorChoice::BuiltIn("127.0.0.1:9".into());
+    assert!(Config::parse(&config.to_toml(), Path::new(FILE)).unwrap() == config);
+}
+
+#[test]
+fn a_relative_data_folder_lies_beside_the_file() {
+    let (text, _) = edited("data_dir", "data_dir = 'data'");
+    let config = Config::parse(&text, Path::new(FILE)).unwrap();
+    assert_eq!(config.data_dir, Path::new("/etc/candor/data"));
+}
+
+#[test]
+fn every_bad_line_is_named() {
+    for (start, replacement, words) in [
+        ("cache_mib", "cache_mib 4", "="),
+        ("cache_mib", "cash_mib = 4", "unknown field `cash_mib`"),
+        ("cache_mib", "cache_mib = 'many'", "invalid type"),
+        ("cache_mib", "cache_mib = 0", "from 1 to"),
+        ("cache_mib", "node = 2", "duplicate"),
+        ("node =", "node = 9", "node 9 is not among"),
+        ("data_dir", "data_dir = ''", "must name a folder"),
+        ("lmtp =", "lmtp = 'nowhere'", "socket address"),
+        ("lmtp =", "lmtp = '127.0.0.1:1'", "another listener"),
+        ("lmtp =", "lmtp = '127.0.0.1:0'", "port 0"),
+        ("imap_connections", "imap_connections = 0", "from 1 to"),
+        ("imap_connections", "pop_connections = 1", "unknown field"),
+        ("id = \"", "id = 'abc'", "32 hexadecimal digits"),
+        ("databases", "databases = 0", "database"),
+        ("log_mib", "log_mib = 1", "at least 32 MiB"),
+        ("peer_secret", "peer_secret = ''", "64 hexadecimal digits"),
+        ("admin_token", "admin_token = 'short'", "16 or more"),
+        ("etcd", "etcd = []", "needs a URL"),
+        ("etcd", "etcd = ['etcd:2379']", "expected a URL"),
+        ("id = 3", "id = 1", "node 1 is listed twice"),
+        ("peer = \"host3", "peer = 'host3'", "host:port"),
+        ("peer = \"host3", "peer = 'host1:4'", "another node"),
+    ] {
+        let (text, line) = edited(start, replacement);
+        assert_refused(&text, line, words);
+    }
+}
+
+#[test]
+fn something_missing_is_blamed_on_its_table() {
+    let line_of = |header| edited(header, header).1;
+    let without = |start| edited(start, "").0;
+    assert_refused(&without("lmtp ="), line_of("[listen]"), "`lmtp`");
+    assert_refused(&without("etcd"), line_of("[coordinator]"), "either");
+
+    let text = example().to_toml();
+    let (two_nodes, _) = text.rsplit_once("[[nodes]]").unwrap();
+    assert_refused(two_nodes, line_of("[[nodes]]"), "at least 3 nodes");
+}

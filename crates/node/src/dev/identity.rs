@@ -1,0 +1,77 @@
+//! What the first run on a folder fixes for good.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use serde::{Deserialize, Serialize};
+
+use super::Options;
+use crate::config::{COPIES, Keys};
+use crate::files;
+
+const FILE: &str = "identity.json";
+const DEFAULT_DATABASES: u32 = 6;
+
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    pub keys: Keys,
+    pub nodes: u16,
+    pub databases: u32,
+    uses_etcd: bool,
+}
+
+impl Identity {
+    pub fn load_or_invent(dir: &Path, options: &Options) -> anyhow::Result<Self> {
+        if options
+            .nodes
+            .is_some_and(|nodes| usize::from(nodes) < COPIES)
+        {
+            bail!("--nodes must be at least {COPIES}, one for each copy of a database");
+        }
+        let file = dir.join(FILE);
+        let unreadable = || format!("cannot read {}", file.display());
+        let text = match std::fs::read_to_string(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::invent(options)),
+            text => text.with_context(unreadable)?,
+        };
+        let stored: Self = serde_json::from_str(&text).with_context(unreadable)?;
+        match stored.conflict(options) {
+            None => Ok(stored),
+            Some(how) => bail!(
+                "the cluster in {} was created {how}, and that cannot change. \
+                 Use another --dir for a new cluster",
+                dir.display()
+            ),
+        }
+    }
+
+    pub fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        let file = dir.join(FILE);
+        files::replace_private(&file, &serde_json::to_string_pretty(self)?)
+            .with_context(|| format!("cannot write {}", file.display()))
+    }
+
+    fn invent(options: &Options) -> Self {
+        Self {
+            keys: Keys::generate(),
+            nodes: options.nodes.unwrap_or(COPIES as u16),
+            databases: options.databases.unwrap_or(DEFAULT_DATABASES),
+            uses_etcd: !options.etcd.is_empty(),
+        }
+    }
+
+    fn conflict(&self, options: &Options) -> Option<String> {
+        if options.nodes.is_some_and(|nodes| nodes != self.nodes) {
+            return Some(format!("with --nodes {}", self.nodes));
+        }
+        if (options.databases).is_some_and(|databases| databases != self.databases) {
+            return Some(format!("with --databases {}", self.databases));
+        }
+        match (self.uses_etcd, options.etcd.is_empty()) {
+            (true, true) => Some("with --etcd".into()),
+            (false, false) => Some("without --etcd".into()),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! `candor dev`: real node processes on one machine, with a coordinator and some users.
+
+mod identity;
+mod manifest;
+mod nodes;
+mod plan;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use candor_cluster::BuiltInCoordinator;
+use candor_mail::Address;
+use reqwest::Method;
+use tokio::net::TcpListener;
+
+use crate::admin::status::{ClusterStatus, DatabaseStatus};
+use crate::admin::test_users::TestUsers;
+use crate::cli::client::{Client, Rejection};
+use crate::config::{MAX_CACHE_MIB, check_etcd_url};
+use crate::files::FolderLock;
+use crate::process::{self, StopSignals, complain, say};
+use crate::{cli, server};
+use nodes::Nodes;
+use plan::Plan;
+
+pub use manifest::Manifest;
+
+pub const DEFAULT_DIR: &str = "./candor-dev";
+const DEMO_USERS: [&str; 3] = ["alice", "bob", "carol"];
+const USERS_PER_REQUEST: usize = 100_000;
+const POLL: Duration = Duration::from_millis(25);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where the cluster lives. Run again on the same folder, it resumes with the same mail
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Fixed by the first run [default: 3]
+    #[arg(long)]
+    nodes: Option<u16>,
+    /// Fixed by the first run [default: 6]
+    #[arg(long)]
+    databases: Option<u32>,
+    /// Each node takes four ports from here up (IMAP, LMTP, admin, peer), then the coordinator one
+    #[arg(long, value_name = "PORT", default_value_t = 11000)]
+    base_port: u16,
+    /// Make sure that user0@example.test up to user<N-1>@example.test exist [default: alice, bob
+    /// and carol instead]
+    #[arg(long, value_name = "N")]
+    users: Option<u32>,
+    /// The password of those users
+    #[arg(long, value_name = "PW", default_value = "candor")]
+    password: String,
+    /// Each node's whole page cache
+    #[arg(long, value_name = "M", default_value_t = 256, value_parser = clap::value_parser!(u64).range(1..=MAX_CACHE_MIB))]
+    cache_mib: u64,
+    /// Use etcd in place of the built-in coordinator
+    #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = check_etcd_url)]
+    etcd: Vec<String>,
+    /// Put the fault injector between each node and its disk. It starts out honest
+    #[arg(long)]
+    faulty_disks: bool,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    process::log_to_stderr("warn");
+    let mut signals = StopSignals::catch()?;
+    let dir = std::path::absolute(&options.dir)?;
+    let _lock = FolderLock::take(&dir)
+        .with_context(|| format!("cannot use {}", dir.display()))?
+        .with_context(|| format!("another `candor dev` is using {}", dir.display()))?;
+    let plan = Plan::new(&options, &dir)?;
+    plan.check_that_no_node_runs()?;
+    let listener = match plan.built_in_coordinator {
+        Some(address) => Some(server::bind(address, "the coordinator").await?),
+        None => None,
+    };
+    plan.write()?;
+
+    let mut nodes = Nodes::default();
+    let outcome = tokio::select! {
+        // At a terminal the nodes get the interrupt too, and their exit is then no failure.
+        biased;
+        () = signals.received() => Ok(()),
+        outcome = coordinate(listener, &plan) => outcome,
+        outcome = supervise(&mut nodes, &plan, &options) => outcome,
+    };
+    nodes.stop().await;
+    outcome
+}
+
+async fn coordinate(listener: Option<TcpListener>, plan: &Plan) -> anyhow::Result<()> {
+    let Some(listener) = listener else {
+        return std::future::pending().await;
+    };
+    let file = plan.dir.join("coordinator");
+    let Err(error) = BuiltInCoordinator::serve(listener, file, plan.cluster.secret()).await;
+    Err(error).context("the built-in coordinator failed")
+}
+
+/// Returns only if the cluster cannot be started.
+async fn supervise(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Result<()> {
+    let manifest = nodes.start(plan)?;
+    manifest.save(&plan.dir)?;
+    let client = manifest.client()?;
+    let prepare = async {
+        await_health(&client).await;
+        ensure_users(&client, options).await?;
+        await_health(&client).await;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        biased;
+        exit = nodes.next_exit() => {
+            return Err(anyhow!("{exit} before the cluster was ready:\n{}", exit.log_tail()));
+        }
+        prepared = prepare => prepared?,
+    }
+    announce(plan, &manifest, options);
+    loop {
+        let exit = nodes.next_exit().await;
+        complain(format_args!(
+            "{exit}. Its `command` in cluster.json starts it again."
+        ));
+    }
+}
+
+/// Seeding a large copy takes as long as it takes, so this explains itself instead of giving up.
+async fn await_health(client: &Client) {
+    let mut explained = Instant::now();
+    loop {
+        let status = client.read::<ClusterStatus>(&["status"], &()).await;
+        let is_healthy = |status: &ClusterStatus| {
+            let are_up = status.nodes.iter().all(|node| node.up);
+            are_up && status.databases.iter().all(DatabaseStatus::is_healthy)
+        };
+        if status.as_ref().is_ok_and(is_healthy) {
+            return;
+        }
+        if explained.elapsed() > EXPLAIN_EVERY {
+            let why =
+                status.map_or_else(|error| format!("{error:#}"), |it| cli::status::render(&it));
+            complain(format_args!("Still starting.\n{why}\n"));
+            explained = Instant::now();
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+impl Options {
+    fn user_addresses(&self) -> impl Iterator<Item = Address> + use<> {
+        // The demo users have names of their own, so a run without --users resets nobody's password.
+        let demo = if self.users.is_none() {
+            &DEMO_USERS[..]
+        } else {
+            &[]
+        };
+        let numbered = (0..self.users.unwrap_or(0)).map(|number| format!("user{number}"));
+        (demo.iter().map(|name| name.to_string()).chain(numbered))
+            .map(|name| format!("{name}@example.test").parse().expect("an address"))
+    }
+}
+
+async fn ensure_users(client: &Client, options: &Options) -> anyhow::Result<()> {
+    let mut addresses = options.user_addresses().peekable();
+    while addresses.peek().is_some() {
+        let users = TestUsers {
+            addresses: addresses.by_ref().take(USERS_PER_REQUEST).collect(),
+            password: options.password.clone(),
+        };
+        let mut tries_left = 3;
+        while let Err(error) = client.change(Method::PUT, &["test-users"], &users).await {
+            tries_left -= 1;
+            let is_final = (error.downcast_ref::<Rejection>())
+                .is_some_and(|rejection| rejection.code.is_client_error());
+            if is_final || tries_left == 0 {
+                return Err(error.context("cannot create the users"));
+            }
+            await_health(client).await;
+        }
+    }
+    Ok(())
+}
+
+fn announce(plan: &Plan, manifest: &Manifest, options: &Options) {
+    let (nodes, dir) = (&manifest.nodes, plan.dir.display());
+    let (count, databases) = (nodes.len(), plan.cluster.databases);
+    let mut text = format!("ready: {count} nodes and {databases} databases, in {dir}\n\n");
+    for node in nodes {
+        text += &format!(
+            "  node {}   IMAP {}   LMTP {}   admin {}   pid {}\n",
+            node.id, node.imap, node.lmtp, node.admin, node.pid
+        );
+    }
+    if let Some(user) = options.user_addresses().next() {
+        let users = match options.users {
+            None => format!("{} @example.test", DEMO_USERS.join(", ")),
+            Some(count) => format!("user0 to user{} @example.test", count - 1),
+        };
+        let password = &options.password;
+        let login = quote(&format!("{user}:{password}"));
+        text += &format!(
+            "\nUsers: {users}, with the password {password}\n\n\
+             Send a message through node 1:\n  \
+             swaks --protocol LMTP --server {} --from me@example.test --to {user}\n\
+             Read it through node 2:\n  \
+             curl --user {login} 'imap://{}/INBOX;UID=1'\n",
+            nodes[0].lmtp, nodes[1].imap
+        );
+    }
+    let program = quote(&nodes[0].command[0]);
+    text += &format!("See how the copies are:\n  {program} status");
+    if options.dir != Path::new(DEFAULT_DIR) {
+        text += &format!(" --dir {}", quote(&dir.to_string()));
+    }
+    say(format_args!(
+        "{text}\n\nEach node logs to {dir}/node<N>/log. Ctrl-C stops them all."
+    ));
+}
+
+/// For a shell.
+fn quote(word: &str) -> String {
+    match (word.chars()).all(|c| c.is_ascii_alphanumeric() || "@:/._-".contains(c)) {
+        true => word.to_owned(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}

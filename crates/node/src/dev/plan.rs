@@ -1,0 +1,112 @@
+//! Folders, ports and configuration files for one run.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use candor_replica::NodeId;
+
+use super::Options;
+use super::identity::Identity;
+use crate::config::{Cluster, Config, CoordinatorChoice, Limits, Listen, Member};
+use crate::files::{self, FolderLock};
+
+const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+const LOG_MIB: u64 = 64;
+
+pub struct Plan {
+    /// Absolute.
+    pub dir: PathBuf,
+    pub cluster: Cluster,
+    pub nodes: Vec<Config>,
+    pub built_in_coordinator: Option<SocketAddr>,
+    identity: Identity,
+}
+
+impl Plan {
+    pub fn new(options: &Options, dir: &Path) -> anyhow::Result<Self> {
+        if dir.to_str().is_none() {
+            bail!("the path of --dir must be UTF-8");
+        }
+        let identity = Identity::load_or_invent(dir, options)?;
+        let (listens, last_port) = ports(options.base_port, identity.nodes)
+            .context("the nodes' ports must lie between 1 and 65535; change --base-port")?;
+        let listens = || (1..).map(NodeId).zip(listens.iter().copied());
+        let member = |listen: Listen| Member {
+            peer: listen.peer.to_string(),
+            admin: listen.admin.to_string(),
+        };
+        let built_in = (options.etcd.is_empty()).then_some(SocketAddr::new(LOOPBACK, last_port));
+        let cluster = Cluster {
+            keys: identity.keys.clone(),
+            databases: identity.databases,
+            log_mib: LOG_MIB,
+            coordinator: match built_in {
+                Some(address) => CoordinatorChoice::BuiltIn(address.to_string()),
+                None => CoordinatorChoice::Etcd(options.etcd.clone()),
+            },
+            members: listens().map(|(id, listen)| (id, member(listen))).collect(),
+        };
+        cluster.layout().validate()?;
+        let nodes = listens().map(|(node, listen)| Config {
+            node,
+            data_dir: node_folder(dir, node).join("data"),
+            cache_mib: options.cache_mib,
+            faulty_disks: options.faulty_disks,
+            listen,
+            limits: Limits::default(),
+            cluster: cluster.clone(),
+        });
+        Ok(Self {
+            dir: dir.to_owned(),
+            nodes: nodes.collect(),
+            cluster,
+            built_in_coordinator: built_in,
+            identity,
+        })
+    }
+
+    pub fn config_file(&self, node: NodeId) -> PathBuf {
+        node_folder(&self.dir, node).join("config.toml")
+    }
+
+    pub fn log_file(&self, node: NodeId) -> PathBuf {
+        node_folder(&self.dir, node).join("log")
+    }
+
+    /// A node left over from an earlier run would answer in place of the new one. This comes
+    /// before any writing, while cluster.json still has its pid.
+    pub fn check_that_no_node_runs(&self) -> anyhow::Result<()> {
+        for Config { node, data_dir, .. } in &self.nodes {
+            let folder = data_dir.display();
+            let lock =
+                FolderLock::take(data_dir).with_context(|| format!("cannot use {folder}"))?;
+            if lock.is_none() {
+                bail!("{folder} is in use: node {node} is still running. Stop it first");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write(&self) -> anyhow::Result<()> {
+        self.identity.save(&self.dir)?;
+        for config in &self.nodes {
+            let file = self.config_file(config.node);
+            files::replace_private(&file, &config.to_toml())
+                .with_context(|| format!("cannot write {}", file.display()))?;
+        }
+        Ok(())
+    }
+}
+
+fn node_folder(dir: &Path, node: NodeId) -> PathBuf {
+    dir.join(format!("node{node}"))
+}
+
+/// The nodes' addresses, and the port after theirs.
+fn ports(base: u16, nodes: u16) -> Option<(Vec<Listen>, u16)> {
+    let after = base.checked_add(nodes.checked_mul(Listen::PORTS)?)?;
+    let firsts = (base..after).step_by(Listen::PORTS.into());
+    let listens = firsts.map(|first| Listen::from_port(LOOPBACK, first));
+    Some((listens.collect::<Option<_>>()?, after))
+}

@@ -1,0 +1,132 @@
+//! The three listeners for clients, and what serves each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_cluster::Coordinator;
+use candor_disk::FileKind;
+use candor_protocol::intake::Budget;
+use candor_protocol::{imap, lmtp};
+
+use super::HostService;
+use super::listener::{Connections, Door, bind};
+use crate::admin::{self, Admin};
+use crate::config::Config;
+use crate::login::{Passwords, StoredLogin};
+
+/// For all the messages on their way in, however many and large they are.
+const INTAKE_BYTES: usize = 128 << 20;
+const INTAKE_PATIENCE: Duration = Duration::from_secs(30);
+const ADMIN_CONNECTIONS: u64 = 256;
+const FILES_PER_PEER: u64 = 8;
+const SPARE_FILES: u64 = 64;
+
+const IMAP_REFUSAL: &str = "* BYE [UNAVAILABLE] Too many connections; try again later\r\n";
+const LMTP_REFUSAL: &str = "421 4.3.2 Too many connections; try again later\r\n";
+const HTTP_REFUSAL: &str =
+    "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+
+pub struct Doors {
+    imap: Door,
+    lmtp: Door,
+    admin: Door,
+}
+
+impl Doors {
+    pub async fn bind(config: &Config, open_files: Option<u64>) -> anyhow::Result<Self> {
+        let door = async |address, purpose, limit, refusal| {
+            anyhow::Ok(Door {
+                listener: bind(address, purpose).await?,
+                limit,
+                refusal,
+                connections: Connections::default(),
+            })
+        };
+        let listen = config.listen;
+        let [imap, lmtp] = connection_limits(config, open_files);
+        Ok(Self {
+            imap: door(listen.imap, "IMAP", imap, IMAP_REFUSAL).await?,
+            lmtp: door(listen.lmtp, "LMTP", lmtp, LMTP_REFUSAL).await?,
+            admin: door(listen.admin, "admin", ADMIN_CONNECTIONS, HTTP_REFUSAL).await?,
+        })
+    }
+
+    pub fn open(
+        self,
+        config: &Config,
+        service: HostService,
+        coordinator: Coordinator,
+    ) -> anyhow::Result<()> {
+        let passwords = Passwords::start()?;
+        let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
+        let max_message_bytes = config.limits.max_message_bytes;
+
+        let admin = Admin {
+            service: service.clone(),
+            coordinator,
+            passwords: passwords.clone(),
+            token_hash: blake3::hash(config.cluster.keys.admin_token.as_bytes()),
+            connections: vec![
+                ("imap", self.imap.connections.clone()),
+                ("lmtp", self.lmtp.connections.clone()),
+                ("admin", self.admin.connections.clone()),
+            ],
+        };
+        let router = admin.into_router();
+        let session = move |stream, _| admin::serve(stream, router.clone());
+        tokio::spawn(self.admin.serve(session));
+
+        let settings = Arc::new(lmtp::Settings {
+            hostname: rustix::system::uname().nodename().to_string_lossy().into(),
+            max_message_bytes,
+            ..Default::default()
+        });
+        let shared = (settings, service.clone(), budget.clone());
+        tokio::spawn(self.lmtp.serve(move |stream, client| {
+            let (settings, service, budget) = shared.clone();
+            lmtp::serve(stream, client, settings, service, budget)
+        }));
+
+        let settings = Arc::new(imap::Settings {
+            max_message_bytes,
+            ..Default::default()
+        });
+        let login = StoredLogin {
+            service: service.clone(),
+            passwords,
+        };
+        let shared = (settings, service, login, budget);
+        tokio::spawn(self.imap.serve(move |stream, client| {
+            let (settings, service, login, budget) = shared.clone();
+            imap::serve(stream, client, settings, service, login, budget)
+        }));
+        Ok(())
+    }
+}
+
+/// For IMAP and LMTP. Clients must never take the descriptors that disk and peers need.
+fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
+    let wanted = [
+        config.limits.imap_connections,
+        config.limits.lmtp_connections,
+    ];
+    let layout = config.cluster.layout();
+    let copies = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
+    let files = (copies.count() * FileKind::ALL.len()) as u64;
+    let kept = files + layout.nodes.len() as u64 * FILES_PER_PEER + ADMIN_CONNECTIONS + SPARE_FILES;
+    let (room, total) = (
+        open_files.unwrap_or(u64::MAX).saturating_sub(kept),
+        wanted.iter().sum(),
+    );
+    if room >= total {
+        return wanted;
+    }
+    let [imap, lmtp] = wanted.map(|limit| (limit * room / total).max(1));
+    tracing::warn!(
+        open_files,
+        imap,
+        lmtp,
+        "too few open files allowed; lowering connection limits"
+    );
+    [imap, lmtp]
+}

@@ -1,0 +1,140 @@
+//! Accepting connections, up to a limit.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::files::PREDECESSOR_PATIENCE;
+
+/// After a node's death, all its clients arrive at once. The kernel lowers this to its own cap.
+const BACKLOG: u32 = 16_384;
+const PAUSE: Duration = Duration::from_millis(50);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default)]
+pub struct Connections {
+    pub open: Gauge,
+    pub accepted: Counter,
+    pub refused: Counter,
+}
+
+pub struct Door {
+    pub listener: TcpListener,
+    pub limit: u64,
+    /// What a client over the limit is told, in its own protocol.
+    pub refusal: &'static str,
+    pub connections: Connections,
+}
+
+pub async fn bind(address: SocketAddr, purpose: &str) -> anyhow::Result<TcpListener> {
+    let deadline = Instant::now() + PREDECESSOR_PATIENCE;
+    loop {
+        match try_bind(address) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => {
+                tokio::time::sleep(PAUSE).await;
+            }
+            bound => {
+                return bound.with_context(|| format!("cannot listen for {purpose} on {address}"));
+            }
+        }
+    }
+}
+
+fn try_bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+impl Door {
+    /// Runs each session as a task of its own, for ever.
+    pub async fn serve<Session>(self, session: impl Fn(TcpStream, SocketAddr) -> Session)
+    where
+        Session: Future + Send + 'static,
+    {
+        let mut next_warning = Instant::now();
+        loop {
+            let (stream, client) = match self.listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
+                Err(error) => {
+                    // Out of descriptors, most likely. The backlog holds the clients meanwhile.
+                    if Instant::now() >= next_warning {
+                        tracing::warn!(%error, "cannot accept connections");
+                        next_warning = Instant::now() + WARNING_INTERVAL;
+                    }
+                    tokio::time::sleep(PAUSE).await;
+                    continue;
+                }
+            };
+            if self.connections.open.get().unsigned_abs() >= self.limit {
+                self.connections.refused.inc();
+                // A new socket has room for one line, so this neither waits nor needs a task.
+                let _ = rustix::io::write(&stream, self.refusal.as_bytes());
+                continue;
+            }
+            // It fails only if the client has gone, which the session finds out for itself.
+            let _ = stream.set_nodelay(true);
+            self.connections.accepted.inc();
+            let open = self.connections.open.clone();
+            open.inc();
+            // Boxed, or the task would hold room for the session twice over.
+            let session = Box::pin(session(stream, client));
+            tokio::spawn(async move {
+                session.await;
+                open.dec();
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    async fn greeting(address: SocketAddr) -> (TcpStream, [u8; 4]) {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let mut word = [0; 4];
+        stream.read_exact(&mut word).await.unwrap();
+        (stream, word)
+    }
+
+    #[tokio::test]
+    async fn a_client_over_the_limit_is_told_so_until_another_leaves() {
+        let listener = bind(([127, 0, 0, 1], 0).into(), "tests").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let connections = Connections::default();
+        let door = Door {
+            listener,
+            limit: 1,
+            refusal: "busy",
+            connections: connections.clone(),
+        };
+        tokio::spawn(door.serve(|mut stream, _| async move {
+            stream.write_all(b"open").await?;
+            stream.read_u8().await
+        }));
+        let (first, word) = greeting(address).await;
+        assert_eq!(&word, b"open");
+        assert_eq!(&greeting(address).await.1, b"busy");
+        drop(first);
+        let left = async {
+            while connections.open.get() > 0 {
+                tokio::task::yield_now().await;
+            }
+        };
+        (tokio::time::timeout(Duration::from_secs(60), left).await).unwrap();
+        assert_eq!(&greeting(address).await.1, b"open");
+    }
+}

@@ -1,0 +1,136 @@
+//! `candor node`: joins the disk, the host, the protocols and the admin API into one process.
+
+mod data_folder;
+mod doors;
+mod listener;
+
+use std::convert::Infallible;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use candor_cluster::{Coordinator, CoordinatorError};
+use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
+use candor_host::{Host, HostSettings};
+use candor_mail::{Refusal, Reply, Request};
+use candor_protocol::MailService;
+
+use crate::config::Config;
+use crate::process::{self, StopSignals};
+use data_folder::Owner;
+use doors::Doors;
+
+pub use listener::{Connections, bind};
+
+const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
+const LAYOUT_RETRY: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct HostService(pub Host);
+
+impl MailService for HostService {
+    fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send {
+        self.0.call(request)
+    }
+}
+
+pub async fn run(file: &Path) -> anyhow::Result<()> {
+    process::log_to_stderr("info");
+    let mut signals = StopSignals::catch()?;
+    let config = Config::load(file)?;
+    if std::fs::metadata(file).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
+        tracing::warn!(file = %file.display(), "others may read the secrets; chmod it to 0600");
+    }
+    tokio::select! {
+        () = signals.received() => {
+            tracing::info!("stopping on a signal");
+            Ok(())
+        }
+        failure = serve(config) => failure.map(|never| match never {}),
+    }
+}
+
+async fn serve(config: Config) -> anyhow::Result<Infallible> {
+    let open_files = process::raise_open_file_limit();
+    let owner = Owner {
+        cluster_id: config.cluster.keys.cluster_id,
+        node: config.node,
+    };
+    let folder = config.data_dir.clone();
+    // On a thread, so that a hung disk does not keep a signal from being heard.
+    let lock = tokio::task::spawn_blocking(move || data_folder::claim(&folder, owner)).await??;
+    // Disk threads may write until the process has ended, so only its end may release the folder.
+    std::mem::forget(lock);
+    let disk = open_disk(&config)?;
+    let peer_listener = bind(config.listen.peer, "peers").await?;
+    let doors = Doors::bind(&config, open_files).await?;
+
+    let layout = config.cluster.layout();
+    let coordinator = Coordinator::new(config.cluster.coordinator_address(), layout.clone())?;
+    let mut mismatch = Box::pin(find_mismatch(coordinator.clone()));
+    // A wrong layout is best caught before any copy opens, but a coordinator that is down must not
+    // keep a node from passing requests on.
+    let early = tokio::time::timeout(LAYOUT_PATIENCE, &mut mismatch).await;
+    if let Ok(Some(error)) = early {
+        return Err(error.into());
+    }
+
+    let members = config.cluster.members.iter();
+    let settings = HostSettings {
+        me: config.node,
+        layout,
+        peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),
+        secret: config.cluster.secret(),
+        cache_bytes: config.cache_bytes(),
+    };
+    let host = Host::start(settings, disk, peer_listener, coordinator.clone());
+    doors.open(&config, HostService(host.clone()), coordinator)?;
+    tracing::info!(
+        node = %config.node,
+        version = env!("CARGO_PKG_VERSION"),
+        data_dir = %config.data_dir.display(),
+        imap = %config.listen.imap,
+        lmtp = %config.listen.lmtp,
+        admin = %config.listen.admin,
+        "started"
+    );
+    tokio::select! {
+        reason = host.fatal() => bail!(reason),
+        Some(error) = mismatch, if early.is_err() => Err(error.into()),
+    }
+}
+
+fn open_disk(config: &Config) -> anyhow::Result<Arc<dyn Disk>> {
+    let folder = &config.data_dir;
+    let disk =
+        FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
+    if !config.faulty_disks {
+        return Ok(Arc::new(disk));
+    }
+    let seed = u64::from_le_bytes(process::random_bytes());
+    tracing::warn!(
+        seed,
+        "the fault injector is in place; this is for tests only"
+    );
+    let options = FaultOptions::server(seed, std::env::temp_dir());
+    Ok(Arc::new(FaultyDisk::new(disk, options)))
+}
+
+/// Asks until the coordinator has said whether it has the same layout.
+async fn find_mismatch(coordinator: Coordinator) -> Option<CoordinatorError> {
+    let mut has_warned = false;
+    loop {
+        match coordinator.check_layout().await {
+            Ok(()) => return None,
+            Err(error @ CoordinatorError::LayoutMismatch { .. }) => return Some(error),
+            Err(_) if has_warned => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot check the layout yet; starting anyway");
+                has_warned = true;
+            }
+        }
+        tokio::time::sleep(LAYOUT_RETRY).await;
+    }
+}
