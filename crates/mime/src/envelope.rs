@@ -54,6 +54,13 @@ impl EnvelopeFields {
         })
     }
 
+    pub fn is_list(name: &[u8]) -> bool {
+        matches!(
+            name,
+            b"from" | b"sender" | b"reply-to" | b"to" | b"cc" | b"bcc"
+        )
+    }
+
     pub fn parse(self) -> Envelope {
         let list = |value: Option<Vec<u8>>| address::parse_list(&value.unwrap_or_default());
         Envelope {

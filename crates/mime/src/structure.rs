@@ -61,6 +61,8 @@ impl Structure {
                 Inside::Parts(parts) => parts.get(index)?,
                 // A message that is not a multipart is its own part 1.
                 _ if is_root && index == 0 => part,
+                // Some mail apps ask for a plain part's part 1, and mean the part.
+                Inside::Nothing if index == 0 && level + 1 == numbers.len() => part,
                 _ => return None,
             };
         }

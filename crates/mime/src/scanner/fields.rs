@@ -26,11 +26,14 @@ impl Fields {
             return;
         };
         self.name.extend(name.iter().map(u8::to_ascii_lowercase));
-        // Of a repeated field, the envelope has the last and the content the first.
+        // Of a repeated field, address lists are joined. Otherwise the envelope has the last one,
+        // and the content the first.
+        let is_list = EnvelopeFields::is_list(&self.name);
         match (
             self.envelope.slot(&self.name),
             self.content.slot(&self.name),
         ) {
+            (Some(Some(_)), _) if is_list => self.extend(b","),
             (Some(slot), _) | (_, Some(slot @ None)) => *slot = Some(Vec::new()),
             _ => return self.name.clear(),
         }

@@ -47,7 +47,7 @@ pub(super) struct Outline {
     boundaries: Vec<Boundary>,
     /// Present while the innermost part's header is being read.
     header: Option<Fields>,
-    /// The end of the last boundary or header. A boundary can't claim a line ending before it.
+    /// The end of the last boundary's line. The next boundary can't claim that line's ending.
     settled: Position,
     /// What is left of [`MAX_ENCODED_BYTES`].
     room: usize,
@@ -139,7 +139,6 @@ impl Outline {
         let Some((content, envelope)) = self.header.take().map(Fields::finish) else {
             return;
         };
-        self.settled = end;
         let mut open = self.open.pop().expect("a header belongs to a part");
         let parent = self.open.last().map(|parent| &parent.part.content);
         let mut content = content.parse(parent.is_some_and(|it| it.is("multipart", "digest")));
@@ -150,7 +149,7 @@ impl Outline {
 
         let depth = self.open.len() + 1;
         let may_look_inside = depth < MAX_DEPTH && self.room >= 2 * ROOM_FOR_A_PART;
-        if (boundary.is_some() || is_message) && !may_look_inside {
+        if (content.is_type("multipart") || is_message) && !may_look_inside {
             (boundary, is_message) = (None, false);
             content = Content::of(b"application", b"octet-stream");
         }
@@ -163,12 +162,13 @@ impl Outline {
         }
         self.room -= encoded_bytes(&content);
 
+        if content.is_type("multipart") {
+            open.part.inside = Inside::Parts(Vec::new());
+        }
         open.part.content = content;
-        open.part.header.end = end.offset;
         open.part.body.start = end.offset;
         open.lines_before_body = end.lines;
         if let Some(text) = boundary {
-            open.part.inside = Inside::Parts(Vec::new());
             self.boundaries.push(Boundary { text, depth });
         }
         self.open.push(open);
@@ -202,8 +202,11 @@ impl Outline {
 
     fn end_part(&mut self, end: Position) -> (Part, Option<Envelope>) {
         let mut open = self.open.pop().expect("a part is open");
-        open.part.body.end = end.offset;
-        open.part.lines = end.lines - open.lines_before_body;
+        // What seemed to be the empty line after a header may have been the start of a boundary.
+        let body_start = open.part.body.start.min(end.offset);
+        open.part.header = open.part.header.start.min(body_start)..body_start;
+        open.part.body = body_start..end.offset;
+        open.part.lines = end.lines.saturating_sub(open.lines_before_body);
         if let Inside::Parts(parts) = &mut open.part.inside
             && parts.is_empty()
         {

@@ -1,0 +1,12 @@
+mod dovecot;
+mod limits;
+mod properties;
+mod text;
+
+use candor_mime::{Scanner, Structure};
+
+fn scan(message: impl AsRef<[u8]>) -> Structure {
+    let mut scanner = Scanner::new();
+    scanner.feed(message.as_ref());
+    scanner.finish()
+}

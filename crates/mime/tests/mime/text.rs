@@ -1,0 +1,68 @@
+use candor_mime::*;
+
+use crate::scan;
+
+#[test]
+fn fields_keep_their_bytes_and_unfold_their_values() {
+    let header = b"A : one\r\n\ttwo\r\nodd\nb:\r\n\r\nC: in the body\r\n";
+    let found: Vec<_> = fields(header).collect();
+    let raw: Vec<_> = found.iter().map(|field| field.raw).collect();
+    assert_eq!(raw, [&b"A : one\r\n\ttwo\r\n"[..], b"odd\n", b"b:\r\n"]);
+    assert!(found[0].is("a") && !found[1].is("") && found[2].is("B"));
+    assert_eq!(*found[0].value(), *b"one\ttwo");
+    assert_eq!(*found[2].value(), *b"");
+}
+
+#[test]
+fn bare_line_feeds_end_lines_too() {
+    let message =
+        "Content-Type: multipart/mixed; boundary=--=_b\n\n----=_b\n\none\ntwo\n----=_b--\n";
+    let body = scan(message).section(&[1], Section::Whole).unwrap();
+    assert_eq!(&message[body.start as usize..body.end as usize], "one\ntwo");
+}
+
+#[test]
+fn encoded_words_are_decoded_and_joined() {
+    for (value, text) in [
+        ("a =?utf-8?q?J=C3=B6?= =?ISO-8859-1?B?5A==?= b", "a Jöä b"),
+        ("(=?utf-8?q?a_b?=)", "(a b)"),
+        ("=?broken =? ü", "=?broken =? ü"),
+    ] {
+        assert_eq!(decode_header(value.as_bytes()), text);
+    }
+}
+
+#[test]
+fn bodies_are_decoded_even_around_flaws() {
+    for (charset, encoding, body, text) in [
+        ("latin1", "Quoted-Printable", "gr=FC=\r\nn", "grün"),
+        ("latin1", "quoted-printable", "a=ZZ\n=FC", "a=ZZ\nü"),
+        ("shift_jis", "base64", "k/qW\r\new==", "日本"),
+        ("utf-8", "base64", "YWJj\r\n-- footer", "abc-- footer"),
+        ("us-ascii", "7bit", "grün", "grün"),
+    ] {
+        let header = format!(
+            "Content-Type: text/plain; charset={charset}\nContent-Transfer-Encoding: {encoding}"
+        );
+        let content = scan(header).root.content;
+        assert_eq!(decode_body(&content, body.as_bytes()), text);
+    }
+}
+
+#[test]
+fn dates_keep_their_zones() {
+    for (value, unix_seconds, zone_minutes) in [
+        ("Wed, 17 Jul 1996 02:23:25 -0700 (PDT)", 837_595_405, -420),
+        ("17 Jul 96 14:53 +0530", 837_595_380, 330),
+        ("Wed, 17 Jul 1996 09:23:25 GMT", 837_595_405, 0),
+        ("Wed, 17 Jul 1996 09:23:25", 837_595_405, 0),
+        (&format_date(837_595_405), 837_595_405, 0),
+    ] {
+        let date = Date {
+            unix_seconds,
+            zone_minutes,
+        };
+        assert_eq!(parse_date(value.as_bytes()), Some(date), "{value}");
+    }
+    assert_eq!(parse_date(b"yesterday"), None);
+}

@@ -1,0 +1,5 @@
+//! Taking mail in: the intake, and LMTP on top of it. Time is simulated.
+
+mod intake;
+mod lmtp;
+mod service;
