@@ -41,7 +41,10 @@ impl Role {
         if let (Self::Candidate(_) | Self::Active(_), Some(epoch)) = (&self, self.epoch()) {
             cx.notice(Notice::SteppedDown { epoch, reason });
         }
-        cx.coordinator.withdraw();
+        // A leader may step down because it has seen this copy's claim, before this copy has.
+        if !matches!((&self, &next), (Self::Passive(_), Self::Leaderless(_))) {
+            cx.coordinator.withdraw();
+        }
         cx.store.follow();
         // A passive may be the next active, and then has to supply the third copy.
         cx.store
