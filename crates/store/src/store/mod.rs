@@ -177,7 +177,15 @@ impl Store {
                 // What an unreadable block held is lost already. Writing it makes it usable again.
                 let bytes = match result {
                     Ok(Outcome::Read { mut pieces, .. }) => pieces.swap_remove(0),
-                    _ => Buffer::zeroed(BLOCK_BYTES),
+                    Ok(other) => unreachable!("a read ended in {other:?}"),
+                    Err(error) => {
+                        self.out.push(Event::Finding(Finding {
+                            file: error.file,
+                            offset: block.0 % self.config.log_bytes,
+                            damage: Damage::Unreadable(error.cause),
+                        }));
+                        Buffer::zeroed(BLOCK_BYTES)
+                    }
                 };
                 self.log.block_read(block, bytes);
             }
