@@ -4,7 +4,6 @@
 //! they were written. The ledger must account for every difference, and the report must list it.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use candor_disk::{BLOCK_BYTES, Disk, FaultRates, FileId, FileKind};
 use candor_store::{CheckReport, PAGE_BYTES, PageId, Record};
@@ -23,11 +22,7 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 struct Stopped;
 
 /// Where a finding must lie.
-#[derive(Debug)]
-struct Place {
-    file: FileId,
-    offsets: Range<u64>,
-}
+type Place = (FileId, u64);
 
 impl World {
     pub fn audit(&mut self) {
@@ -143,12 +138,9 @@ impl World {
         let findings = report.findings.iter().map(|f| (f.file, f.offset));
         let (in_log, others): (Vec<_>, Vec<_>) =
             findings.partition(|(file, _)| file.kind == FileKind::Log);
-        let expected: Vec<_> = map.iter().chain(&root).collect();
-        let is_at = |((file, offset), place): (&(FileId, u64), &&Place)| {
-            *file == place.file && place.offsets.contains(offset)
-        };
+        let expected: Vec<_> = map.into_iter().chain(root).collect();
         assert!(
-            others.len() == expected.len() && others.iter().zip(&expected).all(is_at),
+            others == expected,
             "missed damage or false alarm: {others:?} found, and {expected:?} wrong"
         );
         // A hole hides the records after it, up to the next boundary that the root lists.
@@ -202,16 +194,6 @@ impl World {
         damage.iter().map(|damage| damage.offset).collect()
     }
 
-    fn suspect_blocks(&self, file: FileId) -> BTreeSet<u64> {
-        let built_on = self
-            .device
-            .built_on
-            .range((file.kind, 0)..=(file.kind, u64::MAX));
-        let mut blocks = self.damaged_blocks(file);
-        blocks.extend(built_on.map(|&(_, offset)| offset));
-        blocks
-    }
-
     /// The pages that differ from the witness's. Each is in the ledger, or else pending.
     fn wrong_pages(&mut self) -> BTreeSet<PageId> {
         let file = self.file(FileKind::Pages);
@@ -235,27 +217,29 @@ impl World {
         // The ledger compares with an honest disk given the same writes. Where writes were undone,
         // that disk can be the wrong one: torn by a power cut, say, where this one came out whole.
         for page in damaged.difference(&wrong) {
-            let is_lucky = self.evidence.ever_undone.contains(page);
+            let is_lucky = self.evidence.undone.contains(page);
             assert!(is_lucky, "the ledger has the sound page {page}");
         }
         wrong
     }
 
     /// Where the retained records lie that the ring does not hold, oldest first.
-    fn wrong_records(&self) -> Vec<(FileId, u64)> {
+    fn wrong_records(&self) -> Vec<Place> {
         let (file, size) = (self.file(FileKind::Log), self.swarm.config.log_bytes);
         let ring = format::read(&self.device.disk, file, 0, size as usize);
-        let damaged = self.suspect_blocks(file);
+        let damaged = self.damaged_blocks(file);
         let is_wrong = |record: &&Record| {
             let (mut offset, mut rest) = (record.position().0 % size, &record.bytes()[..]);
             let mut is_wrong = false;
             while !rest.is_empty() {
                 let block = offset - offset % BLOCK;
+                let position = record.end().position.0 - rest.len() as u64;
+                let is_built_on = (self.evidence.log_built_on).contains(&(position / BLOCK));
                 let piece;
                 (piece, rest) = rest.split_at(rest.len().min((block + BLOCK - offset) as usize));
                 if !ring[offset as usize..].starts_with(piece) {
                     assert!(
-                        damaged.contains(&block),
+                        damaged.contains(&block) || is_built_on,
                         "lost data: the store itself spoiled retained {record:?} at {offset}"
                     );
                     is_wrong = true;
@@ -282,20 +266,20 @@ impl World {
             );
             let next = offset + meant.len() as u64;
             if meant[..length] != found[..length] {
-                let is_explained = self
-                    .suspect_blocks(file)
-                    .range(offset..next)
-                    .next()
-                    .is_some();
+                let mut built_on =
+                    (self.device.map_built_on).range((file.kind, offset)..(file.kind, next));
+                let is_explained = built_on.next().is_some()
+                    || self
+                        .damaged_blocks(file)
+                        .range(offset..next)
+                        .next()
+                        .is_some();
                 assert!(
                     is_explained,
                     "lost data: the store itself spoiled {file} at {offset}"
                 );
-                // A whole frame that a crash left over shows only where the hash chain breaks.
-                let is_whole =
-                    format::is_whole(&format::read(disk, file, offset, (end - offset) as usize));
-                let offsets = offset..if is_whole { end } else { offset + 1 };
-                return Some(Place { file, offsets });
+                let rest = format::read(disk, file, offset, (end - offset) as usize);
+                return Some((file, offset + format::chain_break(&meant, &rest) as u64));
             }
             offset = next;
         }

@@ -1,6 +1,6 @@
 //! Crashes, and starting again.
 
-use candor_disk::{CutWrite, FileKind, SECTOR_BYTES};
+use candor_disk::{CutWrite, Disk, FileKind, SECTOR_BYTES};
 use candor_store::{Event, OpenMode, PAGE_BYTES, PageCache, Position, Step, Store, StoreError};
 use rand::RngExt;
 
@@ -52,7 +52,7 @@ impl World {
         for write in writes.iter().filter(|w| w.file.kind == FileKind::Pages) {
             let end = write.offset + (write.survived.len() * SECTOR_BYTES) as u64;
             for offset in (write.offset..end).step_by(PAGE_BYTES) {
-                self.evidence.ever_undone.insert(page_at(offset));
+                self.evidence.undone.insert(page_at(offset));
                 let disk = self.device.disk.inner();
                 match format::is_torn(&format::read(disk, write.file, offset, PAGE_BYTES)) {
                     true => self.evidence.torn.insert(page_at(offset)),
@@ -104,7 +104,7 @@ impl World {
         self.cache = PageCache::new(self.swarm.cache_bytes);
         self.subject = self.open(mode);
         self.jobs.clear();
-        (self.evidence.ever_undone).append(&mut self.device.undone_pages);
+        (self.evidence.undone).extend(std::mem::take(&mut self.device.undone_pages).keys());
         self.evidence.reported.clear();
         self.repairs.held_back.clear();
         (self.last_checkpoint, self.sync_has_failed) = (0, false);
@@ -139,7 +139,7 @@ impl World {
             let is_explained = self.device.explains(FileKind::Log);
             assert!(is_explained, "lost data: the applied log {lost:?}");
             (self.evidence.beyond_lost_tail).extend(self.history.pages_changed(lost));
-            (self.evidence.ever_undone).extend(&self.evidence.beyond_lost_tail);
+            (self.evidence.undone).extend(&self.evidence.beyond_lost_tail);
             self.totals.hit(Path::LogTailLost);
         }
     }
@@ -150,6 +150,9 @@ impl World {
                 Some(Ok(store)) => {
                     self.totals
                         .add(Path::Salvaged, usize::from(mode == OpenMode::Salvage));
+                    let pages = self.swarm.config.file(FileKind::Pages);
+                    let length = self.device.disk.length(pages).expect("lengths do not fail");
+                    self.evidence.salvaged_with_pages |= mode == OpenMode::Salvage && length > 0;
                     return store;
                 }
                 None | Some(Err(StoreError::Disk(_))) => continue,

@@ -1,12 +1,12 @@
 //! The subject's disk and the queues around it. A request is executed at one step and delivered at
 //! another, each in any order. The device also watches what goes by.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, Disk, DiskError, FaultOptions, FaultyDisk, FileId, FileKind};
-use candor_disk::{MemoryDisk, Outcome, Request};
+use candor_disk::{Buffer, MemoryDisk, Outcome, Request};
 use candor_store::{IoId, PAGE_BYTES, PageId};
 use rand::RngExt;
 
@@ -18,6 +18,9 @@ pub(super) struct Executed {
     pub result: Result<Outcome, DiskError>,
     /// The offsets of the blocks that a read got wrong or did not get.
     pub bad_blocks: Vec<u64>,
+    /// The pages that a read found changed back by a failed sync. An honest disk does that too,
+    /// and the read can end before the store hears of the failure.
+    pub reverted: Vec<PageId>,
 }
 
 pub(super) struct Device {
@@ -32,13 +35,16 @@ pub(super) struct Device {
     pub root_offset: u64,
     /// The files that ever gave a reader wrong bytes or none, or were damaged at a crash.
     pub harmed: BTreeSet<FileKind>,
-    /// Bad log and map blocks that the store read in order to add to them. It has built on what
-    /// it read, so they can be wrong later on although the ledger no longer lists them.
-    pub built_on: BTreeSet<(FileKind, u64)>,
-    unsynced_pages: BTreeSet<PageId>,
-    /// The pages whose writes a failed sync took with it. A read can see that before the store
-    /// hears of the failure.
-    pub undone_pages: BTreeSet<PageId>,
+    /// Bad map blocks that the store loaded, and has not written since. It has built on what it
+    /// read, so they can be wrong later on although the ledger no longer lists them.
+    pub map_built_on: BTreeSet<(FileKind, u64)>,
+    unsynced_pages: BTreeMap<PageId, Arc<Buffer>>,
+    /// The page writes that a failed sync may have taken with it.
+    pub undone_pages: BTreeMap<PageId, Arc<Buffer>>,
+    /// Pages with a refused write since the world last took note.
+    pub refused_pages: Vec<PageId>,
+    /// The pages that have been written and then synced, since the world last took note.
+    pub synced_pages: Vec<PageId>,
 }
 
 pub(super) fn page_at(offset: u64) -> PageId {
@@ -73,9 +79,11 @@ impl Device {
             map_end: None,
             root_offset: 0,
             harmed: BTreeSet::new(),
-            built_on: BTreeSet::new(),
-            unsynced_pages: BTreeSet::new(),
-            undone_pages: BTreeSet::new(),
+            map_built_on: BTreeSet::new(),
+            unsynced_pages: BTreeMap::new(),
+            undone_pages: BTreeMap::new(),
+            refused_pages: Vec::new(),
+            synced_pages: Vec::new(),
         }
     }
 
@@ -138,32 +146,53 @@ impl Device {
             (Request::Write { data, .. }, FileKind::MapA | FileKind::MapB | FileKind::Root) => {
                 let noted = self.intended.write(file, bytes.start, data);
                 noted.expect("memory does not fail");
+                (self.map_built_on).retain(|(kind, at)| *kind != file.kind || !bytes.contains(at));
                 match file.kind {
                     FileKind::Root => self.root_offset = bytes.start,
                     _ => self.map_end = Some((file, bytes.end)),
                 }
             }
+            (Request::Write { data, .. }, FileKind::Pages) if result.is_ok() => {
+                (self.unsynced_pages).extend(pages_of(&request).zip(data.iter().cloned()))
+            }
+            // Part of a refused write may have landed.
             (Request::Write { .. }, FileKind::Pages) => {
-                self.unsynced_pages.extend(pages_of(&request))
+                self.refused_pages.extend(pages_of(&request))
             }
             (Request::Sync { .. }, FileKind::Pages) => {
-                let pages = std::mem::take(&mut self.unsynced_pages);
-                self.undone_pages
-                    .extend(pages.iter().filter(|_| result.is_err()));
+                let mut pages = std::mem::take(&mut self.unsynced_pages);
+                match result {
+                    Ok(_) => self.synced_pages.extend(pages.keys()),
+                    Err(_) => self.undone_pages.append(&mut pages),
+                }
             }
             _ => {}
         }
         if !bad_blocks.is_empty() {
             self.harmed.insert(file.kind);
-            if file.kind == FileKind::Log && bytes.end - bytes.start == BLOCK_BYTES as u64 {
-                self.built_on.insert((file.kind, bytes.start));
-            }
         }
         Executed {
+            reverted: self.reverted_pages(&request, &result),
             request,
             result,
             bad_blocks,
         }
+    }
+
+    fn reverted_pages(
+        &self,
+        request: &Request,
+        result: &Result<Outcome, DiskError>,
+    ) -> Vec<PageId> {
+        let (FileKind::Pages, Ok(Outcome::Read { pieces, .. })) = (request.file().kind, result)
+        else {
+            return Vec::new();
+        };
+        let is_reverted = |(page, found): &(PageId, &Buffer)| {
+            (self.undone_pages.get(page)).is_some_and(|written| written[..] != found[..])
+        };
+        let reverted = pages_of(request).zip(pieces).filter(is_reverted);
+        reverted.map(|(page, _)| page).collect()
     }
 
     /// A recovering store adds to the map that it loads, whatever was written there later.
@@ -175,7 +204,7 @@ impl Device {
         if let (FileKind::MapA | FileKind::MapB, Ok(Outcome::Read { pieces, .. })) =
             (file.kind, &result)
         {
-            self.built_on
+            self.map_built_on
                 .extend(bad_blocks.iter().map(|&block| (file.kind, block)));
             let data: Vec<_> = pieces.iter().cloned().map(Arc::new).collect();
             let noted = self.intended.write(file, offset, &data);
@@ -188,6 +217,7 @@ impl Device {
     pub fn forget_requests(&mut self) {
         self.queued.clear();
         self.executed.clear();
+        self.unsynced_pages.clear();
     }
 
     pub fn note_damaged_files(&mut self) {

@@ -13,11 +13,18 @@ pub(super) struct Evidence {
     pub just_misread: BTreeSet<PageId>,
     /// Pages that the disk may hold at versions which a lost log tail had made.
     pub beyond_lost_tail: BTreeSet<PageId>,
-    /// Pages with a write that a lost tail, a power cut or a failed sync has ever put in doubt.
-    pub ever_undone: BTreeSet<PageId>,
+    /// Pages with a write that a lost tail, a power cut or a failed sync has put in doubt,
+    /// until they are written and synced again.
+    pub undone: BTreeSet<PageId>,
     /// Undone pages that passed their check while the ledger listed them. A late write can then
     /// spoil one just as an honest disk would have, which takes it off the ledger.
     pub right_by_luck: BTreeSet<PageId>,
+    /// The blocks, counted from the log's start and not round the ring, that the log writer read
+    /// wrong in order to add to them, or said that it could not read. It writes back what it has,
+    /// which takes them off the ledger.
+    pub log_built_on: BTreeSet<u64>,
+    /// The copy was once salvaged with bytes in its page file.
+    pub salvaged_with_pages: bool,
     /// Pages that the store may have been unable to keep up to date: faulty or seeded ones.
     pub outdated: BTreeSet<PageId>,
     /// The pages that the running store has reported, and not repaired.
@@ -37,6 +44,17 @@ impl Evidence {
         if !store.is_seeding() {
             self.promised = store.durable();
             self.ever_applied = self.ever_applied.max(store.applied().position);
+        }
+    }
+
+    /// A synced write makes the ledger's honest disk right again, and so ends a page's excuses.
+    pub fn note_writes(&mut self, device: &mut Device) {
+        self.undone.extend(device.refused_pages.drain(..));
+        for page in device.synced_pages.drain(..) {
+            if !self.beyond_lost_tail.contains(&page) {
+                self.undone.remove(&page);
+                self.right_by_luck.remove(&page);
+            }
         }
     }
 

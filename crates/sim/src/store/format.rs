@@ -9,6 +9,10 @@ use twox_hash::XxHash3_128;
 const CHECKSUM: Range<usize> = 0..16;
 const IDENTITY: Range<usize> = 24..40;
 const LENGTH: Range<usize> = 40..44;
+/// Kind, format and identity.
+const LABEL: Range<usize> = 16..40;
+/// In a map frame: the checksum of the frame before it.
+const PREVIOUS: Range<usize> = 44..60;
 
 /// The length of the thing that starts here, without its padding.
 pub(super) fn length(bytes: &[u8]) -> usize {
@@ -20,9 +24,26 @@ fn checksum(bytes: &[u8]) -> [u8; 16] {
 }
 
 /// Whether something with a good checksum starts here.
-pub(super) fn is_whole(bytes: &[u8]) -> bool {
+fn is_whole(bytes: &[u8]) -> bool {
     let whole = bytes.get(..length(bytes).max(LENGTH.end));
     whole.is_some_and(|whole| whole[CHECKSUM] == checksum(whole))
+}
+
+/// Where a reader must notice that `found`, the rest of a map file, does not start with the frame
+/// `meant`. That is at once, unless it starts with another continuation of the same hash chain,
+/// which a crash left over. Then it is where that chain breaks, or at its last frame.
+pub(super) fn chain_break(meant: &[u8], found: &[u8]) -> usize {
+    let (mut offset, mut previous) = (0, &meant[PREVIOUS]);
+    loop {
+        let frame = &found[offset..];
+        let continues =
+            is_whole(frame) && frame[LABEL] == meant[LABEL] && frame[PREVIOUS] == *previous;
+        let next = offset + length(frame).next_multiple_of(BLOCK_BYTES);
+        if !continues || next >= found.len() {
+            return offset;
+        }
+        (offset, previous) = (next, &frame[CHECKSUM]);
+    }
 }
 
 pub(super) fn is_torn(page: &[u8]) -> bool {

@@ -1,6 +1,5 @@
 //! The rest of the cluster: who leads, what is committed, and how the subject catches up.
 
-use candor_disk::FileKind;
 use candor_store::{LogError, LogPoint, MapBuilder, OpenMode, Position, Record};
 use rand::RngExt;
 
@@ -126,7 +125,9 @@ impl World {
     /// A salvaged copy takes any bytes in its page file as a sign that something was committed,
     /// even if a misdirected write put them there.
     pub fn doubts_empty_log(&self) -> bool {
-        self.subject.known_commit() == Position::START + 1 && self.device.explains(FileKind::Root)
+        self.subject.known_commit() == Position::START + 1
+            && self.history.committed == Position::START
+            && self.evidence.salvaged_with_pages
     }
 
     fn lead_if_vacant(&mut self) {

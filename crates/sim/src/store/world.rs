@@ -1,10 +1,11 @@
 //! The state of a run, and the loop that picks what happens next.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_disk::{Disk, FileKind, MemoryDisk, Operation, Request};
-use candor_store::{CheckReport, Event, OpenMode, PageCache, Position};
+use candor_disk::{BLOCK_BYTES, Disk, FileKind, MemoryDisk, Operation, Request};
+use candor_store::{CheckReport, Damage, Event, OpenMode, PageCache, Position};
 use candor_store::{ReadId, Store};
 use rand::{RngExt, SeedableRng};
 use twox_hash::XxHash3_64;
@@ -138,6 +139,7 @@ impl World {
 
     /// Takes the subject's events, and checks what must hold at all times.
     pub fn poll(&mut self) {
+        self.evidence.note_writes(&mut self.device);
         let mut events = 0;
         while let Some(event) = self.subject.poll() {
             events += 1;
@@ -172,6 +174,11 @@ impl World {
             Event::Finding(finding) => {
                 let is_justified = self.device.explains(finding.file.kind);
                 assert!(is_justified, "false alarm: {finding}");
+                if finding.file.kind == FileKind::Log
+                    && matches!(finding.damage, Damage::Unreadable(_))
+                {
+                    self.note_bad_log_edge(finding.offset);
+                }
             }
             Event::LogRead(ReadId(from), Ok(records)) => {
                 let truth = self.history.records(Position(from)..Position(u64::MAX));
@@ -240,6 +247,7 @@ impl World {
             request,
             result,
             bad_blocks,
+            reverted,
         } = executed;
         match result.as_ref().map_err(|error| error.operation) {
             Err(Operation::Sync) => self.sync_has_failed = true,
@@ -248,9 +256,15 @@ impl World {
         }
         let reads_pages =
             request.file().kind == FileKind::Pages && matches!(request, Request::Read { .. });
+        let misread: BTreeSet<_> = bad_blocks.iter().copied().map(page_at).collect();
         if reads_pages {
-            self.evidence.just_misread = bad_blocks.into_iter().map(page_at).collect();
-            (self.evidence.just_misread).extend(&self.device.undone_pages);
+            self.evidence.just_misread = misread.iter().copied().chain(reverted).collect();
+        }
+        // A block that could not be read at all is excused only if the store reports it.
+        if let (FileKind::Log, &[offset], Ok(_)) = (request.file().kind, &bad_blocks[..], &result)
+            && bytes_of(&request).end - bytes_of(&request).start == BLOCK_BYTES as u64
+        {
+            self.note_bad_log_edge(offset);
         }
         let succeeded = result.is_ok();
         self.subject.complete(id, result);
@@ -260,16 +274,25 @@ impl World {
             has_failed, self.sync_has_failed,
             "a failed sync was ignored"
         );
-        let misread = std::mem::take(&mut self.evidence.just_misread);
+        self.evidence.just_misread.clear();
         for page in pages_of(&request).filter(|_| reads_pages && succeeded && !has_failed) {
             let passed = misread.contains(&page) && !self.evidence.reported.contains(&page);
-            if passed && self.evidence.ever_undone.contains(&page) {
+            if passed && self.evidence.undone.contains(&page) {
                 self.evidence.right_by_luck.insert(page);
             }
             if self.evidence.torn.remove(&page) && !misread.contains(&page) {
                 self.totals.hit(Path::TornPageRedone);
             }
         }
+    }
+
+    /// Only a block that the log writer has yet to write can be an edge of its next write.
+    fn note_bad_log_edge(&mut self, offset: u64) {
+        let (block, ring) = (BLOCK_BYTES as u64, self.swarm.config.log_bytes);
+        let mut unwritten =
+            self.subject.durable().0 / block..=self.subject.end().position.0 / block;
+        (self.evidence.log_built_on)
+            .extend(unwritten.find(|number| number * block % ring == offset));
     }
 
     fn read_log(&mut self) {
