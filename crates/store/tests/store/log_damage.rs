@@ -263,3 +263,13 @@ fn a_page_from_beyond_the_log_stops_the_copy_from_leading_even_after_a_restart()
     node.feed(&node.history.clone());
     node.open_epoch(2);
 }
+
+#[test]
+fn a_salvaged_copy_without_pages_claims_no_commit() {
+    let mut node = Node::follower();
+    node.faulty().flip_bit_at(file(FileKind::Root), 0).unwrap();
+    assert!(node.reopen(OpenMode::Existing).is_err());
+    node.reopen(OpenMode::Salvage).unwrap();
+    assert_eq!(node.known_commit(), Position::START);
+    node.open_epoch(1);
+}
