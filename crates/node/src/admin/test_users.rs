@@ -1,6 +1,6 @@
 //! Very many accounts with one password, for tests and benchmarks.
 //!
-//! They share a salt, which real accounts must not. That is what makes it take seconds, not an hour.
+//! They share a salt, which real accounts must not. So they take seconds to make, not an hour.
 
 use std::collections::BTreeMap;
 

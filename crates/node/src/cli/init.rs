@@ -22,10 +22,12 @@ const DATABASES_PER_HOST: usize = 4;
 #[command(after_help = "Example:\n  candor init mail1 mail2 mail3 --etcd http://etcd1:2379")]
 pub struct Options {
     /// Three or more hosts. IMAP, LMTP, admin and peers get four ports, from PORT (11000) up
-    #[arg(required = true, value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = parse_host)]
+    #[arg(required = true, value_name = "HOST[:PORT]")]
+    #[arg(value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<Host>,
     /// The client URLs of etcd
-    #[arg(long, required = true, value_name = "URL,..", value_delimiter = ',', value_parser = check_etcd_url)]
+    #[arg(long, required = true, value_name = "URL,..")]
+    #[arg(value_delimiter = ',', value_parser = check_etcd_url)]
     etcd: Vec<String>,
     /// How many databases to spread the accounts over. It cannot change later [default: 4 a host]
     #[arg(long)]

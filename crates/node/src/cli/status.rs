@@ -23,7 +23,7 @@ pub fn render(status: &ClusterStatus) -> String {
         .collect();
     let coordinator = match status.coordinator_reachable {
         true => "up",
-        false => "DOWN (mail flows, but nothing can fail over)",
+        false => "DOWN (online databases carry on, but nothing can fail over)",
     };
     let mut table = Table::new();
     table.load_preset(comfy_table::presets::NOTHING);

@@ -54,7 +54,8 @@ pub struct Options {
     #[arg(long, value_name = "PW", default_value = "candor")]
     password: String,
     /// Each node's whole page cache
-    #[arg(long, value_name = "M", default_value_t = 256, value_parser = clap::value_parser!(u64).range(1..=MAX_CACHE_MIB))]
+    #[arg(long, value_name = "M", default_value_t = 256)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_CACHE_MIB))]
     cache_mib: u64,
     /// Use etcd in place of the built-in coordinator
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = check_etcd_url)]
@@ -151,7 +152,7 @@ async fn await_health(client: &Client) {
 
 impl Options {
     fn user_addresses(&self) -> impl Iterator<Item = Address> + use<> {
-        // The demo users have names of their own, so a run without --users resets nobody's password.
+        // With names of their own, the demo users never reset a numbered user's password.
         let demo = if self.users.is_none() {
             &DEMO_USERS[..]
         } else {

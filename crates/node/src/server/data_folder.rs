@@ -1,7 +1,7 @@
 //! Keeps a node out of a data folder that is somebody else's.
 //!
 //! The owner file guards against an operator's slip. It lies on a disk that may lie, so only an
-//! intact one can refuse a node. Safety does not rest on it: every page and record names its cluster.
+//! intact one can refuse a node. Safety does not rest on it: the store checks identity too.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
