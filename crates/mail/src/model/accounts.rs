@@ -4,7 +4,7 @@ use candor_store::WritePages;
 
 use super::directory::{self, Listing};
 use super::mailbox::Mailbox;
-use super::stop::Misses;
+use super::misses::{Misses, unless_missed};
 use super::{Result, Stop, graveyard};
 use crate::{Account, Address, FolderId, MAX_NEW_ACCOUNTS};
 
@@ -23,10 +23,10 @@ pub(super) fn create(
         let why = format!("at most {MAX_NEW_ACCOUNTS} accounts can be created at once");
         return Err(Stop::over_limit(why));
     }
-    let mut misses = Misses::default();
+    let mut misses = Misses::new(pages);
     for (address, account) in new {
         check(account)?;
-        misses.allow(directory::find(pages, address))?;
+        unless_missed(directory::find(&mut misses, address))?;
     }
     misses.wait()?;
 

@@ -26,14 +26,23 @@ pub(super) fn record(
     folder: &mut FolderState,
     uids: &[u32],
 ) -> Result<()> {
-    let Some(&first) = uids.first() else {
+    let modseq = folder.highest_modseq;
+    if uids.is_empty() || modseq == folder.forgotten_expunge {
         return Ok(());
-    };
-    let runs = uids.chunk_by(|a, b| a + 1 == *b);
-    let runs: Runs = runs.map(|run| (run[0], run[run.len() - 1])).collect();
-    folder.last_expunge = folder.highest_modseq;
-    folder.expunged_runs += runs.len() as u64;
-    let key = History::Expunges.key(folder.id, folder.last_expunge, Uid(first));
+    }
+    // The steps of a long change share one record.
+    let key = History::Expunges.key(folder.id, modseq, Uid(0));
+    let mut runs: Runs = records::get(pages, tree, &key)?.unwrap_or_default();
+    for &uid in uids {
+        match runs.last_mut() {
+            Some((_, last)) if last.checked_add(1) == Some(uid) => *last = uid,
+            _ => {
+                runs.push((uid, uid));
+                folder.expunged_runs += 1;
+            }
+        }
+    }
+    folder.last_expunge = modseq;
     records::put(pages, tree, &key, &runs)?;
 
     while folder.expunged_runs > MAX_RUNS {

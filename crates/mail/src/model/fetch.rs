@@ -8,7 +8,7 @@ use super::keys::{self, History};
 use super::mailbox::{Entry, Mailbox};
 use super::marks::Mark;
 use super::meter::Meter;
-use super::stop::Misses;
+use super::misses::{Misses, unless_missed};
 use super::{Result, records, stored};
 use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Refusal, Uid, UidSet};
 
@@ -45,14 +45,15 @@ impl Mailbox<'_> {
     ) -> Result<Answer> {
         let folder = self.folder(pages, folder)?;
         let candidates = self.candidates(pages, &folder, uids, wanted.changed_since)?;
-        let (pages, mut misses) = (&mut Meter::new(pages), Misses::default());
+        let mut misses = Misses::new(pages);
+        let pages = &mut Meter::new(&mut misses);
         let (mut messages, mut bytes, mut next) = (Vec::new(), 0, None);
         for uid in candidates.iter().map(Uid) {
             if pages.is_spent() {
                 next = Some(uid);
                 break;
             }
-            let entry = misses.allow(self.entry(pages, folder.id, uid))?;
+            let entry = unless_missed(self.entry(pages, folder.id, uid))?;
             pages.charge(entry.as_ref().map_or(1, Entry::work));
             let Some(entry) = entry.filter(|entry| entry.modseq > wanted.changed_since) else {
                 continue;
@@ -64,7 +65,7 @@ impl Mailbox<'_> {
             }
             bytes += more;
             pages.charge(usize::from(more > 0));
-            messages.extend(self.message(pages, uid, entry, wanted, &mut misses)?);
+            messages.extend(self.message(pages, uid, entry, wanted)?);
         }
         misses.wait()?;
         Ok(Answer::Messages { messages, next })
@@ -116,21 +117,21 @@ impl Mailbox<'_> {
         Ok(present)
     }
 
+    /// `None` if a page was missed.
     fn message(
         &self,
         pages: &mut dyn ReadPages,
         uid: Uid,
         entry: Entry,
         wanted: Wanted,
-        misses: &mut Misses,
     ) -> Result<Option<Message>> {
         let tree = self.tree()?;
         let structure = match wanted.with_structure {
-            true => misses.allow(stored::structure(pages, tree, &entry))?,
+            true => unless_missed(stored::structure(pages, tree, &entry))?,
             false => Some(Bytes::new()),
         };
         let range = 0..wanted.content_bytes(&entry);
-        let content = misses.allow(stored::content(pages, tree, &entry, range))?;
+        let content = unless_missed(stored::content(pages, tree, &entry, range))?;
         Ok(structure.zip(content).map(|(structure, content)| Message {
             uid,
             modseq: entry.modseq,

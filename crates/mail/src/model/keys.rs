@@ -9,7 +9,7 @@
 //! 2, folder u32                      FolderState
 //! 3, folder u32, mark u8, chunk u32  the UIDs of one chunk that have the mark
 //! 4, folder u32                      keywords that have been used
-//! 5, folder u32, modseq u64, uid u32 runs of UIDs that were expunged
+//! 5, folder u32, modseq u64, 0 u32   runs of UIDs that were expunged
 //! 6, 0 or 1                          a long change's intent, and how far it has got
 //! 7, folder u32, modseq u64, uid u32 (empty) each message, by its last change
 //! 8, folder u32, uid u32             Entry

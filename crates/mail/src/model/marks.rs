@@ -104,7 +104,7 @@ impl Mailbox<'_> {
             let base = keys::parse_chunk(key)?.checked_mul(CHUNK_UIDS);
             let base = base.ok_or_else(malformed)?;
             if stored.len() == BITMAP_BYTES {
-                uids |= UidSet::from_lsb0_bytes(base, stored);
+                add_bitmap(&mut uids, base, stored);
                 continue;
             }
             for run in runs(stored) {
@@ -141,6 +141,18 @@ pub(super) fn flip(
         }
     }
     Ok(())
+}
+
+/// From exactly 4,096 bits, roaring 0.11 builds a set that it cannot compare or serialize rightly.
+/// Smaller parts avoid that, but are slower.
+fn add_bitmap(uids: &mut UidSet, base: u32, bitmap: &[u8]) {
+    let part_bytes = match bitmap.iter().map(|byte| byte.count_ones()).sum() {
+        4096_u32 => BITMAP_BYTES / 4,
+        _ => BITMAP_BYTES,
+    };
+    for (part, offset) in bitmap.chunks(part_bytes).zip((0..).step_by(part_bytes * 8)) {
+        *uids |= UidSet::from_lsb0_bytes(base + offset, part);
+    }
 }
 
 fn malformed() -> Stop {

@@ -44,6 +44,12 @@ impl<'p, Pages: ?Sized> Meter<'p, Pages> {
             || self.written.len() >= MAX_WRITTEN_PAGES
     }
 
+    #[cfg(test)]
+    pub fn touched_and_written(&self) -> (usize, usize) {
+        let touched = self.touched.union(&self.written).count();
+        (touched, self.written.len())
+    }
+
     pub fn has_written(&self) -> bool {
         !self.written.is_empty()
     }

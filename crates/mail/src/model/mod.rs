@@ -19,11 +19,14 @@ mod long_change;
 mod mailbox;
 mod marks;
 mod meter;
+mod misses;
 mod news;
 mod receipts;
 mod records;
 mod stop;
 mod stored;
+#[cfg(test)]
+mod tests;
 mod uploads;
 
 use candor_store::{ReadPages, WritePages};

@@ -55,28 +55,6 @@ impl From<TreeError> for Stop {
     }
 }
 
-/// Lets independent reads go on past a page that is not in memory. All the pages that they miss
-/// are then loaded together, instead of one for each attempt of the job.
-#[derive(Default)]
-pub(super) struct Misses(bool);
-
-impl Misses {
-    pub fn allow<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
-        if let Err(Stop::Interrupted(Interrupt::Wait)) = result {
-            self.0 = true;
-            return Ok(None);
-        }
-        result.map(Some)
-    }
-
-    pub fn wait(self) -> Result<()> {
-        match self.0 {
-            true => Err(Interrupt::Wait.into()),
-            false => Ok(()),
-        }
-    }
-}
-
 /// For a counter that the pages say is smaller than what they take from it.
 pub(super) fn reduce(count: u64, by: u64) -> Result<u64> {
     (count.checked_sub(by)).ok_or_else(|| Stop::broken("a count has fallen below zero"))

@@ -1,0 +1,144 @@
+use super::support::*;
+use crate::model::folders::MAX_FOLDERS;
+use crate::*;
+
+fn folder_names(lone: &mut Lone) -> Vec<String> {
+    let mut names = Vec::new();
+    loop {
+        let after = names.last().cloned();
+        match lone.ask(ANN, Query::Folders { after }) {
+            Ok(Answer::Folders(more)) if more.is_empty() => return names,
+            Ok(Answer::Folders(more)) => names.extend(more.into_iter().map(|it| it.name)),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn an_account_shows_the_same_inbox_before_and_after_it_has_a_tree() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    let before = lone.open(ANN, "inbox");
+    assert_eq!(folder_names(&mut lone), [INBOX]);
+    assert_eq!(lone.fetch(ANN, list(inbox, set(EVERY), ModSeq(0), 9)), []);
+    lone.expunge(ANN, inbox, set(EVERY));
+    assert_eq!((lone.tree(ANN), lone.allocated()), (None, 0));
+
+    lone.unix_seconds += 1000;
+    lone.must(ANN, create_folder("Sent"));
+    assert_eq!(lone.open(ANN, INBOX), before);
+    assert_eq!(lone.allocated(), 1);
+}
+
+#[test]
+fn a_hundred_thousand_accounts_are_created_once_and_listed_in_order() {
+    let mut lone = Lone::new(CACHE_BYTES);
+    let names = (0..100_000_u64).map(|n| format!("user{}@example.org", n * 7919 % 100_003));
+    let mut names: Vec<_> = names.collect();
+    for batch in names.chunks(MAX_NEW_ACCOUNTS) {
+        assert_eq!(lone.must(ANN, create_accounts(batch)), Answer::Created(500));
+    }
+    let again = create_accounts([&names[5], ANN, ANN]);
+    assert_eq!(lone.must(ANN, again), Answer::Created(1));
+    assert!(is_over_limit(
+        lone.change(ANN, create_accounts(&names[..501]))
+    ));
+
+    let mut listed: Vec<Address> = Vec::new();
+    while let after = listed.last().cloned()
+        && let Ok(Answer::Accounts(more)) = lone.ask(BOB, Query::Accounts { after })
+        && !more.is_empty()
+    {
+        listed.extend(more);
+    }
+    names.push(ANN.into());
+    names.sort();
+    assert!(listed.iter().map(Address::as_str).eq(&names));
+}
+
+#[test]
+fn a_password_and_a_quota_can_be_changed() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, Change::SetPassword { hash: "new".into() });
+    lone.must(ANN, Change::SetQuota { bytes: Some(5) });
+    let hash = "x".repeat(10_000);
+    assert!(is_over_limit(
+        lone.change(ANN, Change::SetPassword { hash })
+    ));
+    let account = Account {
+        password_hash: "new".into(),
+        quota_bytes: Some(5),
+    };
+    assert_eq!(lone.ask(ANN, Query::Account), Ok(Answer::Account(account)));
+    assert_eq!(
+        lone.ask("no@one", Query::Account),
+        Err(Refusal::NoSuchAccount)
+    );
+}
+
+#[test]
+fn a_new_account_never_repeats_a_uid_validity_whatever_the_clock_says() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let mut seen = Vec::new();
+    for clock in [lone.unix_seconds, 0, u64::MAX, u64::MAX, 5] {
+        lone.must(ANN, create_folder("Sent"));
+        let old = [INBOX, "Sent"].map(|name| lone.open(ANN, name));
+        lone.must(ANN, Change::DeleteAccount);
+        lone.unix_seconds = clock;
+        lone.must(ANN, create_accounts([ANN]));
+        for opened in old {
+            assert_eq!(lone.news(ANN, opened.watch), News::FolderGone);
+            seen.push(opened.folder.uid_validity.0);
+        }
+    }
+    assert!(seen.is_sorted_by(|a, b| a < b), "{seen:?}");
+}
+
+#[test]
+fn folders_get_their_parents_and_only_inbox_has_no_case() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    for name in ["a/b/é", "A/", "inBox/x"] {
+        lone.must(ANN, create_folder(name));
+    }
+    for name in ["a/b", "Inbox", "INBOX/x"] {
+        let result = lone.change(ANN, create_folder(name));
+        assert_eq!(result, Err(Refusal::FolderExists));
+    }
+    for name in ["", "/", "/a", "a//b", "a\r\nb"] {
+        let result = lone.change(ANN, create_folder(name));
+        assert!(matches!(result, Err(Refusal::Invalid(_))), "{name}");
+    }
+    for name in ["n".repeat(5000), "n/".repeat(200)] {
+        assert!(is_over_limit(lone.change(ANN, create_folder(&name))));
+        assert_eq!(
+            lone.ask(ANN, Query::Open { name }),
+            Err(Refusal::NoSuchFolder)
+        );
+    }
+    let expected = ["A", INBOX, "INBOX/x", "a", "a/b", "a/b/é"];
+    assert_eq!(folder_names(&mut lone), expected);
+}
+
+#[test]
+fn a_folder_too_many_is_refused_along_with_its_parents() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    for number in 2..MAX_FOLDERS {
+        lone.must(ANN, create_folder(&number.to_string()));
+    }
+    assert!(is_over_limit(lone.change(ANN, create_folder("a/b"))));
+    lone.must(ANN, create_folder("a"));
+    assert_eq!(folder_names(&mut lone).len(), MAX_FOLDERS as usize);
+}
+
+#[test]
+fn local_mail_is_shared_between_threads() {
+    let mail = LocalMail::new();
+    let request = |operation| Request {
+        account: address(ANN),
+        operation,
+        watch: None,
+    };
+    let (clone, create) = (mail.clone(), Operation::Change(create_accounts([ANN])));
+    let created = std::thread::spawn(move || clone.call(request(create)));
+    created.join().unwrap().unwrap();
+    assert!(mail.call(request(Operation::Query(Query::Usage))).is_ok());
+}

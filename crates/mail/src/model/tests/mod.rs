@@ -1,0 +1,9 @@
+mod accounts;
+mod comparison;
+mod costs;
+mod exactly_once;
+mod long_changes;
+mod messages;
+mod plain;
+mod space;
+mod support;
