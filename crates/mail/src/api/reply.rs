@@ -77,7 +77,7 @@ pub struct Opened {
     pub folder: Folder,
     pub uids: UidSet,
     pub first_unseen: Option<Uid>,
-    /// Keywords that have been used in the folder. If there are very many, some are left out.
+    /// Keywords used in the folder since it was last empty. Of very many, some are left out.
     pub keywords: Vec<String>,
     /// For asking what has happened since.
     pub watch: Watch,

@@ -80,7 +80,9 @@ impl FolderEdit {
             marks::flip(pages, self.tree, self.folder.id, mark, uids)?;
         }
         expunges::record(pages, self.tree, &mut self.folder, &self.expunged)?;
-        if !self.keywords.is_empty() {
+        if self.folder.messages == 0 {
+            records::delete(pages, self.tree, &keys::keywords(self.folder.id))?;
+        } else if !self.keywords.is_empty() {
             self.remember_keywords(pages)?;
         }
         header.messages = reduce(header.messages + self.folder.messages, self.before.messages)?;
