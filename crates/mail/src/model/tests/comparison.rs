@@ -48,9 +48,12 @@ struct World<'r> {
 #[test]
 fn the_pages_agree_with_a_plain_model() {
     let mut reached = Reached::default();
-    for seed in 0..8 {
+    for seed in 0..10 {
         println!("seed {seed}");
         let mut world = World::new(seed, &mut reached);
+        if seed >= 8 {
+            world.grow();
+        }
         (0..400).for_each(|_| world.step());
         world.finish();
     }
@@ -198,7 +201,21 @@ impl<'r> World<'r> {
                 Change::SetQuota { bytes }
             }
         };
-        let expected = self.accounts[person].apply(&change, &uploaded);
+        self.make(person, change, &uploaded);
+    }
+
+    /// Gives Ann's INBOX more messages than one round of news can tell of.
+    fn grow(&mut self) {
+        let inbox = self.accounts[0].folders[INBOX].id;
+        self.make(0, append(message(10)), &[]);
+        (0..13).for_each(|_| self.make(0, copy(inbox, set(EVERY), INBOX, false), &[]));
+        self.follow(0);
+        self.make(0, add(inbox, set(EVERY), Flags::SEEN), &[]);
+        self.follow(0);
+    }
+
+    fn make(&mut self, person: usize, change: Change, uploaded: &[u8]) {
+        let expected = self.accounts[person].apply(&change, uploaded);
         let mut call = (self.lone).new_call(PEOPLE[person], Operation::Change(change));
         call.id.origin = NodeId(1);
         (call.id.number, call.id.settled_below) = (self.sent.len() as u64, self.settled_below);
