@@ -81,6 +81,7 @@ impl Pager {
     /// The image is written like any other, so the map notices if that write is lost too.
     pub(super) fn heal(&mut self, page: PageId, image: Option<VerifiedPage>, out: &mut Outbox) {
         self.take_damaged(page);
+        self.reached.remove(&page);
         self.backlog.take(page);
         self.pending.remove(page.0);
         let mut redo = Redo::new(OnDisk::Bad, image);
@@ -103,11 +104,14 @@ impl Pager {
         if let Damage::Ahead { found } = damaged.fault.damage
             && found >= wanted.version
         {
-            // The log has reached what the disk once held. Only a read shows that it still does.
-            if found == wanted.version {
-                self.load(&[page], Purpose::Job, out);
+            if found > wanted.version {
+                return self.put_damaged(damaged);
             }
-            return self.put_damaged(damaged);
+            // The log has reached what the disk once held. Only a read shows that it still does.
+            // Later changes go to the backlog, which drops none: this may be the only image left.
+            self.reached.insert(page);
+            self.load(&[page], Purpose::Job, out);
+            return;
         }
         let reached = (damaged.held_back).take_if(|(version, _)| *version <= wanted.version);
         let image = image

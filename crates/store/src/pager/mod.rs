@@ -55,6 +55,8 @@ pub(crate) struct Pager {
     defaulted: RoaringBitmap,
     damaged: BTreeMap<PageId, Damaged>,
     damaged_bytes: usize,
+    /// Pages that were ahead of the log until it caught up with them, and are being read again.
+    reached: FxHashSet<PageId>,
     /// The damaged pages, and those that are probably out of date but have not been read yet.
     pub pending: RoaringBitmap,
     /// Pages that stopped being damaged, for the jobs that wait on them.
@@ -80,6 +82,7 @@ impl Pager {
             defaulted: RoaringBitmap::new(),
             damaged: BTreeMap::new(),
             damaged_bytes: 0,
+            reached: FxHashSet::default(),
             pending: image.pending,
             healed: Vec::new(),
         }

@@ -2,7 +2,7 @@
 
 use candor_disk::{Fault, FileKind, Filter, Rule};
 use candor_store::{Damage, Epoch, Event, Finding, Interrupt, LogError, MIN_LOG_BYTES, OpenMode};
-use candor_store::{PageFault, PageId, Position, ReadId, Record, Run};
+use candor_store::{PAYLOAD_BYTES, PageFault, PageId, Payload, Position, ReadId, Record, Run};
 
 use crate::harness::{Node, fault, file, finding};
 use crate::tampering::BLOCK;
@@ -225,6 +225,29 @@ fn pages_ahead_of_a_lost_tail_are_reported_kept_and_healed_by_the_log() {
     node.assert_sound();
     assert!(node.contents(FileKind::Pages) == evidence);
     assert_eq!(node.disk.counts(FileKind::Pages).writes, writes);
+}
+
+#[test]
+fn a_page_that_was_ahead_keeps_every_change_that_comes_while_it_is_read_again() {
+    let (mut node, ahead) = with_pages_ahead();
+    node.assert_catches(&ahead[0]);
+    let mut peer = node.peer();
+    peer.open_epoch(2);
+    // Far more than is kept for a damaged page.
+    for value in 0..32 {
+        let change = |bytes: &mut Payload| bytes[..PAYLOAD_BYTES / 2].fill(value);
+        peer.propose(|pages| pages.edit(PageId(3)).map(change))
+            .unwrap();
+        peer.commit_all();
+    }
+
+    let start = node.end().position;
+    let records = [node.history.clone(), peer.history.clone()].concat();
+    for record in records.iter().filter(|it| it.position() >= start) {
+        node.append(record.clone()).unwrap();
+    }
+    node.commit_all();
+    assert_eq!(node.get(3).unwrap(), peer.get(3).unwrap());
 }
 
 #[test]
