@@ -161,7 +161,10 @@ impl Replica {
             }
             Event::Finding(finding) => cx.notice(Notice::Finding(finding)),
             Event::Checkpointed(sequence) => self.chores.checkpointed(sequence),
-            Event::Checked(report) => self.chores.checked(&report),
+            Event::Checked(report) => {
+                self.fetcher.start_afresh();
+                self.chores.checked(&report);
+            }
             Event::Failed(error) => {
                 self.role = Role::Leaderless(Canvass::new(cx));
                 self.chores.fail_all(cx);

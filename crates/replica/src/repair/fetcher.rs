@@ -16,6 +16,8 @@ const MAX_BACKGROUND_REQUESTS: usize = 2;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a page rests once every source has failed it, or while its patch is held back.
 const REST: Duration = Duration::from_millis(250);
+/// This disk is the last source to try, and seldom: a bad sector can stall it for seconds.
+const ROUNDS_BETWEEN_READS: u32 = 16;
 
 struct Request {
     source: NodeId,
@@ -29,8 +31,8 @@ struct Attempts {
     /// The sources that have failed the page since its last rest.
     tried: Vec<NodeId>,
     rests_until: Duration,
-    /// Every source that was up has failed it at least once.
-    exhausted: bool,
+    /// How often every source that was up has failed it.
+    rounds: u32,
 }
 
 #[derive(Default)]
@@ -55,7 +57,12 @@ impl Fetcher {
     pub fn is_exhausted(&self, page: PageId) -> bool {
         self.attempts
             .get(&page)
-            .is_some_and(|attempts| attempts.exhausted)
+            .is_some_and(|attempts| attempts.rounds > 0)
+    }
+
+    /// Gives every source a new chance at every page.
+    pub fn start_afresh(&mut self) {
+        self.attempts.clear();
     }
 
     pub fn repaired(&mut self, page: PageId) {
@@ -209,12 +216,13 @@ impl Fetcher {
                 batches.entry(source).or_default().push(page);
                 continue;
             }
-            let attempts = Attempts {
-                tried: Vec::new(),
-                rests_until: cx.now + REST,
-                exhausted: true,
-            };
-            self.attempts.insert(page, attempts);
+            let attempts = self.attempts.entry(page).or_default();
+            attempts.tried.clear();
+            attempts.rests_until = cx.now + REST;
+            attempts.rounds = attempts.rounds.wrapping_add(1);
+            if attempts.rounds.is_multiple_of(ROUNDS_BETWEEN_READS) {
+                cx.store.read_again(page);
+            }
         }
         for (source, pages) in batches {
             let newest = pages

@@ -340,6 +340,13 @@ impl Store {
         self.waiting.awaited_repairs()
     }
 
+    /// Reads a damaged page again. A read error may have passed, or a late write may have landed.
+    pub fn read_again(&mut self, page: PageId) {
+        if self.failure.is_none() && !self.is_seeding() && self.damage(page).is_some() {
+            self.pager.load(&[page], Purpose::Job, &mut self.out);
+        }
+    }
+
     /// Offers an image of a pending page, from a source of any trustworthiness.
     pub fn patch(&mut self, page: PageId, image: &[u8]) -> Patched {
         if self.failure.is_some() || self.is_recovering() {
