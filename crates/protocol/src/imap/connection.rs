@@ -58,11 +58,15 @@ impl<T: Stream> Connection<T> {
         self.input.shrink();
         self.out.shrink();
         self.skip_rest_of_command(limits).await?;
+        let mut lines = 0;
         loop {
             let line = self.read_line(limits).await?;
+            lines += 1;
             let mut is_cut_short = false;
+            // Only the folder's name can be a literal before a message. Looking again after each
+            // of thousands of literals would take square time.
             if let Some(literal) = line.literal
-                && !syntax::awaits_message(self.input.command(&line))
+                && (lines > 2 || !syntax::awaits_message(self.input.command(&line)))
             {
                 let room = limits.command_bytes - line.command_bytes;
                 if literal.bytes <= room.min(limits.literal_bytes) as u64 {

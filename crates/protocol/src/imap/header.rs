@@ -63,7 +63,7 @@ impl Blocks {
         };
         // The last byte stays, in case it is the line feed that ends the field.
         let block = self.held.split_to(cut.unwrap_or(self.held.len() - 1));
-        if self.has_more() {
+        if block.len() > BLOCK_BYTES / 4 {
             // A hostile header is a great deal of work, and other sessions share this thread.
             tokio::task::yield_now().await;
         }

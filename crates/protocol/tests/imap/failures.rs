@@ -1,0 +1,107 @@
+//! When the store says to try again.
+
+use candor_mail::{Change, Operation, Query, Refusal};
+use candor_protocol::imap::Settings;
+
+use crate::support::{USER, World, change, filler};
+
+#[tokio::test]
+async fn no_command_is_answered_from_the_sessions_memory() {
+    let (world, mut client) = World::with_messages(1).await;
+    let mut stranger = world.connect(Settings::default()).await;
+    world.fail_after(0);
+    stranger
+        .check(&format!("LOGIN {USER} secret"), &["a NO [UNAVAILABLE]"])
+        .await;
+    for command in [
+        "NOOP",
+        "CHECK",
+        "FETCH 1 UID",
+        "FETCH 2 UID",
+        "UID FETCH 99999 UID",
+        "SEARCH ALL",
+        "SEARCH NEW",
+        "SEARCH 5 BODY x",
+        "STORE 1 FLAGS ()",
+        "UID STORE 99999 FLAGS ()",
+        "COPY 1 INBOX",
+        "MOVE 1 INBOX",
+        "EXPUNGE",
+        "CLOSE",
+        "LIST \"\" *",
+        "STATUS INBOX (MESSAGES)",
+        "CREATE Kept",
+        "APPEND INBOX {1+}\r\nx",
+    ] {
+        client.check(command, &["a NO [UNAVAILABLE]"]).await;
+    }
+    world.recover();
+    client
+        .check("FETCH 1 UID", &["* 1 FETCH (UID 1)", "a OK"])
+        .await;
+}
+
+#[tokio::test]
+async fn a_failure_half_way_never_passes_for_a_shorter_result() {
+    let (world, mut client) = World::with_messages(1).await;
+    client
+        .append("INBOX", &format!("\r\n{}body", filler(3 << 20)))
+        .await;
+    for command in [
+        "SEARCH BODY body",
+        "LIST \"\" *",
+        "FETCH 1 BODY[]",
+        "FETCH 2 BODY.PEEK[]",
+    ] {
+        world.fail_after(1);
+        client.check(command, &["a NO [UNAVAILABLE]"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_saved_change_is_confirmed_even_if_its_report_fails() {
+    let (world, mut client) = World::with_messages(2).await;
+    client.run(r"STORE 1 FLAGS \Seen").await;
+    world.fail_after(1);
+    client
+        .check(
+            r"STORE 1:2 FLAGS \Seen",
+            &[r"* 2 FETCH (UID 2 FLAGS (\Seen))", "a OK"],
+        )
+        .await;
+}
+
+#[tokio::test]
+async fn a_literal_that_breaks_off_closes_the_connection() {
+    let (world, mut client) = World::with_messages(0).await;
+    let message = filler(4 << 20);
+    client.append("INBOX", &message).await;
+    world.fail_after(3);
+    let text = client.ask("FETCH 1 BODY.PEEK[]").await;
+    let (_, sent) = text.split_once("}\r\n").unwrap();
+    assert!(sent.len() < message.len() && message.starts_with(sent));
+    client.session.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_message_expunged_while_it_is_read_leaves_no_half_response() {
+    let (world, mut client) = World::with_messages(0).await;
+    client.append("INBOX", &filler(2 << 20)).await;
+    world.meddle(|mail, request| match request.operation {
+        Operation::Query(Query::Content { .. }) => Err(Refusal::NoSuchMessage),
+        _ => mail.call(request),
+    });
+    client
+        .check("FETCH 1 (UID BODY.PEEK[])", &["a NO [EXPUNGEISSUED]"])
+        .await;
+}
+
+#[tokio::test]
+async fn a_deleted_account_ends_its_sessions() {
+    let (world, mut client) = World::with_messages(1).await;
+    world.meddle(|mail, request| {
+        mail.call(change(Change::DeleteAccount))?;
+        mail.call(request)
+    });
+    client.check("NOOP", &["* BYE"]).await;
+}

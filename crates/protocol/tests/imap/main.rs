@@ -1,0 +1,11 @@
+//! IMAP dialogues with a real store.
+
+mod changes;
+mod costs;
+mod failures;
+mod fetch;
+mod folders;
+mod limits;
+mod search;
+mod sharing;
+mod support;

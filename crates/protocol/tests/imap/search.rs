@@ -1,0 +1,125 @@
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+
+use crate::support::{Client, World, filler};
+
+async fn finds(client: &mut Client, keys: &str, expected: &str) {
+    let line = format!("* SEARCH {expected}");
+    client
+        .check(&format!("SEARCH {keys}"), &[line.trim_end(), "a OK"])
+        .await;
+}
+
+#[tokio::test]
+async fn every_key_picks_its_messages() {
+    let (_, mut client) = World::with_messages(1).await;
+    client
+        .append(
+            r#"INBOX (\Seen \Answered $Work) "01-Mar-2020 23:30:00 -0800""#,
+            "From: Ann <ann@x.test>\r\nTo: bob@x.test\r\nDate: Sat, 1 Feb 2020 23:00:00 -0800\r\n\
+         Subject: =?iso-8859-1?q?Caf=E9?=\r\n\r\napples\r\n",
+        )
+        .await;
+    client
+        .append(
+            r#"INBOX (\Flagged \Deleted \Draft) "02-Mar-2020 00:30:00 +0900""#,
+            "From: bob@x.test\r\nCc: ann@x.test\r\nBcc: eve@x.test\r\nX-Empty:\r\n\
+         Date: 2 Feb 2020 01:00:00 +0900\r\nContent-Type: text/plain; charset=utf-8\r\n\
+         Content-Transfer-Encoding: quoted-printable\r\n\r\ngr=C3=BCne pe=\r\nars\r\n",
+        )
+        .await;
+    client.run(r"STORE 1 FLAGS \Deleted").await;
+    client.run("UID EXPUNGE 1").await;
+    client.append("INBOX", "\r\nx").await;
+    for (keys, expected) in [
+        ("ALL", "1 2 3"),
+        ("OLD", "1 2 3"),
+        ("OR NEW RECENT", ""),
+        ("2:*", "2 3"),
+        ("9", ""),
+        ("UID 3", "2"),
+        ("UID 9:*", "3"),
+        ("SEEN", "1"),
+        ("UNSEEN UNDELETED", "3"),
+        ("DELETED", "2"),
+        ("ANSWERED", "1"),
+        ("FLAGGED DRAFT UNANSWERED", "2"),
+        ("KEYWORD $work", "1"),
+        ("UNKEYWORD $Work", "2 3"),
+        ("LARGER 3", "1 2"),
+        ("SMALLER 4", "3"),
+        ("ON 1-Mar-2020", "1"),
+        ("BEFORE \"2-Mar-2020\"", "1"),
+        ("SINCE 2-Mar-2020", "2 3"),
+        ("SENTON 1-Feb-2020", "1"),
+        ("SENTBEFORE 2-Feb-2020", "1"),
+        ("SENTSINCE 2-Feb-2020", "2"),
+        ("FROM ANN", "1"),
+        ("TO bob", "1"),
+        ("CC ann BCC eve", "2"),
+        ("CHARSET utf-8 SUBJECT {5+}\r\nCAFÉ", "1"),
+        ("HEADER x-empty \"\"", "2"),
+        ("BODY \"grüne pears\"", "2"),
+        ("BODY ann", ""),
+        ("BODY \"\"", "1 2 3"),
+        ("TEXT ann", "1 2"),
+        ("TEXT apples", "1"),
+        ("NOT (SEEN FROM ann)", "2 3"),
+        ("OR SEEN BODY pears", "1 2"),
+        ("OR (* SMALLER 9) (FLAGGED NOT BODY apples)", "2 3"),
+    ] {
+        finds(&mut client, keys, expected).await;
+    }
+    client
+        .check("UID SEARCH 1:2", &["* SEARCH 2 3", "a OK"])
+        .await;
+    client
+        .check("SEARCH CHARSET KOI8-R ALL", &["a NO [BADCHARSET"])
+        .await;
+}
+
+#[tokio::test]
+async fn a_string_is_found_wherever_windows_are_cut() {
+    let (_, mut client) = World::with_messages(0).await;
+    let words: Vec<String> = (0..30_000).map(|number| format!("é{number}ü")).collect();
+    let text = words.concat();
+    let digits = STANDARD.encode(&text);
+    let lines: Vec<_> = digits
+        .as_bytes()
+        .chunks(75)
+        .map(String::from_utf8_lossy)
+        .collect();
+    let encoded = lines.join("\r\n");
+    client
+        .append(
+            "INBOX",
+            &format!("Content-Transfer-Encoding: base64\r\n\r\n{encoded}"),
+        )
+        .await;
+    client.append("INBOX", &format!("\r\n{text}")).await;
+    client
+        .append("INBOX", &format!("Long: {text}\r\n\r\n"))
+        .await;
+    // The stretches overlap, so every cut lies inside one of them.
+    let stretches = words.windows(60).step_by(50).map(<[String]>::concat);
+    let keys: Vec<_> = stretches
+        .map(|stretch| format!("TEXT \"{stretch}\""))
+        .collect();
+    for keys in keys.chunks(100) {
+        finds(&mut client, &keys.join(" "), "1 2 3").await;
+    }
+    finds(&mut client, "HEADER long \"é29999ü\"", "3").await;
+}
+
+#[tokio::test]
+async fn text_is_read_only_where_cheaper_keys_leave_it_open() {
+    let (world, mut client) = World::with_messages(0).await;
+    client
+        .append("INBOX", &format!("\r\n{}needle", filler(3 << 20)))
+        .await;
+    client.append(r"INBOX (\Flagged)", "\r\nneedle").await;
+    finds(&mut client, "BODY needle", "1 2").await;
+    world.take_calls();
+    finds(&mut client, "BODY needle FLAGGED", "2").await;
+    assert_eq!(world.take_calls().len(), 2);
+}

@@ -1,0 +1,245 @@
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use candor_mail::{Account, Address, Change, LocalMail, Operation, Refusal, Reply, Request};
+use candor_protocol::imap::{Settings, serve};
+use candor_protocol::intake::Budget;
+use candor_protocol::{Login, MailService};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
+use tokio::task::JoinHandle;
+
+pub const USER: &str = "user@example.test";
+
+type Meddler = Box<dyn FnMut(&LocalMail, Request) -> Result<Reply, Refusal> + Send>;
+
+/// A store whose calls can be counted and meddled with.
+#[derive(Clone)]
+pub struct World {
+    mail: LocalMail,
+    calls: Arc<Mutex<Vec<Operation>>>,
+    meddler: Arc<Mutex<Meddler>>,
+}
+
+impl World {
+    pub fn new() -> Self {
+        let mail = LocalMail::new();
+        let account = Account {
+            password_hash: "hash".to_owned(),
+            quota_bytes: None,
+        };
+        let accounts = vec![(USER.parse().unwrap(), account)];
+        mail.call(change(Change::CreateAccounts(accounts))).unwrap();
+        Self {
+            mail,
+            calls: Arc::default(),
+            meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
+        }
+    }
+
+    /// With a selected INBOX of `count` short messages.
+    pub async fn with_messages(count: usize) -> (Self, Client) {
+        let world = Self::new();
+        let mut client = world.logged_in().await;
+        for number in 1..=count {
+            client.append("INBOX", &message(number)).await;
+        }
+        client.run("SELECT INBOX").await;
+        (world, client)
+    }
+
+    pub fn meddle(
+        &self,
+        meddler: impl FnMut(&LocalMail, Request) -> Result<Reply, Refusal> + Send + 'static,
+    ) {
+        *self.meddler.lock().unwrap() = Box::new(meddler);
+    }
+
+    /// Lets `count` calls through, and refuses all later ones.
+    pub fn fail_after(&self, mut count: usize) {
+        self.meddle(move |mail, request| {
+            count = count.checked_sub(1).ok_or(Refusal::Unavailable)?;
+            mail.call(request)
+        });
+    }
+
+    pub fn recover(&self) {
+        self.meddle(LocalMail::call);
+    }
+
+    pub fn take_calls(&self) -> Vec<Operation> {
+        std::mem::take(&mut self.calls.lock().unwrap())
+    }
+
+    pub fn serve(
+        &self,
+        stream: impl tokio::io::AsyncRead + tokio::io::AsyncWrite + Unpin + Send + 'static,
+        settings: Settings,
+    ) -> JoinHandle<()> {
+        let (peer, settings) = (([127, 0, 0, 1], 1).into(), Arc::new(settings));
+        let (service, login) = (self.clone(), self.clone());
+        tokio::spawn(serve(
+            stream,
+            peer,
+            settings,
+            service,
+            login,
+            Budget::default(),
+        ))
+    }
+
+    pub async fn connect(&self, settings: Settings) -> Client {
+        let (near, far) = tokio::io::duplex(64 * 1024);
+        Client::greeted(near, self.serve(far, settings)).await
+    }
+
+    pub async fn logged_in(&self) -> Client {
+        let mut client = self.connect(Settings::default()).await;
+        client.log_in().await;
+        client
+    }
+
+    pub async fn selected(&self) -> Client {
+        let mut client = self.logged_in().await;
+        client.run("SELECT INBOX").await;
+        client
+    }
+}
+
+impl MailService for World {
+    async fn call(&self, request: Request) -> Result<Reply, Refusal> {
+        self.calls.lock().unwrap().push(request.operation.clone());
+        self.meddler.lock().unwrap()(&self.mail, request)
+    }
+}
+
+impl Login for World {
+    async fn check(&self, account: &Address, password: &[u8]) -> Result<bool, Refusal> {
+        let operation = Operation::Query(candor_mail::Query::Account);
+        self.call(request(operation)).await?;
+        Ok(account.as_str() == USER && password == b"secret")
+    }
+}
+
+fn request(operation: Operation) -> Request {
+    Request {
+        account: USER.parse().unwrap(),
+        operation,
+        watch: None,
+    }
+}
+
+pub fn change(change: Change) -> Request {
+    request(Operation::Change(change))
+}
+
+pub fn message(number: usize) -> String {
+    format!("Subject: number {number}\r\n\r\nbody {number}\r\n")
+}
+
+/// Lines of 64 bytes that all differ.
+pub fn filler(bytes: usize) -> String {
+    (0..bytes / 64)
+        .map(|line| format!("{line:062}\r\n"))
+        .collect()
+}
+
+/// Every command has the tag `a`.
+pub struct Client {
+    stream: BufReader<DuplexStream>,
+    pub session: JoinHandle<()>,
+}
+
+impl Client {
+    pub async fn greeted(stream: DuplexStream, session: JoinHandle<()>) -> Self {
+        let stream = BufReader::new(stream);
+        let mut client = Self { stream, session };
+        assert!(
+            client
+                .line()
+                .await
+                .starts_with("* OK [CAPABILITY IMAP4rev1")
+        );
+        client
+    }
+
+    pub async fn log_in(&mut self) {
+        self.run(&format!("LOGIN {USER} secret")).await;
+    }
+
+    /// The server may close the connection before it has read everything.
+    pub async fn send(&mut self, text: impl AsRef<[u8]>) {
+        _ = self.stream.write_all(text.as_ref()).await;
+    }
+
+    /// Empty once the connection is closed.
+    pub async fn line(&mut self) -> String {
+        let mut line = String::new();
+        let read =
+            tokio::time::timeout(Duration::from_secs(3600), self.stream.read_line(&mut line));
+        read.await.expect("the server is silent").unwrap();
+        line
+    }
+
+    /// Up to the tagged response, or the end of the connection.
+    pub async fn responses(&mut self) -> String {
+        let mut text = String::new();
+        loop {
+            let line = self.line().await;
+            text += &line;
+            if line.is_empty() || line.starts_with("a ") {
+                return text;
+            }
+            if let Some((_, length)) = line
+                .strip_suffix("}\r\n")
+                .and_then(|it| it.rsplit_once('{'))
+            {
+                let mut literal = (&mut self.stream).take(length.parse().unwrap());
+                literal.read_to_string(&mut text).await.unwrap();
+            }
+        }
+    }
+
+    pub async fn ask(&mut self, command: &str) -> String {
+        self.send(format!("a {command}\r\n")).await;
+        self.responses().await
+    }
+
+    /// For a command that must succeed. Gives all its responses.
+    pub async fn run(&mut self, command: &str) -> String {
+        let text = self.ask(command).await;
+        assert!(text.lines().last().unwrap().starts_with("a OK"), "{text}");
+        text
+    }
+
+    /// The last line need only start as expected, which leaves out the words for people.
+    pub async fn check(&mut self, command: &str, expected: &[&str]) {
+        let (text, expected) = (self.ask(command).await, expected.join("\r\n"));
+        let rest = text.strip_prefix(&expected);
+        let is_match = rest.is_some_and(|rest| rest.matches('\n').count() == 1);
+        assert!(is_match, "{command}\nexpected:\n{expected}\ngot:\n{text}");
+    }
+
+    /// `arguments` are the folder, and perhaps flags and a date.
+    pub async fn append(&mut self, arguments: &str, message: &str) -> String {
+        let length = message.len();
+        self.run(&format!("APPEND {arguments} {{{length}+}}\r\n{message}"))
+            .await
+    }
+
+    /// The bytes of one section of a message.
+    pub async fn section(&mut self, number: u32, section: &str) -> String {
+        let text = self
+            .run(&format!("FETCH {number} BODY.PEEK{section}"))
+            .await;
+        let (head, rest) = text.split_once("}\r\n").unwrap();
+        let (literal, end) = rest.split_at(head.rsplit_once('{').unwrap().1.parse().unwrap());
+        assert_eq!(end, ")\r\na OK Done\r\n");
+        literal.to_owned()
+    }
+
+    pub async fn uid_validity(&mut self, folder: &str) -> String {
+        let text = self.run(&format!("STATUS {folder} (UIDVALIDITY)")).await;
+        let (_, rest) = text.split_once("(UIDVALIDITY ").unwrap();
+        rest.split_once(')').unwrap().0.to_owned()
+    }
+}
