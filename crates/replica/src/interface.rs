@@ -59,7 +59,7 @@ pub enum Notice {
     Published(Epoch),
     #[error("gave up epoch {epoch}: {reason}")]
     SteppedDown { epoch: Epoch, reason: &'static str },
-    #[error("the ackers are now {0:?}")]
+    #[error("the ackers are now nodes {:?}", .0.iter().map(|node| node.0).collect::<Vec<_>>())]
     Ackers(Vec<NodeId>),
     #[error("caught up with node {0}, and is trusted")]
     Trusted(NodeId),

@@ -21,8 +21,10 @@ pub(crate) struct View<'a> {
     /// A transaction also sees the changes that are not committed yet.
     uncommitted: Option<&'a Images>,
     pub held: Images,
-    /// The page that interrupted the job, and those that it meant to read next.
+    /// The pages that interrupted the job.
     pub wanted: Vec<PageId>,
+    /// The pages that it last said it would read. Unlike the wanted ones, these may be forgotten.
+    hints: Vec<PageId>,
 }
 
 impl<'a> View<'a> {
@@ -32,6 +34,7 @@ impl<'a> View<'a> {
             uncommitted,
             held,
             wanted: Vec::new(),
+            hints: Vec::new(),
         }
     }
 
@@ -54,7 +57,9 @@ impl<'a> View<'a> {
             if self.pager.damage(page).is_some() {
                 return Err(Interrupt::Damaged(page));
             }
-            self.wanted.push(page);
+            if self.wanted.len() < 2 * MAX_PREFETCH_PAGES {
+                self.wanted.push(page);
+            }
             return Err(Interrupt::Wait);
         }
         Ok(&self.held[&page])
@@ -79,6 +84,7 @@ impl<'a> View<'a> {
     /// Leaves in `wanted` the pages that only the disk has, in order.
     pub fn settle_wanted(&mut self) {
         let mut wanted = std::mem::take(&mut self.wanted);
+        wanted.append(&mut self.hints);
         wanted.sort_unstable();
         wanted.dedup();
         wanted.retain(|&page| {
@@ -97,10 +103,10 @@ impl ReadPages for View<'_> {
 
     fn prefetch(&mut self, page: PageId) {
         // The newest hints are the ones that an interrupted job has not reached.
-        if self.wanted.len() == 2 * MAX_PREFETCH_PAGES {
-            self.wanted.drain(..MAX_PREFETCH_PAGES);
+        if self.hints.len() == 2 * MAX_PREFETCH_PAGES {
+            self.hints.drain(..MAX_PREFETCH_PAGES);
         }
-        self.wanted.push(page);
+        self.hints.push(page);
     }
 }
 

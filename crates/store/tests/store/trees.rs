@@ -163,3 +163,20 @@ fn a_lost_write_to_a_freed_and_reused_page_does_not_show_its_last_owner() {
     node.assert_repairs(&[page.0]);
     assert_eq!(node.get_from_disk(page.0).unwrap()[..100], [2; 100]);
 }
+
+#[test]
+fn a_missed_page_is_loaded_however_many_hints_follow_it() {
+    let mut node = Node::leader();
+    node.fill(3, 1);
+    node.save();
+    node.cache.clear();
+    let mut attempts = 0;
+    let read = node.query(|pages| {
+        attempts += 1;
+        assert!(attempts <= 2, "the page was not loaded");
+        let read = pages.read(PageId(3)).map(drop);
+        (1000..2000).for_each(|page| pages.prefetch(PageId(page)));
+        read
+    });
+    assert_eq!((read, attempts), (Ok(()), 2));
+}
