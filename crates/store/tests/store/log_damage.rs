@@ -234,8 +234,8 @@ fn a_page_that_was_ahead_keeps_every_change_that_comes_while_it_is_read_again() 
     let mut peer = node.peer();
     peer.open_epoch(2);
     // Far more than is kept for a damaged page.
-    for value in 0..32 {
-        let change = |bytes: &mut Payload| bytes[..PAYLOAD_BYTES / 2].fill(value);
+    for value in 0..200 {
+        let change = |bytes: &mut Payload| bytes[usize::from(value)..PAYLOAD_BYTES / 8].fill(value);
         peer.propose(|pages| pages.edit(PageId(3)).map(change))
             .unwrap();
         peer.commit_all();
