@@ -230,8 +230,13 @@ impl Feed {
         !cx.up.contains(&self.node) || (told && !self.is_owing(cx, news))
     }
 
-    /// A new commit position usually rides on the next records. With `tell_commit` it goes now.
-    pub fn advance(&mut self, cx: &mut Context, epoch: Epoch, news: News, tell_commit: bool) {
+    pub fn lacks_commit(&self, news: News) -> bool {
+        matches!(&self.stage, Stage::Streaming(stream)
+            if stream.told.is_some_and(|told| told.commit != news.commit))
+    }
+
+    /// A new commit position rides on the next records, or on the next probe.
+    pub fn advance(&mut self, cx: &mut Context, epoch: Epoch, news: News) {
         let waited = self.asked_at.map(|at| cx.since(at));
         let had_all = self.durable();
         match &mut self.stage {
@@ -255,7 +260,6 @@ impl Feed {
                 stream.ship(cx, self.node, had_all.unwrap_or(stream.start), news);
                 let is_news = stream.told.is_none_or(|told| {
                     (told.probe, told.published) != (news.probe, news.published)
-                        || (tell_commit && told.commit != news.commit)
                 });
                 if is_news {
                     stream.send(cx, self.node, Vec::new(), news);

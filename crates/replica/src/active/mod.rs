@@ -181,12 +181,16 @@ impl Active {
             .feeds
             .values_mut()
             .map(|feed| feed.is_overdue(cx, news));
-        if overdue.filter(|&overdue| overdue).count() > 0 || self.wants_probe {
+        let is_overdue = overdue.filter(|&overdue| overdue).count() > 0;
+        // A commit position that goes alone needs an answer too: nothing may come after it.
+        let tells_commit = std::mem::take(&mut self.tell_commit)
+            && self.feeds.values().any(|feed| feed.lacks_commit(news));
+        if is_overdue || tells_commit || self.wants_probe {
             (self.probe, self.wants_probe) = (self.probe + 1, false);
         }
-        let (news, tell_commit) = (self.news(cx), std::mem::take(&mut self.tell_commit));
+        let news = self.news(cx);
         for feed in self.feeds.values_mut() {
-            feed.advance(cx, self.assignment.epoch, news, tell_commit);
+            feed.advance(cx, self.assignment.epoch, news);
         }
         let needed = self
             .feeds
