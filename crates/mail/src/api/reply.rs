@@ -39,9 +39,10 @@ pub enum Answer {
         uid_validity: UidValidity,
         uid: Uid,
     },
-    /// The messages that really changed got `modseq`. `conflicts` changed after `unchanged_since`.
+    /// The messages that really changed got `modseq`, if any did.
+    /// `conflicts` changed after `unchanged_since`.
     Stored {
-        modseq: ModSeq,
+        modseq: Option<ModSeq>,
         conflicts: UidSet,
     },
     /// The copies of `source` have adjacent UIDs, from `first` on.

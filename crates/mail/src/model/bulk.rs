@@ -166,7 +166,8 @@ impl Plan {
     ) -> Result<Answer> {
         Ok(match self.action {
             Action::Store { .. } => Answer::Stored {
-                modseq: mailbox.folder(pages, self.folder)?.highest_modseq,
+                modseq: Some(mailbox.folder(pages, self.folder)?.highest_modseq)
+                    .filter(|&highest| highest == self.modseq),
                 conflicts: advance.conflicts,
             },
             Action::Copy { to, first, .. } => Answer::Copied {

@@ -150,7 +150,6 @@ async fn a_silent_store_does_not_hide_another_sessions_change() {
 }
 
 #[tokio::test]
-#[ignore = "a STORE that changes nothing is answered with the MODSEQ of the change before it"]
 async fn a_silent_store_that_changes_nothing_does_not_hide_another_sessions_change() {
     let (world, mut client) = World::with_messages(1).await;
     world

@@ -103,6 +103,7 @@ fn nobody_sees_half_a_change_and_a_later_active_finishes_it() {
     assert_eq!(folder.unseen, 0);
     let (modseq, conflicts) = (folder.highest_modseq, UidSet::new());
     let answer = lone.attempt(&call).unwrap().unwrap().answer;
+    let modseq = Some(modseq);
     assert_eq!(answer, Answer::Stored { modseq, conflicts });
 }
 

@@ -107,7 +107,7 @@ impl PlainAccount {
                         folder.modseq = modseq;
                     }
                 }
-                let modseq = ModSeq(folder.modseq);
+                let modseq = (folder.modseq == modseq).then_some(ModSeq(modseq));
                 return Ok(Answer::Stored { modseq, conflicts });
             }
             Change::Copy {

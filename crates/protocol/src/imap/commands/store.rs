@@ -30,9 +30,10 @@ pub async fn store(
     let told = if command.silent {
         // The news shows only a message's latest change. If another came just before ours, it
         // may be hiding behind ours, and then even a silent STORE has to give the flags.
-        let is_alone = !was_behind && modseq.0 == known.0 + 1;
+        let is_alone = !was_behind && modseq.is_some_and(|ours| ours.0 == known.0 + 1);
         let can_hide = is_alone || command.edit == FlagEdit::Replace;
-        let is_told = |uid: Uid, change| !(can_hide && change == modseq && uids.contains(uid.0));
+        let is_told =
+            |uid: Uid, change| !(can_hide && Some(change) == modseq && uids.contains(uid.0));
         selection.catch_up_telling(is_told).await
     } else {
         tell_all(selection, &uids).await
