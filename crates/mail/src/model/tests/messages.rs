@@ -57,6 +57,11 @@ fn a_store_that_changes_nothing_writes_nothing_to_the_mailbox() {
         ANN,
         edit(FlagEdit::Add, flags(Flags::SEEN, &["a", "B", "A"])),
     );
+    let stored = |modseq| Answer::Stored {
+        modseq,
+        conflicts: UidSet::new(),
+    };
+    assert_eq!(first, stored(Some(ModSeq(5))));
     let root = lone.tree(ANN).unwrap().root();
     let version = lone.store.version(root);
     for change in [
@@ -64,7 +69,7 @@ fn a_store_that_changes_nothing_writes_nothing_to_the_mailbox() {
         edit(FlagEdit::Remove, flags(Flags::DRAFT, &["c"])),
         edit(FlagEdit::Replace, flags(Flags::SEEN, &["b", "A"])),
     ] {
-        assert_eq!(lone.must(ANN, change), first);
+        assert_eq!(lone.must(ANN, change), stored(None));
     }
     assert_eq!(lone.store.version(root), version);
     assert_eq!(lone.open(ANN, INBOX).keywords, ["B", "a"]);
