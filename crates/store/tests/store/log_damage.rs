@@ -229,8 +229,16 @@ fn pages_ahead_of_a_lost_tail_are_reported_kept_and_healed_by_the_log() {
 
 #[test]
 fn a_page_that_was_ahead_keeps_every_change_that_comes_while_it_is_read_again() {
-    let (mut node, ahead) = with_pages_ahead();
-    node.assert_catches(&ahead[0]);
+    let mut node = Node::leader();
+    let expected = node.version(PageId(3));
+    let lost = [FileKind::Log, FileKind::MapA, FileKind::Root];
+    node.faulty().start_cache_fault(Filter::kinds(lost));
+    let found = node.edit(3, 2);
+    node.save();
+    node.faulty().lose_cache();
+    node.restart();
+    node.assert_catches(&fault(3, expected, Damage::Ahead { found }));
+
     let mut peer = node.peer();
     peer.open_epoch(2);
     // Far more than is kept for a damaged page.
