@@ -3,7 +3,11 @@
 //! A broken promise is a panic, like one in the product itself. [`Simulation::run`] turns either
 //! into a [`Failure`] that names the seed.
 
+mod chance;
+pub mod cluster;
 mod runner;
 pub mod store;
+mod totals;
 
 pub use runner::{Failure, Simulation};
+pub use totals::{Paths, Totals};

@@ -1,6 +1,7 @@
 use std::ops::ControlFlow;
 
 use candor_disk::Fault;
+use candor_sim::Paths;
 use candor_sim::store::{Path, SIMULATION, Totals};
 use candor_store::sabotage::Sabotage;
 

@@ -6,9 +6,10 @@ use rand::RngExt;
 
 use super::device::page_at;
 use super::roles::Leader;
-use super::swarm::{Action, spread};
+use super::swarm::Action;
 use super::world::World;
 use super::{Path, format};
+use crate::chance::spread;
 
 const MAX_STARTS: usize = 10_000;
 const MAX_STEPS_TO_STOP: usize = 100_000;

@@ -21,18 +21,19 @@ mod honest;
 mod jobs;
 mod lone;
 mod model;
+mod paths;
 mod queries;
 mod repair;
 mod roles;
 mod swarm;
-mod totals;
 mod transactions;
 mod world;
 
 use crate::Simulation;
-pub use totals::{Path, Totals};
+use crate::chance::Random;
+pub use paths::Path;
 
-type Random = rand_chacha::ChaCha8Rng;
+pub type Totals = crate::Totals<Path>;
 
 pub const SIMULATION: Simulation<Totals> = Simulation {
     example: "store",

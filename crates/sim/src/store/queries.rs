@@ -7,7 +7,8 @@ use rand::RngExt;
 
 use super::Random;
 use super::model::{LARGE_TREE, Model, TREES};
-use super::swarm::{Shape, spread};
+use super::swarm::Shape;
+use crate::chance::spread;
 
 const SWEEP_KEYS: usize = 16;
 

@@ -6,8 +6,8 @@ use rand::RngExt;
 use super::Path;
 use super::honest::Honest;
 use super::jobs::record_in_history;
-use super::swarm::spread;
 use super::world::World;
+use crate::chance::spread;
 
 pub(super) enum Leader {
     Subject,

@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use candor_disk::{DatabaseId, Fault, FaultRates, FileKind, Filter};
+use candor_disk::{DatabaseId, FaultRates};
 use candor_store::{Config, Identity, MIN_LOG_BYTES, PAGE_BYTES};
 use rand::RngExt;
 
 use super::Random;
+use crate::chance::{chance, rates, spread};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Action {
@@ -61,16 +62,6 @@ pub(super) struct Swarm {
     weights: Vec<(f64, Action)>,
 }
 
-/// Every order of magnitude is as likely as any other.
-pub(super) fn spread(random: &mut Random, low: u32, high: u32) -> u32 {
-    let bits = random.random_range(low.ilog2()..=high.ilog2());
-    random.random_range(1 << bits..2 << bits).clamp(low, high)
-}
-
-fn chance(random: &mut Random, low_per_million: u32, high_per_million: u32) -> f64 {
-    f64::from(spread(random, low_per_million, high_per_million)) / 1e6
-}
-
 impl Swarm {
     pub fn new(random: &mut Random) -> Self {
         let (has_lies, has_errors) = match random.random_range(0..10) {
@@ -108,34 +99,6 @@ impl Swarm {
         let draw = random.random_range(0.0..self.weights[self.weights.len() - 1].0);
         self.weights[self.weights.partition_point(|&(sum, _)| sum <= draw)].1
     }
-}
-
-pub(super) fn some_files(random: &mut Random) -> Filter {
-    match random.random_range(0..4) {
-        0 => Filter::kinds([FileKind::Pages]),
-        1 => Filter::kinds(FileKind::ALL.into_iter().filter(|_| random.random())),
-        _ => Filter::default(),
-    }
-}
-
-fn rates(random: &mut Random, has_lies: bool, has_errors: bool) -> FaultRates {
-    let mut rates = FaultRates::default().only(some_files(random));
-    rates.victims = random.random_bool(0.3).then(Filter::default);
-    let lies = Fault::LIES.map(|fault| (has_lies, fault, 2_000, 140_000));
-    let errors = [
-        // A request fails only after three errors in a row.
-        (has_errors, Fault::ReadError, 10_000, 200_000),
-        (has_errors, Fault::WriteError, 1_000, 100_000),
-        (has_errors, Fault::NoSpace, 1_000, 100_000),
-        (has_errors, Fault::SyncError, 200, 10_000),
-        (has_errors, Fault::Stall, 1_000, 50_000),
-    ];
-    for (allowed, fault, low, high) in lies.into_iter().chain(errors) {
-        if allowed && random.random_bool(0.6) {
-            rates = rates.with(fault, chance(random, low, high));
-        }
-    }
-    rates
 }
 
 fn weights(random: &mut Random, has_lies: bool, has_errors: bool) -> Vec<(f64, Action)> {

@@ -8,7 +8,8 @@ use rand::{RngExt, SeedableRng};
 use super::Random;
 use super::model::{Blob, LARGE_TREE, Large, Model, Stage, TREES};
 use super::queries::{Query, only_interrupts};
-use super::swarm::{Shape, spread};
+use super::swarm::Shape;
+use crate::chance::spread;
 
 /// It picks its operations from its seed and from the model that it meets, so it is valid
 /// whenever it runs.

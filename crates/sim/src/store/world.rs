@@ -17,8 +17,9 @@ use super::honest::Honest;
 use super::jobs::Jobs;
 use super::repair::Repairs;
 use super::roles::Leader;
-use super::swarm::{Action, Swarm, some_files, spread};
+use super::swarm::{Action, Swarm};
 use super::{Path, Random, Totals};
+use crate::chance::{some_files, spread};
 
 const TICK: Duration = Duration::from_millis(250);
 /// More events than this from one call mean that the store is going round in circles.
@@ -62,7 +63,8 @@ pub(super) fn run(seed: u64) -> Totals {
         assert_eq!(ledger.total().injected, 0);
         world.totals.hit(Path::RunWithoutFaults);
     }
-    world.totals.close_run(ledger);
+    world.totals.runs = 1;
+    world.totals.add_ledger(ledger);
     world.totals
 }
 

@@ -12,60 +12,20 @@ macro_rules! paths {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Path { $($(#[$doc])* $name,)* }
 
-        impl Path {
-            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        impl $crate::Paths for Path {
+            const ALL: &[Self] = &[$(Self::$name,)*];
         }
     };
 }
+pub(crate) use paths;
 
-paths! {
-    ReadChecked,
-    TransactionLogged,
-    TransactionTooLarge,
-    OrphanReclaimed,
-    LogReadChecked,
-    PageFaultFound,
-    /// A job needed a page that the disk had damaged.
-    JobMetDamage,
-    /// Such a job was woken by the repair.
-    JobWokenByRepair,
-    PatchTaken,
-    PatchRefused,
-    StalePatchRolledForward,
-    PatchHeldBack,
-    HeldBackPatchConfirmed,
-    RingLap,
-    MapSnapshot,
-    WriteRefused,
-    TailCut,
-    RecordFollowed,
-    Seeded,
-    Kill,
-    PowerCut,
-    CrashInRecovery,
-    CrashInCheckpoint,
-    StoppedByFailedSync,
-    TornPageRedone,
-    OlderMapUsed,
-    Salvaged,
-    LogTailLost,
-    LoneCopyOnHonestDisk,
-    LoneCopyWhole,
-    LoneCopyWithBadPages,
-    LoneCopyRefused,
-    Audit,
-    AuditedBadPage,
-    /// A page that the disk did not damage, but that the store could not bring up to date.
-    AuditedOutdatedPage,
-    AuditedBadLog,
-    AuditedBadMap,
-    AuditedBadRoot,
-    RepairedToIdentical,
-    RunWithoutFaults,
+/// The list of things that one simulation exists to bring about.
+pub trait Paths: Copy + fmt::Debug + Ord + 'static {
+    const ALL: &[Self];
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Totals {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Totals<Path> {
     pub runs: u64,
     /// Depends on every request and its order. Two runs that share it went the same way.
     pub trace: u64,
@@ -73,7 +33,18 @@ pub struct Totals {
     paths: BTreeMap<Path, u64>,
 }
 
-impl Totals {
+impl<Path> Default for Totals<Path> {
+    fn default() -> Self {
+        Self {
+            runs: 0,
+            trace: 0,
+            faults: BTreeMap::new(),
+            paths: BTreeMap::new(),
+        }
+    }
+}
+
+impl<Path: Paths> Totals<Path> {
     pub fn fault(&self, fault: Fault) -> FaultCount {
         self.faults.get(&fault).copied().unwrap_or_default()
     }
@@ -89,28 +60,34 @@ impl Totals {
         silent.map(|fault| self.fault(fault).effective).sum()
     }
 
-    pub(super) fn hit(&mut self, path: Path) {
+    pub(crate) fn hit(&mut self, path: Path) {
         self.add(path, 1);
     }
 
-    pub(super) fn add(&mut self, path: Path, times: usize) {
+    pub(crate) fn add(&mut self, path: Path, times: usize) {
         *self.paths.entry(path).or_default() += times as u64;
     }
 
-    pub(super) fn close_run(&mut self, ledger: Ledger) {
-        self.runs = 1;
-        self.faults = Fault::ALL.map(|fault| (fault, ledger.count(fault))).into();
+    /// Counts the faults of a disk that the run has finished with.
+    pub(crate) fn add_ledger(&mut self, ledger: Ledger) {
+        for fault in Fault::ALL {
+            self.add_fault(fault, ledger.count(fault));
+        }
+    }
+
+    fn add_fault(&mut self, fault: Fault, count: FaultCount) {
+        let sum = self.faults.entry(fault).or_default();
+        sum.injected += count.injected;
+        sum.effective += count.effective;
     }
 }
 
-impl AddAssign for Totals {
+impl<Path: Paths> AddAssign for Totals<Path> {
     fn add_assign(&mut self, other: Self) {
         self.runs += other.runs;
         self.trace = self.trace.wrapping_add(other.trace);
         for (fault, count) in other.faults {
-            let sum = self.faults.entry(fault).or_default();
-            sum.injected += count.injected;
-            sum.effective += count.effective;
+            self.add_fault(fault, count);
         }
         for (path, times) in other.paths {
             *self.paths.entry(path).or_default() += times;
@@ -118,7 +95,7 @@ impl AddAssign for Totals {
     }
 }
 
-impl fmt::Display for Totals {
+impl<Path: Paths> fmt::Display for Totals<Path> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{:<26}{:>12}{:>12}", "fault", "injected", "took effect")?;
         for (fault, count) in &self.faults {

@@ -1,0 +1,149 @@
+//! The coordinator: one record, changed by compare-and-swap, behind an unreliable connection.
+
+use std::time::Duration;
+
+use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, Input, NodeId};
+use candor_store::Position;
+use rand::RngExt;
+
+use super::Path;
+use super::process::Local;
+use super::swarm::{micros, millis};
+use super::world::{Cluster, Event, NODES, PerNode, Run};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Coordinator {
+    state: CoordinatorReply,
+    backup: CoordinatorReply,
+    is_cut_off: PerNode<bool>,
+}
+
+impl Coordinator {
+    pub fn new() -> Self {
+        let state = CoordinatorReply {
+            assignment: Assignment::new(NODES.to_vec()),
+            noted_commit: Position::default(),
+        };
+        Self {
+            backup: state.clone(),
+            state,
+            is_cut_off: PerNode::default(),
+        }
+    }
+}
+
+impl Cluster {
+    pub fn assignment(&self) -> &Assignment {
+        &self.coordinator.state.assignment
+    }
+
+    pub fn stop_coordinator(&mut self) {
+        self.totals.hit(Path::CoordinatorDown);
+        self.coordinator.is_cut_off = PerNode([true; 3]);
+    }
+
+    pub(super) fn cut_off_coordinator(&mut self, node: NodeId) {
+        self.totals.hit(Path::CoordinatorCutOff);
+        self.coordinator.is_cut_off[node] = true;
+    }
+
+    /// Every node can reach it again. A watch that reconnects reports the record that it finds.
+    pub fn reconnect_coordinator(&mut self) {
+        self.story(format_args!("the coordinator is back"));
+        self.coordinator.is_cut_off = PerNode::default();
+        self.send_hints();
+    }
+
+    pub fn back_up_coordinator(&mut self) {
+        self.coordinator.backup = self.coordinator.state.clone();
+    }
+
+    pub fn restore_coordinator(&mut self) {
+        self.totals.hit(Path::CoordinatorRestored);
+        self.coordinator.state = self.coordinator.backup.clone();
+        self.story(format_args!("restored {:?}", self.assignment()));
+        self.send_hints();
+    }
+
+    fn is_unlucky(&mut self) -> bool {
+        self.random.random_bool(self.swarm.noise.coordinator / 2.0)
+    }
+
+    fn coordinator_delay(&mut self) -> Duration {
+        match self.is_unlucky() {
+            true => millis(&mut self.random, 10, 500),
+            false => micros(&mut self.random, 500, 8_000),
+        }
+    }
+
+    pub(super) fn ask_coordinator(&mut self, run: Run, request: CoordinatorRequest) {
+        let opening = self.process(run.node).openings;
+        let is_cut_off = self.coordinator.is_cut_off[run.node];
+        if !is_cut_off && !self.is_unlucky() {
+            let delay = self.coordinator_delay();
+            return self.after(delay, Event::Coordinator(Some((run, opening)), request));
+        }
+        self.after(
+            TIMEOUT,
+            Event::Local(run, Local::Coordinator(opening, None)),
+        );
+        if !is_cut_off && self.random.random() {
+            let delay = TIMEOUT + millis(&mut self.random, 1, 8_000);
+            self.after(delay, Event::Coordinator(None, request));
+        }
+    }
+
+    pub(super) fn serve_coordinator(
+        &mut self,
+        asker: Option<(Run, u64)>,
+        request: CoordinatorRequest,
+    ) {
+        if let CoordinatorRequest::Swap { expected, new } = request
+            && expected == *self.assignment()
+        {
+            self.story(format_args!("{new:?}"));
+            self.totals
+                .add(Path::SwapAppliedLate, asker.is_none().into());
+            self.coordinator.state.assignment = new;
+            self.send_hints();
+        }
+        let Some((run, opening)) = asker else {
+            return;
+        };
+        let (delay, reply) = match self.coordinator.is_cut_off[run.node] || self.is_unlucky() {
+            true => (TIMEOUT, None),
+            false => (
+                self.coordinator_delay(),
+                Some(self.coordinator.state.clone()),
+            ),
+        };
+        self.totals
+            .add(Path::CoordinatorReplyLost, reply.is_none().into());
+        self.after(delay, Event::Local(run, Local::Coordinator(opening, reply)));
+    }
+
+    fn send_hints(&mut self) {
+        let version = self.assignment().version;
+        for node in NODES {
+            if !self.coordinator.is_cut_off[node] && !self.is_unlucky() {
+                let delay = self.coordinator_delay();
+                self.tell(node, delay, Local::Input(Input::AssignmentSeen { version }));
+            }
+        }
+    }
+
+    pub(super) fn note_commits(&mut self) {
+        for node in NODES {
+            if let Some(replica) = self.nodes[node].replica()
+                && self.nodes[node].is_awake()
+                && !self.coordinator.is_cut_off[node]
+            {
+                let noted = &mut self.coordinator.state.noted_commit;
+                *noted = replica.store().committed().max(*noted);
+            }
+        }
+        let delay = millis(&mut self.random, 2_000, 8_000);
+        self.after(delay, Event::NoteCommits);
+    }
+}

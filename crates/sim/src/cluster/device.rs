@@ -1,0 +1,123 @@
+//! A node's disk, and the time that its requests take.
+
+use std::time::Duration;
+
+use candor_disk::{FaultOptions, FaultRates, FaultyDisk, MemoryDisk, Request};
+use candor_replica::NodeId;
+use candor_store::IoId;
+use rand::RngExt;
+
+use super::Path;
+use super::process::Local;
+use super::swarm::micros;
+use super::world::{Cluster, Event, Run};
+use crate::chance::Random;
+
+pub(super) struct Device {
+    pub disk: FaultyDisk<MemoryDisk>,
+    /// What the disk held at some earlier time.
+    pub backup: MemoryDisk,
+    /// Added to every request.
+    slowness: Duration,
+    /// While it hangs, the requests that it sits on.
+    hung: Option<Vec<Event>>,
+}
+
+impl Device {
+    pub fn new(random: &mut Random) -> Self {
+        Self {
+            disk: faulty(MemoryDisk::new(), random),
+            backup: MemoryDisk::new(),
+            slowness: Duration::ZERO,
+            hung: None,
+        }
+    }
+
+    pub fn set_rates(&self, rates: FaultRates) {
+        self.disk.set_rates(rates).expect("the rates are valid");
+    }
+}
+
+fn faulty(contents: MemoryDisk, random: &mut Random) -> FaultyDisk<MemoryDisk> {
+    FaultyDisk::new(contents, FaultOptions::simulation(random.random()))
+}
+
+impl Cluster {
+    pub(super) fn submit_io(&mut self, run: Run, id: Option<IoId>, request: Request) {
+        let delay = micros(&mut self.random, 50, 2_000) + self.nodes[run.node].device.slowness;
+        self.after(delay, Event::Disk(run, id, request));
+    }
+
+    pub(super) fn execute(&mut self, run: Run, id: Option<IoId>, mut request: Request) {
+        if self.run_of(run.node) != Some(run) {
+            return;
+        }
+        let device = &mut self.nodes[run.node].device;
+        if let Some(hung) = &mut device.hung {
+            return hung.push(Event::Disk(run, id, request));
+        }
+        // The power can fail between a write and its sync.
+        let then_sync = match &mut request {
+            Request::Write { sync, .. } => std::mem::take(sync),
+            _ => false,
+        };
+        let result = request.run(&device.disk);
+        let delay = device.disk.take_stall() + micros(&mut self.random, 20, 500);
+        let next = match then_sync && result.is_ok() {
+            true => Event::Disk(
+                run,
+                id,
+                Request::Sync {
+                    file: request.file(),
+                },
+            ),
+            false => Event::Local(run, Local::Io(id, result)),
+        };
+        self.after(delay, next);
+    }
+
+    pub fn slow_disk(&mut self, node: NodeId, slowness: Duration) {
+        self.nodes[node].device.slowness = slowness;
+    }
+
+    pub fn hang_disk(&mut self, node: NodeId) {
+        self.totals.hit(Path::HungDisk);
+        self.nodes[node].device.hung.get_or_insert_default();
+    }
+
+    /// The disk is no longer slow, hung or full.
+    pub fn free_disk(&mut self, node: NodeId) {
+        let device = &mut self.nodes[node].device;
+        device.slowness = Duration::ZERO;
+        device.disk.full(false);
+        for event in device.hung.take().into_iter().flatten() {
+            let delay = micros(&mut self.random, 50, 2_000);
+            self.after(delay, event);
+        }
+    }
+
+    pub fn back_up_disk(&mut self, node: NodeId) {
+        let device = &mut self.nodes[node].device;
+        device.backup = device.disk.inner().clone();
+    }
+
+    /// Kills the node, and puts its disk back to the last backup.
+    pub fn roll_back_disk(&mut self, node: NodeId) {
+        self.totals.hit(Path::OldDisk);
+        self.replace_disk(node, self.nodes[node].device.backup.clone());
+    }
+
+    /// Kills the node, and empties its disk.
+    pub fn wipe_disk(&mut self, node: NodeId) {
+        self.totals.hit(Path::EmptyDisk);
+        self.replace_disk(node, MemoryDisk::new());
+    }
+
+    fn replace_disk(&mut self, node: NodeId, contents: MemoryDisk) {
+        self.kill(node);
+        self.story(format_args!("disk of {node} replaced"));
+        let disk = &mut self.nodes[node].device.disk;
+        self.totals.add_ledger(disk.ledger());
+        *disk = faulty(contents, &mut self.random);
+    }
+}

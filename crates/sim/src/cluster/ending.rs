@@ -1,0 +1,230 @@
+//! Once the faults stop, the database must serve, mend itself and go quiet, each in bounded time.
+
+use std::time::Duration;
+
+use candor_disk::{Buffer, Disk, FileKind};
+use candor_mail::PIECE_BYTES;
+use candor_replica::{NodeId, RoleName};
+use candor_store::{PAGE_BYTES, PageId};
+
+use super::account::ACCOUNTS;
+use super::mailbox::{Deed, Place, Told};
+use super::process::Verification;
+use super::swarm::{Noise, millis};
+use super::world::{Cluster, NODES};
+use super::{Path, Totals, history};
+
+/// Longer than any message, or request to the coordinator, can be under way.
+const STRAGGLERS: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// One to find damage, one to see it gone, and one for the other slot of the root.
+const VERIFICATIONS: usize = 3;
+
+impl Cluster {
+    /// Ends every fault, and checks every promise.
+    pub fn finish(mut self) -> Totals {
+        // Without clients to stir it, a copy that has missed a message or wants no tick stays stuck.
+        self.set_load(false);
+        let lull = millis(&mut self.random, 1, 4_000);
+        self.run_for(lull);
+        self.end_faults();
+        self.run_for(STRAGGLERS);
+        self.expect("no active copy", |it| it.active().is_some());
+        if self.mend() {
+            self.expect("the accounts are not created", |it| {
+                it.workload.has_accounts
+            });
+            let took = self.deliver(NODES[0]);
+            assert!(took.is_some(), "hang: no mail is taken {}", self.describe());
+            self.read_everything();
+            self.await_quiet();
+            self.await_health();
+            self.compare_page_files();
+            self.totals.hit(Path::EndedIdenticalAndQuiet);
+        } else {
+            self.totals.hit(Path::PageLostEverywhere);
+            self.read_everything();
+        }
+        for node in NODES {
+            self.end_process(node);
+            self.totals
+                .add_ledger(self.nodes[node].device.disk.ledger());
+        }
+        for (number, account) in self.workload.accounts.iter_mut().enumerate() {
+            let happened = history::check(number, &mut account.history);
+            self.totals.add(Path::GivenUpChangeHappened, happened);
+        }
+        let laps = self.logs.committed().0 / self.swarm.config.log_bytes;
+        self.totals.add(Path::RingLap, laps as usize);
+        self.totals.runs = 1;
+        self.totals
+    }
+
+    fn end_faults(&mut self) {
+        self.story(format_args!("the faults end"));
+        self.swarm.harms.clear();
+        self.set_load(false);
+        self.heal_network();
+        // While hints can still be lost: no copy may depend on one.
+        self.reconnect_coordinator();
+        self.swarm.noise = Noise::default();
+        for node in NODES {
+            self.end_lies(node);
+            self.free_disk(node);
+            self.resume(node);
+            self.start(node);
+        }
+    }
+
+    fn expect(&mut self, problem: &str, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + PATIENCE;
+        while !is_done(self) {
+            assert!(self.now < deadline, "hang: {problem} {}", self.describe());
+            self.run_for(LOOK_EVERY);
+        }
+    }
+
+    /// One copy serves, and both others are trusted ackers.
+    pub fn is_healthy(&self) -> bool {
+        let Some(active) = self
+            .active()
+            .filter(|&it| Some(it) == self.assignment().serving())
+        else {
+            return false;
+        };
+        self.assignment().ackers.len() == 2
+            && NODES.iter().all(|&node| {
+                self.status(node).is_some_and(|status| {
+                    let ackers = status.passives.iter().filter(|passive| passive.is_acker);
+                    status.caught_up
+                        && (status.role == RoleName::Passive { of: active } || ackers.count() == 2)
+                })
+            })
+    }
+
+    /// Waits until the cluster is healthy, and no copy lacks a page.
+    pub fn await_health(&mut self) {
+        self.expect("not healthy", |it| {
+            it.is_healthy() && NODES.iter().all(|&node| !it.nodes[node].lacked_pages)
+        });
+    }
+
+    /// Returns false if several lying disks have left a page without a source.
+    fn mend(&mut self) -> bool {
+        self.expect("not healthy", Self::is_healthy);
+        for _ in 0..VERIFICATIONS {
+            self.expect("a chore is stuck", Self::has_no_chores);
+            NODES
+                .into_iter()
+                .for_each(|node| self.start_verification(node));
+            self.expect("a chore is stuck", Self::has_no_chores);
+            let is_clean = |node| match self.verification(node) {
+                Verification::Done(Some(report)) => self.is_clean(report),
+                _ => panic!("hang: node {node} cannot verify {}", self.describe()),
+            };
+            if NODES.into_iter().all(is_clean) {
+                self.await_health();
+                return true;
+            }
+        }
+        let pending = |node| {
+            self.nodes[node]
+                .replica()
+                .expect("it is open")
+                .store()
+                .pending()
+        };
+        let lost = pending(NODES[0]) & pending(NODES[1]) & pending(NODES[2]);
+        assert!(!lost.is_empty(), "hang: damage stays {}", self.describe());
+        assert!(
+            self.swarm.has_several_liars,
+            "lost pages: {lost:?} {}",
+            self.describe()
+        );
+        false
+    }
+
+    fn verification(&self, node: NodeId) -> &Verification {
+        &self.nodes[node]
+            .process
+            .as_ref()
+            .expect("it is running")
+            .verification
+    }
+
+    fn has_no_chores(&self) -> bool {
+        NODES
+            .iter()
+            .all(|&node| !matches!(self.verification(node), Verification::Running))
+    }
+
+    /// Puts every byte of every account into the history.
+    fn read_everything(&mut self) {
+        for account in 0..ACCOUNTS {
+            if !self.workload.accounts[account].history.is_empty() {
+                for place in Place::BOTH {
+                    let is_excused = self.count(Path::PageLostEverywhere) > 0;
+                    let is_read = self.read_folder(account, place).is_some();
+                    assert!(
+                        is_read || is_excused,
+                        "hang: a read fails {}",
+                        self.describe()
+                    );
+                }
+            }
+        }
+    }
+
+    fn read_folder(&mut self, account: usize, place: Place) -> Option<()> {
+        let node = NODES[account % NODES.len()];
+        if self.ask(node, account, place, Deed::Open)? == Told::NoSuchFolder {
+            return Some(());
+        }
+        let mut from = 1;
+        while let Told::Listed(listed) =
+            self.ask(node, account, place, Deed::List { from, until: None })?
+            && !listed.is_empty()
+        {
+            for (uid, mail, _) in listed {
+                for offset in (0..mail.bytes).step_by(PIECE_BYTES) {
+                    self.ask(node, account, place, Deed::Read { uid, mail, offset })?;
+                }
+                from = uid + 1;
+            }
+        }
+        Some(())
+    }
+
+    fn await_quiet(&mut self) {
+        // The last change waits this long for its checkpoint, on the slowest clock.
+        self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
+        self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
+    }
+
+    fn compare_page_files(&self) {
+        let stores = NODES.map(|node| self.nodes[node].replica().expect("it is open").store());
+        let is_abreast = stores
+            .iter()
+            .all(|store| store.checkpoint() == stores[0].end());
+        assert!(
+            is_abreast,
+            "hang: quiet, but not written out {}",
+            self.describe()
+        );
+        let file = self.swarm.config.file(FileKind::Pages);
+        for page in (0..stores[0].page_count()).map(PageId) {
+            let images = NODES.map(|node| {
+                let mut image = [Buffer::zeroed(PAGE_BYTES)];
+                let read = self.nodes[node]
+                    .device
+                    .disk
+                    .read(file, page.offset(), &mut image);
+                read.expect("the faults have ended");
+                image
+            });
+            let is_same = images.iter().all(|image| image[0][..] == images[0][0][..]);
+            assert!(is_same, "different copies: page {page}");
+        }
+    }
+}

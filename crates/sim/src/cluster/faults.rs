@@ -1,0 +1,254 @@
+//! The harm that a stormy run does, and its undoing. Faults overlap freely, except for those that
+//! lose acknowledged data silently: `liars.rs` has those.
+
+use std::time::Duration;
+
+use candor_disk::FaultRates;
+use candor_replica::{Input, NodeId};
+use rand::RngExt;
+
+use super::Path;
+use super::process::Local;
+use super::swarm::millis;
+use super::world::{Cluster, Event, NODES, others};
+use crate::chance::rates;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Harm {
+    Kill,
+    PowerCut,
+    PowerCutOfAll,
+    Pause,
+    /// No fault, but the others then meet an idle database.
+    Lull,
+    ClockJump,
+    Switchover,
+    Isolation,
+    PartialPartition,
+    OneWayPartition,
+    CoordinatorDown,
+    CoordinatorCutOff,
+    DiskErrors,
+    FullDisk,
+    HungDisk,
+    SlowDisk,
+    CoordinatorRestored,
+    DiskLies,
+    LostDisk,
+    Ambush,
+    LogHoles,
+}
+
+impl Harm {
+    /// Disks that lie are what the product is for, so they get more than one turn.
+    pub const ALL: [Self; 22] = [
+        Self::Kill,
+        Self::PowerCut,
+        Self::PowerCutOfAll,
+        Self::Pause,
+        Self::Lull,
+        Self::ClockJump,
+        Self::Switchover,
+        Self::Isolation,
+        Self::PartialPartition,
+        Self::OneWayPartition,
+        Self::CoordinatorDown,
+        Self::CoordinatorCutOff,
+        Self::DiskErrors,
+        Self::FullDisk,
+        Self::HungDisk,
+        Self::SlowDisk,
+        Self::CoordinatorRestored,
+        Self::DiskLies,
+        Self::DiskLies,
+        Self::LostDisk,
+        Self::Ambush,
+        Self::LogHoles,
+    ];
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Relief {
+    Start(NodeId),
+    Resume(NodeId),
+    Load,
+    Network,
+    Coordinator,
+    FreeDisk(NodeId),
+    EndErrors(NodeId),
+    EndLies(NodeId),
+    /// The third copy is stale by now. It may come back, since the rest of the trap is sprung.
+    SpringAmbush {
+        stale: NodeId,
+    },
+}
+
+impl Cluster {
+    /// Asks the active to hand the database over.
+    pub fn switch_over(&mut self, to: NodeId) {
+        if let Some(active) = self.active().filter(|&active| active != to) {
+            self.totals.hit(Path::Switchover);
+            self.tell(
+                active,
+                Duration::ZERO,
+                Local::Input(Input::Switchover { to }),
+            );
+        }
+    }
+
+    pub(super) fn plan_harm(&mut self) {
+        // Short gaps land a fault in the middle of the recovery from the last.
+        let gap = match self.random.random_bool(0.3) {
+            true => millis(&mut self.random, 1, 1_500),
+            false => millis(
+                &mut self.random,
+                self.swarm.fault_gap_ms / 4,
+                self.swarm.fault_gap_ms,
+            ),
+        };
+        self.after(gap, Event::Harm);
+    }
+
+    pub(super) fn relieve_later(&mut self, relief: Relief) {
+        let longest = self.swarm.fault_ms;
+        let shortest = if self.random.random() { 8 } else { longest / 4 };
+        let delay = millis(&mut self.random, shortest, longest);
+        self.after(delay, Event::Relief(relief));
+    }
+
+    pub(super) fn harm(&mut self) {
+        if self.swarm.harms.is_empty() {
+            return;
+        }
+        self.plan_harm();
+        let any = NODES[self.random.random_range(0..NODES.len())];
+        match self.random.random_range(0..6) {
+            0 => self.back_up_coordinator(),
+            1..4 => self.back_up_disk(any),
+            _ => {}
+        }
+        let harm = self.swarm.harms[self.random.random_range(0..self.swarm.harms.len())];
+        let node = match self.random.random_bool(0.4) {
+            true => self.assignment().candidate,
+            false => NODES[self.random.random_range(0..NODES.len())],
+        };
+        let peer = others(node)[self.random.random_range(0..2)];
+        self.story(format_args!("{harm:?} {node}"));
+        self.inflict(harm, node, peer);
+    }
+
+    fn inflict(&mut self, harm: Harm, node: NodeId, peer: NodeId) {
+        let relief = match harm {
+            Harm::Kill => {
+                self.kill(node);
+                Relief::Start(node)
+            }
+            Harm::PowerCut => {
+                self.cut_power(node);
+                Relief::Start(node)
+            }
+            Harm::PowerCutOfAll => {
+                self.totals.hit(Path::PowerCutOfAll);
+                for node in NODES {
+                    self.cut_power(node);
+                    self.relieve_later(Relief::Start(node));
+                }
+                return;
+            }
+            Harm::Pause => {
+                self.pause(node);
+                Relief::Resume(node)
+            }
+            Harm::Lull => {
+                self.set_load(false);
+                Relief::Load
+            }
+            Harm::ClockJump => {
+                self.nodes[node].clock_offset += millis(&mut self.random, 100, 100_000);
+                return self.totals.hit(Path::ClockJump);
+            }
+            Harm::Switchover => return self.switch_over(peer),
+            Harm::Isolation => {
+                self.totals.hit(Path::Isolation);
+                self.isolate(node);
+                Relief::Network
+            }
+            Harm::PartialPartition => {
+                self.totals.hit(Path::PartialPartition);
+                self.sever(node, peer);
+                Relief::Network
+            }
+            Harm::OneWayPartition => {
+                self.totals.hit(Path::OneWayPartition);
+                let (from, to) = if self.random.random() {
+                    (node, peer)
+                } else {
+                    (peer, node)
+                };
+                self.block(from, to);
+                Relief::Network
+            }
+            Harm::CoordinatorDown => {
+                self.stop_coordinator();
+                Relief::Coordinator
+            }
+            Harm::CoordinatorCutOff => {
+                self.cut_off_coordinator(node);
+                Relief::Coordinator
+            }
+            Harm::DiskErrors if self.liars.is_lying(node) => return,
+            Harm::DiskErrors => {
+                let mut rates = rates(&mut self.random, false, true);
+                // A log that cannot be read is as good as lost, so only a liar's may be.
+                rates.probabilities.remove(&candor_disk::Fault::ReadError);
+                self.nodes[node].device.set_rates(rates);
+                Relief::EndErrors(node)
+            }
+            Harm::FullDisk => {
+                self.totals.hit(Path::FullDisk);
+                self.nodes[node].device.disk.full(true);
+                Relief::FreeDisk(node)
+            }
+            Harm::HungDisk => {
+                self.hang_disk(node);
+                Relief::FreeDisk(node)
+            }
+            Harm::SlowDisk => {
+                let slowness = millis(&mut self.random, 4, 1_000);
+                self.slow_disk(node, slowness);
+                Relief::FreeDisk(node)
+            }
+            Harm::CoordinatorRestored => return self.lie_about_assignment(),
+            Harm::DiskLies => return self.start_lies(node),
+            Harm::LostDisk => return self.lose_disk(node, peer),
+            Harm::LogHoles => return self.lie_with_log_holes(),
+            Harm::Ambush => {
+                self.isolate(peer);
+                let delay = millis(&mut self.random, 200, 4_000);
+                return self.after(delay, Event::Relief(Relief::SpringAmbush { stale: peer }));
+            }
+        };
+        self.relieve_later(relief);
+    }
+
+    pub(super) fn relieve(&mut self, relief: Relief) {
+        if self.swarm.harms.is_empty() {
+            return;
+        }
+        match relief {
+            Relief::Start(node) => self.start(node),
+            Relief::Resume(node) => self.resume(node),
+            Relief::Load => self.set_load(true),
+            Relief::Network => self.heal_network(),
+            Relief::Coordinator => self.reconnect_coordinator(),
+            Relief::FreeDisk(node) => self.free_disk(node),
+            Relief::EndErrors(node) if self.liars.is_lying(node) => {}
+            Relief::EndErrors(node) => self.nodes[node].device.set_rates(FaultRates::default()),
+            Relief::EndLies(node) => self.end_lies(node),
+            Relief::SpringAmbush { stale } => {
+                self.spring_ambush(stale);
+                self.heal_network();
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Judges one account by what its clients sent and were told, and by nothing else.
+//!
+//! There must be one order of the calls, with each between its start and its answer, in which a
+//! perfect [`Mailbox`] gives the same answers. A change that was given up may come at any time
+//! after its start, once, or never. Lost or doubled mail, a reused UID, the return of expunged mail
+//! and a stale read each leave no such order.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use super::mailbox::{Deed, Mailbox, Place, Told};
+
+const MAX_STEPS: usize = 2_000_000;
+
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub place: Place,
+    pub deed: Deed,
+    pub began: Duration,
+    /// `None` for a change that was given up.
+    pub ended: Option<(Duration, Told)>,
+}
+
+/// A way to have ordered the first calls.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Partial {
+    mailbox: Mailbox,
+    /// The calls before this one are placed, unless they are in `unplaced`.
+    next: usize,
+    unplaced: Vec<usize>,
+}
+
+/// Returns how many of the changes that were given up took effect.
+pub(super) fn check(account: usize, entries: &mut [Entry]) -> usize {
+    entries.sort_by_key(|entry| entry.began);
+    let start = Partial {
+        mailbox: Mailbox::new(),
+        next: 0,
+        unplaced: Vec::new(),
+    };
+    let (mut stack, mut seen) = (vec![start.clone()], HashSet::new());
+    let mut furthest = (Duration::ZERO, start);
+    while let Some(mut partial) = stack.pop() {
+        let Some(deadline) = partial.admit(entries) else {
+            let given_up = entries.iter().filter(|entry| entry.ended.is_none());
+            return given_up.count() - partial.unplaced.len();
+        };
+        if !seen.insert(partial.clone()) {
+            continue;
+        }
+        assert!(
+            seen.len() < MAX_STEPS,
+            "undecided history: account {account}"
+        );
+        partial.push_successors(entries, &mut stack);
+        if deadline > furthest.0 {
+            furthest = (deadline, partial);
+        }
+    }
+    let (
+        deadline,
+        Partial {
+            mailbox, unplaced, ..
+        },
+    ) = furthest;
+    let calls: Vec<_> = unplaced
+        .iter()
+        .map(|&at| format!("\n  {:?}", entries[at]))
+        .collect();
+    let ends_then = |entry: &&Entry| entry.ended.as_ref().is_some_and(|(at, _)| *at == deadline);
+    let kind = match entries.iter().find(ends_then) {
+        Some(entry) if entry.deed.is_change() => "change",
+        _ => "read",
+    };
+    panic!(
+        "impossible {kind}: account {account} at {deadline:?} was {mailbox:?}{}",
+        calls.concat()
+    );
+}
+
+impl Partial {
+    /// Takes in the calls that began before the first unplaced one ended, and returns that time.
+    fn admit(&mut self, entries: &[Entry]) -> Option<Duration> {
+        loop {
+            let ends = self
+                .unplaced
+                .iter()
+                .filter_map(|&at| entries[at].ended.as_ref());
+            let deadline = ends.map(|(ended, _)| *ended).min();
+            match entries.get(self.next) {
+                Some(entry) if deadline.is_none_or(|deadline| entry.began <= deadline) => {
+                    self.unplaced.push(self.next);
+                    self.next += 1;
+                }
+                _ => return deadline,
+            }
+        }
+    }
+
+    /// The likeliest go last, to be tried first.
+    fn push_successors(&self, entries: &[Entry], stack: &mut Vec<Self>) {
+        let (mut answered, mut given_up) = (Vec::new(), Vec::new());
+        for (index, &at) in self.unplaced.iter().enumerate().rev() {
+            let (entry, mut next) = (&entries[at], self.clone());
+            next.unplaced.remove(index);
+            let told = next.mailbox.apply(entry.place, &entry.deed);
+            match &entry.ended {
+                Some((_, actual)) if *actual != told => {}
+                // A read that fits now can gain nothing by waiting.
+                Some(_) if !entry.deed.is_change() => return stack.push(next),
+                Some(_) => answered.push(next),
+                None if next.mailbox != self.mailbox => given_up.push(next),
+                None => {}
+            }
+        }
+        stack.extend(given_up.into_iter().chain(answered));
+    }
+}

@@ -1,0 +1,238 @@
+//! The faults that lose acknowledged data without a word, kept within the promise.
+//!
+//! One copy at a time may have lost log. It stays a suspect until it has caught up, and has written
+//! out and read back everything. A restored coordinator takes the same turn. Beyond that, all disks
+//! may have holes in different records, and in some runs all may lie about pages at once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_disk::{Disk, FaultRates, FileKind, Filter};
+use candor_replica::{ChoreReport, NodeId, WaitReason};
+use candor_store::Position;
+use rand::RngExt;
+
+use super::Path;
+use super::faults::Relief;
+use super::process::Verification;
+use super::swarm::millis;
+use super::world::{Cluster, Event, NODES, others};
+use crate::chance::{rates, some_files};
+
+const REVIEW_EVERY: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Suspect {
+    Lying,
+    /// The disk is honest again, but has not been verified since.
+    Unverified,
+    Verifying,
+}
+
+#[derive(Default)]
+pub(super) struct Liars {
+    suspects: BTreeMap<NodeId, Suspect>,
+    /// The version that a restored coordinator has lost, until the copies have got over that.
+    lost_version: Option<u64>,
+}
+
+impl Liars {
+    pub fn is_lying(&self, node: NodeId) -> bool {
+        self.suspects.get(&node) == Some(&Suspect::Lying)
+    }
+
+    fn is_turn_of(&self, node: NodeId) -> bool {
+        self.lost_version.is_none() && self.suspects.keys().all(|&suspect| suspect == node)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.lost_version.is_none() && self.suspects.is_empty()
+    }
+}
+
+impl Cluster {
+    /// Holes in log that has been written out stay until the ring comes round, and harm no one.
+    pub(super) fn is_clean(&self, report: &ChoreReport) -> bool {
+        let log = self.swarm.config.file(FileKind::Log).to_string();
+        report.bad == 0
+            && report
+                .findings
+                .iter()
+                .all(|finding| finding.starts_with(&log))
+    }
+
+    /// A copy that lacks pages is not a whole second copy yet.
+    fn may_lose_data(&self, node: NodeId) -> bool {
+        self.liars.is_turn_of(node) && others(node).iter().all(|&it| !self.nodes[it].lacked_pages)
+    }
+
+    pub(super) fn start_lies(&mut self, node: NodeId) {
+        if self.swarm.has_several_liars {
+            for node in NODES {
+                self.tell_lies(node, Filter::kinds([FileKind::Pages]));
+            }
+        } else if self.may_lose_data(node) {
+            let files = some_files(&mut self.random);
+            self.tell_lies(node, files);
+        }
+    }
+
+    fn tell_lies(&mut self, node: NodeId, files: Filter) {
+        self.story(format_args!("disk of {node} lies about {:?}", files.kinds));
+        let (device, random) = (&self.nodes[node].device, &mut self.random);
+        let has_errors = random.random();
+        device.set_rates(FaultRates {
+            victims: None,
+            ..rates(random, true, has_errors).only(files.clone())
+        });
+        for file in FileKind::ALL.map(|kind| self.swarm.config.file(kind)) {
+            let length = device
+                .disk
+                .inner()
+                .length(file)
+                .expect("memory does not fail");
+            if files.matches(file) && length > 0 && random.random_bool(0.3) {
+                let rot = device
+                    .disk
+                    .flip_bit_at(file, random.random_range(0..length));
+                rot.expect("memory does not fail");
+            }
+        }
+        if random.random_bool(0.25) {
+            device.disk.start_cache_fault(files);
+        }
+        self.liars.suspects.insert(node, Suspect::Lying);
+        self.relieve_later(Relief::EndLies(node));
+    }
+
+    pub(super) fn end_lies(&mut self, node: NodeId) {
+        let device = &self.nodes[node].device;
+        device.set_rates(FaultRates::default());
+        device.disk.settle().expect("memory does not fail");
+        device.disk.lose_cache();
+        if self.liars.is_lying(node) {
+            self.story(format_args!("disk of {node} is honest"));
+            self.liars.suspects.insert(node, Suspect::Unverified);
+        }
+    }
+
+    /// The node comes back on an old or an empty disk, and `peer` may die at the same moment.
+    pub(super) fn lose_disk(&mut self, node: NodeId, peer: NodeId) {
+        if self.restart_on_lost_disk(node) && self.random.random() {
+            self.kill(peer);
+            self.relieve_later(Relief::Start(peer));
+        }
+    }
+
+    /// Of the two copies that hold the newest mail, one forgets it and the other dies.
+    pub(super) fn spring_ambush(&mut self, stale: NodeId) {
+        let mut pair = others(stale);
+        pair.rotate_left(self.random.random_range(0..2));
+        if self.restart_on_lost_disk(pair[0]) {
+            self.totals.hit(Path::Ambush);
+            self.kill(pair[1]);
+            self.relieve_later(Relief::Start(pair[1]));
+        }
+    }
+
+    fn restart_on_lost_disk(&mut self, node: NodeId) -> bool {
+        if !self.may_lose_data(node) {
+            return false;
+        }
+        match self.random.random_bool(0.7) {
+            true => self.roll_back_disk(node),
+            false => self.wipe_disk(node),
+        }
+        self.liars.suspects.insert(node, Suspect::Unverified);
+        let delay = millis(&mut self.random, 1, 1_000);
+        self.after(delay, Event::Relief(Relief::Start(node)));
+        true
+    }
+
+    pub(super) fn lie_about_assignment(&mut self) {
+        if self.liars.is_empty() {
+            self.liars.lost_version = Some(self.assignment().version);
+            self.restore_coordinator();
+        }
+    }
+
+    pub(super) fn lie_with_log_holes(&mut self) {
+        if self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node)) {
+            self.punch_log_holes();
+            for node in NODES {
+                self.liars.suspects.insert(node, Suspect::Unverified);
+                self.relieve_later(Relief::Start(node));
+            }
+        }
+    }
+
+    /// Kills every node, and spoils up to two committed records that each needs for its recovery.
+    /// No record is spoiled twice. Returns how many were.
+    pub fn punch_log_holes(&mut self) -> usize {
+        let (config, mut spoiled) = (self.swarm.config, Vec::<Position>::new());
+        for node in NODES {
+            let store = self.nodes[node].replica().map(|replica| replica.store());
+            let needed = store.map(|store| (store.checkpoint().position, store.durable()));
+            self.kill(node);
+            let (from, to) = needed.unwrap_or_default();
+            let mut records = self.logs.records_between(from, to);
+            records.retain(|record| !spoiled.contains(record));
+            for _ in 0..records.len().min(2) {
+                let record = records.swap_remove(self.random.random_range(0..records.len()));
+                self.story(format_args!("hole in the log of {node} at {record}"));
+                let (disk, offset) = (&self.nodes[node].device.disk, record.0 % config.log_bytes);
+                disk.flip_bit_at(config.file(FileKind::Log), offset)
+                    .expect("memory does not fail");
+                spoiled.push(record);
+            }
+        }
+        self.totals.add(Path::LogHoles, spoiled.len());
+        spoiled.len()
+    }
+
+    pub(super) fn review_liars(&mut self) {
+        self.after(REVIEW_EVERY, Event::ReviewLiars);
+        for node in NODES {
+            let waiting = self.status(node).and_then(|status| status.waiting);
+            match waiting.map(|waiting| waiting.reason) {
+                Some(WaitReason::MayHoldNewestMail) => self.totals.hit(Path::WaitedForNewestMail),
+                Some(WaitReason::CoordinatorRestored) => self.totals.hit(Path::WaitedForEveryCopy),
+                _ => {}
+            }
+        }
+        if self.swarm.harms.is_empty() {
+            return;
+        }
+        if self.is_healthy() {
+            let version = self.assignment().version;
+            self.liars.lost_version.take_if(|lost| version >= *lost);
+        }
+        for (node, suspect) in self.liars.suspects.clone() {
+            if suspect != Suspect::Lying && self.nodes[node].is_awake() {
+                self.review(node, suspect);
+            }
+        }
+    }
+
+    fn review(&mut self, node: NodeId, suspect: Suspect) {
+        let is_whole = self
+            .status(node)
+            .is_some_and(|it| it.caught_up && it.pages_pending == 0);
+        let process = self.nodes[node].process.as_ref().expect("it is awake");
+        match &process.verification {
+            _ if !is_whole => {}
+            Verification::Running => {}
+            Verification::Done(Some(report))
+                if suspect == Suspect::Verifying && self.is_clean(report) =>
+            {
+                self.story(format_args!("{node} is no longer a suspect"));
+                self.totals.hit(Path::LiarRedeemed);
+                self.liars.suspects.remove(&node);
+            }
+            _ => {
+                self.liars.suspects.insert(node, Suspect::Verifying);
+                self.start_verification(node);
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The view from inside: every copy's committed log is a prefix of one history, and no record joins
+//! that history before two disks have synced it.
+
+use std::collections::BTreeMap;
+
+use candor_replica::NodeId;
+use candor_store::{LogPoint, Position, Store};
+
+use super::world::{Cluster, PerNode};
+
+/// A record that some copy has logged. It is known by the point at its end, which has its hash.
+struct Logged {
+    end: LogPoint,
+    parent: LogPoint,
+    synced_on: PerNode<bool>,
+}
+
+pub(super) struct Logs {
+    logged: BTreeMap<Position, Vec<Logged>>,
+    history: BTreeMap<Position, LogPoint>,
+    tip: LogPoint,
+    last_seen: PerNode<Option<(LogPoint, Position, Position)>>,
+    is_blind: bool,
+}
+
+impl Cluster {
+    /// Leaves the clients' history as the only judge, to show what it can find alone.
+    pub fn judge_by_clients_alone(&mut self) {
+        self.logs.is_blind = true;
+    }
+}
+
+impl Logs {
+    pub fn new() -> Self {
+        let tip = LogPoint::GENESIS;
+        Self {
+            logged: BTreeMap::new(),
+            history: [(tip.position, tip)].into(),
+            tip,
+            last_seen: PerNode::default(),
+            is_blind: false,
+        }
+    }
+
+    pub fn committed(&self) -> Position {
+        self.tip.position
+    }
+
+    /// The starts of the committed records that lie wholly between two positions.
+    pub fn records_between(&self, from: Position, to: Position) -> Vec<Position> {
+        let ends = self.history.range(from + 1..).map(|(_, end)| end);
+        ends.take_while(|end| end.position <= to)
+            .map(|end| end.last.position)
+            .collect()
+    }
+
+    /// Called whenever the store may have changed. A new record needs I/O before it is applied, so
+    /// none can slip by unseen.
+    pub fn inspect(&mut self, node: NodeId, store: &Store) {
+        let state = Some((store.end(), store.durable(), store.committed()));
+        if self.is_blind || std::mem::replace(&mut self.last_seen[node], state) == state {
+            return;
+        }
+        let mut parent = store.applied();
+        let (mut durable, mut committed) = (parent, parent);
+        for record in store
+            .recent_records(parent.position)
+            .expect("unapplied log is in memory")
+        {
+            let end = record.end();
+            if self.find(end).is_none() {
+                let logged = Logged {
+                    end,
+                    parent,
+                    synced_on: PerNode::default(),
+                };
+                self.logged.entry(end.position).or_default().push(logged);
+            }
+            if end.position <= store.durable() {
+                durable = end;
+            }
+            if end.position <= store.committed() {
+                committed = end;
+            }
+            parent = end;
+        }
+        while let Some(logged) = self.find(durable).filter(|logged| !logged.synced_on[node]) {
+            logged.synced_on[node] = true;
+            durable = logged.parent;
+        }
+        self.commit(node, committed);
+    }
+
+    fn find(&mut self, end: LogPoint) -> Option<&mut Logged> {
+        self.logged
+            .get_mut(&end.position)?
+            .iter_mut()
+            .find(|logged| logged.end == end)
+    }
+
+    fn commit(&mut self, node: NodeId, newest: LogPoint) {
+        let mut point = newest;
+        while point.position > self.tip.position {
+            self.history.insert(point.position, point);
+            let logged = self.find(point).expect("every record was seen");
+            let disks = logged.synced_on.0.iter().filter(|&&synced| synced).count();
+            assert!(
+                disks >= 2,
+                "early commit: node {node} committed {} on {disks} disks",
+                point.last
+            );
+            point = logged.parent;
+        }
+        let extends = newest.position > self.tip.position;
+        assert!(
+            self.history.get(&point.position) == Some(&point) && (!extends || point == self.tip),
+            "forked log: node {node} committed {}, but {} was committed before",
+            newest.last,
+            self.tip.last,
+        );
+        if extends {
+            self.tip = newest;
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Three copies of one mail database, with their clients, under every fault.
+//!
+//! ```text
+//!  workload --> router --+--> node 0 (Database on a faulty disk) --+
+//!     |                  +--> node 1 <---------- network ----------+--> coordinator
+//!  history               +--> node 2 <-----------------------------+
+//! ```
+//!
+//! The copies are the product's own code. Everything around them is simulated, on one agenda of
+//! timed events (`world.rs`). `faults.rs` does the harm, and `liars.rs` keeps it within what the
+//! product promises to survive. The promises are held in `history.rs` (what clients were told),
+//! `logs.rs` (one log, on two disks) and `ending.rs` (it recovers, and goes quiet). The first words
+//! of a failure say which was broken.
+//!
+//! [`SIMULATION`] draws its faults from the seed. A test can also script a [`Cluster`].
+
+mod account;
+mod coordinator;
+mod device;
+mod ending;
+mod faults;
+mod history;
+mod liars;
+mod logs;
+mod mail;
+mod mailbox;
+mod network;
+mod node;
+mod paths;
+mod process;
+mod router;
+mod swarm;
+mod workload;
+mod world;
+
+use crate::Simulation;
+pub use paths::Path;
+pub use world::{Cluster, NODES};
+
+pub type Totals = crate::Totals<Path>;
+
+pub const SIMULATION: Simulation<Totals> = Simulation {
+    example: "cluster",
+    body: |seed| Cluster::stormy(seed).weather(),
+};

@@ -1,0 +1,130 @@
+//! A machine: its clock, its disk, and the ways in which its process starts and stops.
+
+use std::time::Duration;
+
+use candor_replica::{NodeId, Replica};
+use rand::RngExt;
+
+use super::Path;
+use super::device::Device;
+use super::process::{Local, Process};
+use super::swarm::{Swarm, micros};
+use super::world::{Cluster, Event, Run};
+use crate::chance::Random;
+
+pub(super) struct Node {
+    pub device: Device,
+    pub process: Option<Process>,
+    pub clock_rate: f64,
+    pub clock_offset: Duration,
+    /// Whether its copy lacked pages when it was last open.
+    pub lacked_pages: bool,
+}
+
+impl Node {
+    pub fn new(random: &mut Random, swarm: &Swarm) -> Self {
+        Self {
+            device: Device::new(random),
+            process: None,
+            clock_rate: 1.0 + swarm.clock_drift * random.random_range(-1.0..1.0),
+            clock_offset: Duration::from_secs(random.random_range(0..3) * 1000),
+            lacked_pages: false,
+        }
+    }
+
+    pub fn clock(&self, now: Duration) -> candor_mail::Clock {
+        let monotonic = now.mul_f64(self.clock_rate) + self.clock_offset;
+        let unix_seconds = 1_800_000_000 + monotonic.as_secs();
+        candor_mail::Clock {
+            monotonic,
+            unix_seconds,
+        }
+    }
+
+    pub fn replica(&self) -> Option<&Replica> {
+        self.process.as_ref()?.replica()
+    }
+
+    pub fn is_awake(&self) -> bool {
+        self.process
+            .as_ref()
+            .is_some_and(|process| process.paused.is_none())
+    }
+}
+
+impl Cluster {
+    pub(super) fn run_of(&self, node: NodeId) -> Option<Run> {
+        self.nodes[node].process.as_ref().map(|process| process.run)
+    }
+
+    /// Does nothing if the node is running.
+    pub fn start(&mut self, node: NodeId) {
+        if self.nodes[node].process.is_some() {
+            return;
+        }
+        self.story(format_args!("start {node}"));
+        let run = Run {
+            node,
+            number: self.random.random(),
+        };
+        self.nodes[node].process = Some(Process::new(run, &self.swarm));
+        self.break_links(node);
+        self.tell(node, Duration::ZERO, Local::Open);
+        for client in 0..self.swarm.clients_per_node {
+            self.rest_client(node, client);
+        }
+    }
+
+    /// Its connections close, so its peers know at once.
+    pub fn kill(&mut self, node: NodeId) {
+        if self.end_process(node) {
+            self.story(format_args!("kill {node}"));
+            self.totals.hit(Path::Kill);
+            self.nodes[node].device.disk.lose_cache();
+            self.break_links(node);
+        }
+    }
+
+    /// Unsynced writes may be lost or torn, and its peers notice only the silence.
+    pub fn cut_power(&mut self, node: NodeId) {
+        self.end_process(node);
+        self.story(format_args!("power cut {node}"));
+        self.totals.hit(Path::PowerCut);
+        self.nodes[node]
+            .device
+            .disk
+            .power_cut()
+            .expect("memory does not fail");
+    }
+
+    pub(super) fn end_process(&mut self, node: NodeId) -> bool {
+        let Some(process) = self.nodes[node].process.take() else {
+            return false;
+        };
+        for errand in process.router.into_errands() {
+            self.give_up(errand);
+        }
+        true
+    }
+
+    pub fn pause(&mut self, node: NodeId) {
+        self.story(format_args!("pause {node}"));
+        if let Some(process) = &mut self.nodes[node].process {
+            process.paused.get_or_insert_default();
+            self.totals.hit(Path::Pause);
+        }
+    }
+
+    /// Its threads wake in any order, so a client may be heard before the news that it is deposed.
+    pub fn resume(&mut self, node: NodeId) {
+        let Some(process) = &mut self.nodes[node].process else {
+            return;
+        };
+        let (run, missed) = (process.run, process.paused.take());
+        self.story(format_args!("resume {node}"));
+        for local in missed.into_iter().flatten() {
+            let delay = micros(&mut self.random, 1, 4_000);
+            self.after(delay, Event::Local(run, local));
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! A node's process: it opens the copy, passes things to it, and does what it asks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_disk::{DiskError, Outcome};
+use candor_mail::{Call, Database, Output, Refusal, Reply, Ticket};
+use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
+use candor_replica::{NodeId, Notice, Replica, TICK};
+use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
+use rand::RngExt;
+
+use super::Path;
+use super::router::{Attempt, Router};
+use super::swarm::Swarm;
+use super::world::{Cluster, Run, others};
+
+const REOPEN_AFTER: Duration = Duration::from_millis(300);
+
+/// Something for one process to deal with.
+pub(super) enum Local {
+    Open,
+    Tick,
+    Input(Input),
+    Io(Option<IoId>, Result<Outcome, DiskError>),
+    /// For the copy as it was opened that time.
+    Coordinator(u64, Option<CoordinatorReply>),
+    Call(Attempt, Box<Call>),
+    Reply(Attempt, Box<Result<Reply, Refusal>>),
+    /// A client is ready for its next errand.
+    Wake(usize),
+    /// Unless the attempt has been answered, it is time for another.
+    Retry(Attempt),
+}
+
+enum Copy {
+    Closed,
+    Opening(Routine<Result<Store, StoreError>>),
+    Open(Box<Database>),
+}
+
+pub(super) enum Verification {
+    NotAsked,
+    Running,
+    Done(Option<ChoreReport>),
+}
+
+pub(super) struct Process {
+    pub run: Run,
+    pub router: Router,
+    /// While it is stopped, what has arrived meanwhile.
+    pub paused: Option<Vec<Local>>,
+    pub verification: Verification,
+    /// How often the copy has been opened.
+    pub openings: u64,
+    copy: Copy,
+    cache: Arc<PageCache>,
+    io_in_flight: usize,
+    is_tick_due: bool,
+    tickets: BTreeMap<Ticket, Attempt>,
+    next_ticket: u64,
+}
+
+impl Process {
+    pub fn new(run: Run, swarm: &Swarm) -> Self {
+        Self {
+            run,
+            router: Router::default(),
+            paused: None,
+            verification: Verification::NotAsked,
+            openings: 0,
+            copy: Copy::Closed,
+            cache: PageCache::new(swarm.cache_bytes),
+            io_in_flight: 0,
+            is_tick_due: false,
+            tickets: BTreeMap::new(),
+            next_ticket: 0,
+        }
+    }
+
+    pub fn replica(&self) -> Option<&Replica> {
+        match &self.copy {
+            Copy::Open(database) => Some(database.replica()),
+            _ => None,
+        }
+    }
+
+    fn database(&mut self) -> Option<&mut Database> {
+        match &mut self.copy {
+            Copy::Open(database) => Some(database),
+            _ => None,
+        }
+    }
+}
+
+impl Cluster {
+    pub(super) fn process(&mut self, node: NodeId) -> &mut Process {
+        self.nodes[node].process.as_mut().expect("it is running")
+    }
+
+    pub(super) fn receive(&mut self, run: Run, local: Local) {
+        if self.run_of(run.node) != Some(run) {
+            return;
+        }
+        let (node, config) = (run.node, self.swarm.config);
+        let process = self.process(node);
+        if let Some(missed) = &mut process.paused {
+            return missed.push(local);
+        }
+        match local {
+            Local::Open => {
+                let opening = Store::open(config, process.cache.clone(), OpenMode::Salvage);
+                self.continue_opening(run, opening);
+            }
+            Local::Io(None, result) => match std::mem::replace(&mut process.copy, Copy::Closed) {
+                Copy::Opening(routine) => self.continue_opening(run, routine.resume(result)),
+                _ => unreachable!("only an opening asks without an id"),
+            },
+            Local::Io(Some(id), result) => {
+                process.io_in_flight -= 1;
+                self.input(node, Input::Io(id, result));
+            }
+            Local::Tick => {
+                process.is_tick_due = false;
+                if process.database().is_some_and(|copy| copy.wants_ticks()) {
+                    self.stirred_at = self.now;
+                    self.input(node, Input::Tick);
+                }
+            }
+            Local::Input(input) => self.input(node, input),
+            Local::Coordinator(opening, reply) if opening == process.openings => {
+                self.input(node, Input::Coordinator(reply));
+            }
+            Local::Coordinator(..) => {}
+            Local::Call(attempt, call) => self.take_call(node, attempt, *call),
+            Local::Reply(attempt, result) => self.take_reply(attempt, *result),
+            Local::Wake(client) => self.wake_client(node, client),
+            Local::Retry(attempt) => self.retry(attempt),
+        }
+    }
+
+    fn continue_opening(&mut self, run: Run, opening: Opening) {
+        let node = run.node;
+        match opening {
+            Step::Io(request, routine) => {
+                self.process(node).copy = Copy::Opening(routine);
+                self.submit_io(run, None, request);
+            }
+            Step::Done(Err(error)) => {
+                self.story(format_args!("{node}: cannot open: {error}"));
+                self.tell(node, REOPEN_AFTER, Local::Open);
+            }
+            Step::Done(Ok(store)) => {
+                let (end, known, islands) = (store.end(), store.known_commit(), store.islands());
+                let (last, end) = (end.last, end.position);
+                self.story(format_args!(
+                    "{node}: opened at {last}..{end}, commit {known}, {islands:?}"
+                ));
+                let replica = Replica::new(node, store, self.random.random());
+                self.process(node).copy = Copy::Open(Box::new(Database::new(replica)));
+                self.drive(node);
+                for peer in others(node) {
+                    if self.network.is_up(node, peer) {
+                        self.input(node, Input::PeerUp(peer));
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn input(&mut self, node: NodeId, input: Input) {
+        let clock = self.nodes[node].clock(self.now);
+        if let Some(database) = self.process(node).database() {
+            database.handle(clock, input);
+            self.drive(node);
+        }
+    }
+
+    fn take_call(&mut self, node: NodeId, attempt: Attempt, call: Call) {
+        let clock = self.nodes[node].clock(self.now);
+        let process = self.process(node);
+        let Copy::Open(database) = &mut process.copy else {
+            let refusal = Refusal::NotActive { try_instead: None };
+            return self.send_reply(node, attempt, Err(refusal));
+        };
+        process.next_ticket += 1;
+        process.tickets.insert(Ticket(process.next_ticket), attempt);
+        database.submit(clock, Ticket(process.next_ticket), call);
+        self.drive(node);
+    }
+
+    /// Has the copy write out its whole log, and then read everything back.
+    pub(super) fn start_verification(&mut self, node: NodeId) {
+        let process = self.process(node);
+        if let Some(through) = process.replica().map(|copy| copy.store().end().position) {
+            process.verification = Verification::Running;
+            let chore = Chore {
+                through,
+                verify: true,
+            };
+            self.input(node, Input::Chore(ChoreId(0), chore));
+        }
+    }
+
+    fn drive(&mut self, node: NodeId) {
+        let clock = self.nodes[node].clock(self.now);
+        while let Some(output) = self
+            .process(node)
+            .database()
+            .and_then(|copy| copy.poll(clock))
+        {
+            self.stirred_at = self.now;
+            match output {
+                Output::Action(action) => self.act(node, action),
+                Output::Reply(ticket, result) => {
+                    let attempt = self.process(node).tickets.remove(&ticket);
+                    self.send_reply(node, attempt.expect("a call gets one reply"), result);
+                }
+                Output::Broken(problem) => panic!("broken mailbox: on node {node}: {problem}"),
+            }
+        }
+        let machine = &mut self.nodes[node];
+        let process = machine.process.as_mut().expect("it is running");
+        let Copy::Open(database) = &process.copy else {
+            return;
+        };
+        let store = database.replica().store();
+        self.logs.inspect(node, store);
+        machine.lacked_pages = store.is_seeding() || !store.pending().is_empty();
+        if store.failure().is_some() && process.io_in_flight == 0 {
+            assert!(process.tickets.is_empty(), "hang: a failed copy kept calls");
+            (process.copy, process.openings) = (Copy::Closed, process.openings + 1);
+            self.totals.hit(Path::CopyReopened);
+            self.tell(node, REOPEN_AFTER, Local::Open);
+        } else if database.wants_ticks() && !std::mem::replace(&mut process.is_tick_due, true) {
+            let delay = TICK.div_f64(machine.clock_rate);
+            self.tell(node, delay, Local::Tick);
+        }
+    }
+
+    fn act(&mut self, node: NodeId, action: Action) {
+        let process = self.process(node);
+        let run = process.run;
+        match action {
+            Action::Io(id, request) => {
+                process.io_in_flight += 1;
+                self.submit_io(run, Some(id), request);
+            }
+            Action::Send(to, message) => self.send_message(node, to, message),
+            Action::Coordinator(request) => self.ask_coordinator(run, request),
+            Action::ChoreDone(_, report) => process.verification = Verification::Done(report),
+            Action::Notice(notice) => self.notice(node, &notice),
+            Action::Failed(error @ StoreError::Disk(_)) => {
+                self.story(format_args!("{node}: stopped: {error}"));
+            }
+            Action::Failed(error) => panic!("false alarm: node {node} stopped: {error}"),
+            Action::Ready(_) => panic!("a database runs its own jobs"),
+        }
+    }
+
+    fn notice(&mut self, node: NodeId, notice: &Notice) {
+        self.story(format_args!("{node}: {notice}"));
+        self.totals.hit(match notice {
+            Notice::Published(_) => Path::Activation,
+            Notice::SteppedDown { .. } => Path::SteppedDown,
+            Notice::Ackers(_) => Path::AckersChanged,
+            Notice::Cut { .. } => Path::TailCut,
+            Notice::Seeding(_) => Path::Seeding,
+            Notice::HandingOver(_) => Path::HandedOverBadDisk,
+            Notice::CoordinatorWentBack { .. } => {
+                assert!(
+                    self.count(Path::CoordinatorRestored) > 0,
+                    "false alarm: {notice}"
+                );
+                Path::RestoreNoticed
+            }
+            Notice::Fault(_) => Path::PageFaultFound,
+            Notice::Finding(_) => Path::FileDamageFound,
+            _ => return,
+        });
+    }
+}

@@ -1,0 +1,127 @@
+//! The parameters of one run. Each leaves some faults out and exaggerates others.
+
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_store::{Config, Identity, MIN_LOG_BYTES, PAGE_BYTES};
+use rand::RngExt;
+
+use super::faults::Harm;
+use crate::chance::{Random, chance, spread};
+
+/// The smallest ring whose records can hold a whole piece of a long message.
+const RING_FOR_PIECES: u64 = 4 * MIN_LOG_BYTES;
+
+pub(super) struct Swarm {
+    pub config: Config,
+    pub cache_bytes: usize,
+    pub clients_per_node: usize,
+    /// How many accounts the clients share at a time.
+    pub busy_accounts: usize,
+    pub think_ms: u32,
+    /// How long a client waits for one attempt.
+    pub attempt_patience: Duration,
+    pub message_bytes: u32,
+    pub has_pieces: bool,
+    pub noise: Noise,
+    pub clock_drift: f64,
+    pub storm: Duration,
+    pub fault_gap_ms: u32,
+    pub fault_ms: u32,
+    /// Drawn from evenly, so a harm may be listed more than once.
+    pub harms: Vec<Harm>,
+    /// Every disk may lie about pages at once.
+    pub has_several_liars: bool,
+}
+
+/// The chances that each message runs.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Noise {
+    pub loss: f64,
+    pub repeat: f64,
+    /// It is held back, and later ones pass it.
+    pub straggle: f64,
+    /// The coordinator's requests, replies and hints are lost or late.
+    pub coordinator: f64,
+}
+
+pub(super) fn millis(random: &mut Random, low: u32, high: u32) -> Duration {
+    Duration::from_millis(spread(random, low, high).into())
+}
+
+pub(super) fn micros(random: &mut Random, low: u32, high: u32) -> Duration {
+    Duration::from_micros(spread(random, low, high).into())
+}
+
+impl Swarm {
+    pub fn calm(random: &mut Random) -> Self {
+        Self {
+            config: Config {
+                log_bytes: MIN_LOG_BYTES,
+                checkpoint_interval: Duration::from_secs(10),
+                ..Config::new(DatabaseId(1), Identity(random.random()))
+            },
+            cache_bytes: 32 * PAGE_BYTES,
+            clients_per_node: 2,
+            busy_accounts: 4,
+            think_ms: 100,
+            attempt_patience: Duration::from_secs(3),
+            message_bytes: 250_000,
+            has_pieces: false,
+            noise: Noise::default(),
+            clock_drift: 0.0,
+            storm: Duration::ZERO,
+            fault_gap_ms: 1,
+            fault_ms: 1,
+            harms: Vec::new(),
+            has_several_liars: false,
+        }
+    }
+
+    pub fn stormy(random: &mut Random) -> Self {
+        let has_pieces = random.random_bool(0.15);
+        let mut harms = vec![Harm::Kill];
+        let share = random.random_range(0.15..0.8);
+        for harm in Harm::ALL {
+            if random.random_bool(share) {
+                harms.extend(std::iter::repeat_n(harm, spread(random, 1, 7) as usize));
+            }
+        }
+        let mut sometimes = |high| match random.random() {
+            true => chance(random, 500, high),
+            false => 0.0,
+        };
+        let noise = Noise {
+            loss: sometimes(50_000),
+            repeat: sometimes(100_000),
+            straggle: sometimes(50_000),
+            coordinator: sometimes(300_000),
+        };
+        Self {
+            config: Config {
+                log_bytes: if has_pieces {
+                    RING_FOR_PIECES
+                } else {
+                    MIN_LOG_BYTES
+                },
+                backlog_bytes: spread(random, 128 << 10, 4 << 20) as usize,
+                checkpoint_interval: millis(random, 1_000, 20_000),
+                ..Config::new(DatabaseId(1), Identity(random.random()))
+            },
+            cache_bytes: spread(random, 8, 256) as usize * PAGE_BYTES,
+            clients_per_node: random.random_range(1..=3),
+            busy_accounts: random.random_range(1..=6),
+            think_ms: spread(random, 64, 2_000),
+            attempt_patience: millis(random, 256, 4_000),
+            message_bytes: [2_000, 60_000, 250_000, 250_000][random.random_range(0..4)],
+            has_pieces,
+            noise,
+            clock_drift: [0.0, 0.01, 0.2][random.random_range(0..3)],
+            storm: millis(random, 20_000, 120_000),
+            fault_gap_ms: spread(random, 1_000, 16_000),
+            fault_ms: spread(random, 1_000, 30_000),
+            harms,
+            has_several_liars: random.random_bool(0.2),
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! The clients: what they choose to do, and the record that they keep.
+
+use std::time::Duration;
+
+use candor_mail::{Answer, FlagEdit, Flags, PIECE_BYTES, Refusal};
+use candor_replica::NodeId;
+use rand::RngExt;
+
+use super::Path;
+use super::account::{ACCOUNTS, Account, creation};
+use super::history::Entry;
+use super::mail::{HEAD_BYTES, Mail, Marks};
+use super::mailbox::{Deed, Place, Told};
+use super::process::Local;
+use super::world::Cluster;
+use crate::chance::spread;
+
+/// The changes to one account whose fate may be open. Their orders are what the judge must search.
+const MAX_OPEN_CHANGES: usize = 5;
+/// The client that the simulation itself speaks through.
+const SCRIPTED: usize = usize::MAX;
+const CROWDED: usize = 12;
+
+/// One deed, which takes several calls if its message goes in pieces.
+pub(super) struct Errand {
+    pub node: NodeId,
+    pub client: usize,
+    /// `None` while it creates the accounts.
+    account: Option<usize>,
+    place: Place,
+    pub deed: Deed,
+    uploaded: u64,
+    began: Duration,
+}
+
+pub(super) struct Workload {
+    pub accounts: Vec<Account>,
+    pub is_on: bool,
+    pub forgets_ids: bool,
+    pub has_accounts: bool,
+    messages: u64,
+    /// How the scripted errand ended, once it has.
+    scripted: Option<Option<Told>>,
+}
+
+impl Workload {
+    pub fn new() -> Self {
+        Self {
+            accounts: (0..ACCOUNTS).map(Account::new).collect(),
+            is_on: true,
+            forgets_ids: false,
+            has_accounts: false,
+            messages: 0,
+            scripted: None,
+        }
+    }
+}
+
+impl Cluster {
+    /// Stops or restarts the clients. Calls under way carry on.
+    pub fn set_load(&mut self, is_on: bool) {
+        self.workload.is_on = is_on;
+    }
+
+    /// Makes the clients retry under a new id, which must get them into trouble.
+    pub fn forget_call_ids(&mut self) {
+        self.workload.forgets_ids = true;
+    }
+
+    /// Sends one small message through a node. Returns how long that took, unless it was given up.
+    pub fn deliver(&mut self, through: NodeId) -> Option<Duration> {
+        let (began, mail) = (self.now, self.new_mail(1_000));
+        let deed = Deed::Append {
+            mail,
+            marks: Marks(0),
+        };
+        self.ask(through, ACCOUNTS - 1, Place::Inbox, deed)?;
+        Some(self.now - began)
+    }
+
+    pub(super) fn ask(
+        &mut self,
+        node: NodeId,
+        account: usize,
+        place: Place,
+        deed: Deed,
+    ) -> Option<Told> {
+        self.begin(node, SCRIPTED, Some(account), place, deed);
+        self.run_until(Duration::from_secs(60), |it| it.workload.scripted.is_some());
+        self.workload
+            .scripted
+            .take()
+            .expect("the router gives up in time")
+    }
+
+    pub(super) fn rest_client(&mut self, node: NodeId, client: usize) {
+        let delay = self
+            .random
+            .random_range(1..u64::from(self.swarm.think_ms) * 1000);
+        self.tell(node, Duration::from_micros(delay), Local::Wake(client));
+    }
+
+    pub(super) fn wake_client(&mut self, node: NodeId, client: usize) {
+        if !self.workload.has_accounts {
+            return self.begin(node, client, None, Place::Inbox, Deed::Open);
+        }
+        let accounts = &self.workload.accounts;
+        let usable = (0..ACCOUNTS).filter(|&at| accounts[at].open_changes < MAX_OPEN_CHANGES);
+        let usable: Vec<_> = usable.take(self.swarm.busy_accounts).collect();
+        if !self.workload.is_on || usable.is_empty() {
+            return self.rest_client(node, client);
+        }
+        let account = usable[self.random.random_range(0..usable.len())];
+        let place = Place::BOTH[usize::from(self.random.random_bool(0.3))];
+        let deed = self.choose_deed(account, place);
+        self.begin(node, client, Some(account), place, deed);
+    }
+
+    fn new_mail(&mut self, bytes: u64) -> Mail {
+        self.workload.messages += 1;
+        Mail {
+            number: self.workload.messages,
+            bytes,
+        }
+    }
+
+    fn choose_deed(&mut self, account: usize, place: Place) -> Deed {
+        let (known, random) = (
+            self.workload.accounts[account].known(place),
+            &mut self.random,
+        );
+        let Some(known) = known else {
+            return match random.random_range(0..4) {
+                0 => Deed::Create,
+                1 => self.choose_append(),
+                _ => Deed::Open,
+            };
+        };
+        let is_crowded = known.len() > CROWDED;
+        let mut some: Vec<_> = known.iter().map(|(&uid, &mail)| (uid, mail)).collect();
+        some.retain(|_| random.random_range(0..known.len()) < 3);
+        let uids = some.iter().map(|&(uid, _)| uid).collect();
+        let to = Place::BOTH[usize::from(place == Place::Inbox)];
+        match (random.random_range(0..20), some.first()) {
+            (0..6, _) => self.choose_append(),
+            (6..8, _) => Deed::Open,
+            (8..10, _) => Deed::Expunge,
+            (10..12, Some(&(uid, mail))) => {
+                let offset = random.random_range(0..mail.bytes) * random.random_range(0..2);
+                Deed::Read { uid, mail, offset }
+            }
+            (12..17, Some(_)) if is_crowded => Deed::Store {
+                uids,
+                edit: FlagEdit::Add,
+                marks: Marks(Flags::DELETED),
+            },
+            (12..15, Some(_)) => {
+                let edit = [FlagEdit::Add, FlagEdit::Remove, FlagEdit::Replace];
+                let (edit, marks) = (edit[random.random_range(0..3)], Marks(random.random()));
+                Deed::Store { uids, edit, marks }
+            }
+            (15..17, Some(_)) => Deed::Copy {
+                uids,
+                to,
+                remove: random.random(),
+            },
+            _ => Deed::List {
+                from: 1,
+                until: None,
+            },
+        }
+    }
+
+    fn choose_append(&mut self) -> Deed {
+        let (random, longest) = (&mut self.random, self.swarm.message_bytes);
+        let bytes = match random.random_range(0..20) {
+            0 if self.swarm.has_pieces => random.random_range(PIECE_BYTES..3 * PIECE_BYTES) as u32,
+            0..8 => random.random_range(HEAD_BYTES as u32..longest),
+            _ => spread(random, HEAD_BYTES as u32, longest),
+        };
+        let marks = Marks(random.random::<u8>() & random.random::<u8>());
+        Deed::Append {
+            mail: self.new_mail(bytes.into()),
+            marks,
+        }
+    }
+
+    fn begin(
+        &mut self,
+        node: NodeId,
+        client: usize,
+        account: Option<usize>,
+        place: Place,
+        deed: Deed,
+    ) {
+        let began = self.now;
+        if let Some(account) = account {
+            self.workload.accounts[account].open_changes += usize::from(deed.is_change());
+        }
+        self.proceed(Errand {
+            node,
+            client,
+            account,
+            place,
+            deed,
+            uploaded: 0,
+            began,
+        });
+    }
+
+    fn proceed(&mut self, errand: Errand) {
+        let request = errand.account.map_or_else(creation, |account| {
+            self.workload.accounts[account].request(errand.place, &errand.deed, errand.uploaded)
+        });
+        self.call(errand, request);
+    }
+
+    pub(super) fn answered(&mut self, mut errand: Errand, result: Result<Answer, Refusal>) {
+        let Some(account) = errand.account else {
+            assert!(
+                matches!(result, Ok(Answer::Created(_))),
+                "wrong answer: {result:?}"
+            );
+            self.workload.has_accounts = true;
+            return self.end(errand, None);
+        };
+        if matches!(
+            (&errand.deed, &result),
+            (Deed::Append { .. }, Ok(Answer::Done))
+        ) {
+            errand.uploaded += PIECE_BYTES as u64;
+            return self.proceed(errand);
+        }
+        let account = &mut self.workload.accounts[account];
+        let told = account.interpret(errand.place, &mut errand.deed, result);
+        account.open_changes -= usize::from(errand.deed.is_change());
+        let paths: &[_] = match (&errand.deed, &told) {
+            (deed, _) if !deed.is_change() => &[Path::ReadAnswered],
+            (_, Told::NoSuchFolder | Told::FolderExists) => &[],
+            (_, _) if errand.uploaded > 0 => &[Path::ChangeAcknowledged, Path::AppendInPieces],
+            (Deed::Copy { remove: true, .. }, _) => &[Path::ChangeAcknowledged, Path::MessageMoved],
+            (Deed::Expunge, _) => &[Path::ChangeAcknowledged, Path::ExpungeAcknowledged],
+            _ => &[Path::ChangeAcknowledged],
+        };
+        paths.iter().for_each(|&path| self.totals.hit(path));
+        self.end(errand, Some(told));
+    }
+
+    pub(super) fn give_up(&mut self, errand: Errand) {
+        self.totals
+            .add(Path::ChangeGivenUp, errand.deed.is_change().into());
+        self.end(errand, None);
+    }
+
+    fn end(&mut self, errand: Errand, told: Option<Told>) {
+        let Errand {
+            place, deed, began, ..
+        } = errand;
+        match errand.client {
+            SCRIPTED => self.workload.scripted = Some(told.clone()),
+            client => self.rest_client(errand.node, client),
+        }
+        if let Some(account) = errand
+            .account
+            .filter(|_| told.is_some() || deed.is_change())
+        {
+            let ended = told.map(|told| (self.now, told));
+            self.workload.accounts[account].history.push(Entry {
+                place,
+                deed,
+                began,
+                ended,
+            });
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! The cluster's state, and the agenda that moves it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use candor_disk::Request;
+use candor_replica::{CoordinatorRequest, CopyStatus, NodeId};
+use candor_store::IoId;
+use rand::SeedableRng;
+
+use super::coordinator::Coordinator;
+use super::faults::Relief;
+use super::liars::Liars;
+use super::logs::Logs;
+use super::network::Network;
+use super::node::Node;
+use super::process::Local;
+use super::swarm::Swarm;
+use super::workload::Workload;
+use super::{Path, Totals};
+use crate::chance::Random;
+
+pub const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+/// More events than this within one simulated second are a livelock.
+const MAX_EVENTS_A_SECOND: u64 = 200_000;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct PerNode<T>(pub [T; 3]);
+
+impl<T> Index<NodeId> for PerNode<T> {
+    type Output = T;
+
+    fn index(&self, node: NodeId) -> &T {
+        &self.0[node.0 as usize]
+    }
+}
+
+impl<T> IndexMut<NodeId> for PerNode<T> {
+    fn index_mut(&mut self, node: NodeId) -> &mut T {
+        &mut self.0[node.0 as usize]
+    }
+}
+
+pub(super) fn others(node: NodeId) -> [NodeId; 2] {
+    [1, 2].map(|step| NodeId((node.0 + step) % 3))
+}
+
+/// One run of a node's process. What was meant for an earlier run never reaches a later one.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Run {
+    pub node: NodeId,
+    pub number: u64,
+}
+
+pub(super) enum Event {
+    Local(Run, Local),
+    /// The disk gets round to a request. One without an id belongs to the opening of the store.
+    Disk(Run, Option<IoId>, Request),
+    /// A request reaches the coordinator, from one opening of a copy, if that still waits for it.
+    Coordinator(Option<(Run, u64)>, CoordinatorRequest),
+    Heartbeat,
+    LinksChanged,
+    NoteCommits,
+    ReviewLiars,
+    Harm,
+    Relief(Relief),
+}
+
+/// Three nodes, their coordinator and their clients. Every method panics on a broken promise.
+pub struct Cluster {
+    pub(super) now: Duration,
+    pub(super) random: Random,
+    pub(super) swarm: Swarm,
+    pub(super) nodes: PerNode<Node>,
+    pub(super) network: Network,
+    pub(super) coordinator: Coordinator,
+    pub(super) workload: Workload,
+    pub(super) logs: Logs,
+    pub(super) liars: Liars,
+    pub(super) totals: Totals,
+    /// When a copy last took a tick, used its disk, or spoke.
+    pub(super) stirred_at: Duration,
+    agenda: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+    events_in_second: (u64, u64),
+    tells_story: bool,
+}
+
+impl Cluster {
+    /// A cluster that suffers only what the caller does to it. It serves, with both passives as
+    /// ackers, and its clients are at work.
+    pub fn calm(seed: u64) -> Self {
+        let mut cluster = Self::new(seed, Swarm::calm);
+        cluster.await_health();
+        cluster.run_for(Duration::from_secs(2));
+        cluster
+    }
+
+    /// A cluster whose seed has chosen its faults. See [`Cluster::weather`].
+    pub fn stormy(seed: u64) -> Self {
+        Self::new(seed, Swarm::stormy)
+    }
+
+    fn new(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let swarm = swarm(&mut random);
+        let mut cluster = Self {
+            now: Duration::ZERO,
+            nodes: PerNode(NODES.map(|_| Node::new(&mut random, &swarm))),
+            random,
+            swarm,
+            network: Network::default(),
+            coordinator: Coordinator::new(),
+            workload: Workload::new(),
+            logs: Logs::new(),
+            liars: Liars::default(),
+            totals: Totals::default(),
+            stirred_at: Duration::ZERO,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            events_in_second: (0, 0),
+            tells_story: std::env::var_os("CANDOR_SIM_STORY").is_some(),
+        };
+        for event in [Event::Heartbeat, Event::NoteCommits, Event::ReviewLiars] {
+            cluster.after(Duration::ZERO, event);
+        }
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        cluster
+    }
+
+    /// Runs the seed's faults, and then [`Cluster::finish`].
+    pub fn weather(mut self) -> Totals {
+        if self.swarm.has_several_liars {
+            self.totals.hit(Path::RunWithSeveralLiars);
+        }
+        self.plan_harm();
+        self.run_for(self.swarm.storm);
+        self.finish()
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// How often something has happened so far.
+    pub fn count(&self, path: Path) -> u64 {
+        self.totals.path(path)
+    }
+
+    pub fn status(&self, node: NodeId) -> Option<CopyStatus> {
+        Some(self.nodes[node].replica()?.status())
+    }
+
+    /// The copy that serves the latest epoch, as far as it knows itself.
+    pub fn active(&self) -> Option<NodeId> {
+        let serving = |node| Some((self.nodes[node].replica()?.serving()?, node));
+        NODES
+            .into_iter()
+            .filter_map(serving)
+            .max()
+            .map(|(_, node)| node)
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        self.run_until(time, |_| false);
+    }
+
+    /// Returns false if the time ran out first.
+    pub fn run_until(&mut self, limit: Duration, mut is_done: impl FnMut(&Self) -> bool) -> bool {
+        let deadline = self.now + limit;
+        while !is_done(self) {
+            let Some(next) = self
+                .agenda
+                .first_entry()
+                .filter(|it| it.key().0 <= deadline)
+            else {
+                self.now = deadline;
+                return false;
+            };
+            let ((at, number), event) = next.remove_entry();
+            self.now = at;
+            self.totals.trace =
+                (self.totals.trace.rotate_left(7) ^ number).wrapping_mul(at.as_micros() as u64 | 1);
+            self.count_event();
+            self.dispatch(event);
+        }
+        true
+    }
+
+    fn count_event(&mut self) {
+        let (second, events) = &mut self.events_in_second;
+        if *second != self.now.as_secs() {
+            (*second, *events) = (self.now.as_secs(), 0);
+        }
+        *events += 1;
+        assert!(
+            *events < MAX_EVENTS_A_SECOND,
+            "livelock: {}",
+            self.describe()
+        );
+    }
+
+    fn dispatch(&mut self, event: Event) {
+        match event {
+            Event::Local(run, local) => self.receive(run, local),
+            Event::Disk(run, id, request) => self.execute(run, id, request),
+            Event::Coordinator(asker, request) => self.serve_coordinator(asker, request),
+            Event::Heartbeat => self.heartbeat(),
+            Event::LinksChanged => self.update_links(),
+            Event::NoteCommits => self.note_commits(),
+            Event::ReviewLiars => self.review_liars(),
+            Event::Harm => self.harm(),
+            Event::Relief(relief) => self.relieve(relief),
+        }
+    }
+
+    pub(super) fn after(&mut self, delay: Duration, event: Event) {
+        self.scheduled += 1;
+        self.agenda
+            .insert((self.now + delay, self.scheduled), event);
+    }
+
+    /// For the node's present process, if it has one.
+    pub(super) fn tell(&mut self, node: NodeId, delay: Duration, local: Local) {
+        if let Some(run) = self.run_of(node) {
+            self.after(delay, Event::Local(run, local));
+        }
+    }
+
+    pub(super) fn story(&self, line: fmt::Arguments) {
+        if self.tells_story {
+            eprintln!("{:10.4} {line}", self.now.as_secs_f64());
+        }
+    }
+
+    pub(super) fn describe(&self) -> String {
+        let copies = NODES.map(|node| format!("\n  node {node}: {:?}", self.status(node)));
+        format!(
+            "at {:.3?}{}\n  {:?}",
+            self.now,
+            copies.concat(),
+            self.assignment()
+        )
+    }
+}

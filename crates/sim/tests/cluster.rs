@@ -1,0 +1,106 @@
+//! The cluster under drawn faults, and proof that the simulation notices a broken product.
+
+use std::ops::ControlFlow;
+use std::panic;
+
+use candor_disk::Fault;
+use candor_sim::Paths;
+use candor_sim::cluster::{Cluster, Path, SIMULATION, Totals};
+use candor_store::sabotage::Sabotage;
+
+const SEEDS: u64 = 1000;
+
+#[test]
+fn the_cluster_keeps_its_promises_under_every_fault() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut totals = Totals::default();
+    SIMULATION.run_many(0..SEEDS, threads, |result| {
+        totals += result.unwrap_or_else(|failure| panic!("{failure}"));
+        ControlFlow::Continue(())
+    });
+    println!("{totals}");
+    assert_eq!(totals.runs, SEEDS);
+    for fault in Fault::ALL {
+        assert!(totals.fault(fault).effective >= 20, "too little of {fault}");
+    }
+    for &path in Path::ALL
+        .iter()
+        .filter(|&&path| path != Path::PageLostEverywhere)
+    {
+        assert!(totals.path(path) >= 20, "too little of {path:?}");
+    }
+    // Such a run is excused from recovering, so it has to stay the exception.
+    assert!(totals.path(Path::PageLostEverywhere) < totals.path(Path::RunWithSeveralLiars) / 2);
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    let run = |seed| {
+        SIMULATION
+            .run(seed)
+            .unwrap_or_else(|failure| panic!("{failure}"))
+    };
+    let runs: Vec<_> = (0..8).map(run).collect();
+    let again = std::thread::spawn(move || (0..8).map(run).collect::<Vec<_>>());
+    assert_eq!(again.join().unwrap(), runs);
+    assert_ne!(runs[0].trace, runs[1].trace);
+}
+
+/// Some seed must fail with a message that starts with `kind`, and pass when nothing is broken.
+fn assert_caught(sabotage: Option<Sabotage>, prepare: fn(&mut Cluster), kind: &str) {
+    for seed in 0..SEEDS {
+        Sabotage::set(sabotage);
+        let result = panic::catch_unwind(|| {
+            let mut cluster = Cluster::stormy(seed);
+            prepare(&mut cluster);
+            cluster.weather()
+        });
+        Sabotage::set(None);
+        let message = result
+            .err()
+            .and_then(|panic| panic.downcast::<String>().ok());
+        if message.is_some_and(|message| message.starts_with(kind)) {
+            assert!(SIMULATION.run(seed).is_ok(), "the sabotage is not to blame");
+            return println!("caught by seed {seed}");
+        }
+    }
+    panic!("no seed failed with {kind:?}");
+}
+
+#[test]
+fn acknowledging_before_a_passive_has_synced_is_seen_in_the_logs() {
+    assert_caught(Some(Sabotage::AckBeforePassive), |_| {}, "early commit");
+}
+
+#[test]
+fn acknowledging_before_a_passive_has_synced_is_seen_by_clients() {
+    assert_caught(
+        Some(Sabotage::AckBeforePassive),
+        Cluster::judge_by_clients_alone,
+        "impossible",
+    );
+}
+
+#[test]
+fn trusting_a_restarted_disk_is_seen_in_the_logs() {
+    assert_caught(Some(Sabotage::TrustRestartedDisk), |_| {}, "forked log");
+}
+
+#[test]
+fn trusting_a_restarted_disk_is_seen_by_clients() {
+    assert_caught(
+        Some(Sabotage::TrustRestartedDisk),
+        Cluster::judge_by_clients_alone,
+        "impossible",
+    );
+}
+
+#[test]
+fn reading_without_proof_gives_a_stale_read() {
+    assert_caught(Some(Sabotage::ReadWithoutProof), |_| {}, "impossible read");
+}
+
+#[test]
+fn retrying_under_a_new_id_repeats_a_change() {
+    assert_caught(None, Cluster::forget_call_ids, "impossible");
+}

@@ -1,0 +1,295 @@
+//! Named faults, each with what must happen next. Times are simulated, so they are exact.
+
+use std::panic;
+use std::time::Duration;
+
+use candor_replica::{NodeId, RoleName, WaitReason};
+use candor_sim::cluster::{Cluster, NODES, Path};
+
+const SEEDS: u64 = 8;
+const SECOND: Duration = Duration::from_secs(1);
+/// No commit on a calm cluster takes this long, and every timeout is longer.
+const PROMPT: Duration = Duration::from_millis(50);
+
+/// Runs a script on clusters under load, given the active and then the passives. Each run ends
+/// with all the checks of the simulation.
+fn scenario(script: fn(&mut Cluster, [NodeId; 3])) {
+    for seed in 0..SEEDS {
+        let run = panic::catch_unwind(|| {
+            let mut cluster = Cluster::calm(seed);
+            let mut nodes = NODES;
+            nodes.rotate_left(cluster.active().unwrap().0 as usize);
+            nodes[1..].rotate_left(seed as usize % 2);
+            script(&mut cluster, nodes);
+            cluster.finish();
+        });
+        assert!(run.is_ok(), "seed {seed} failed");
+    }
+}
+
+#[track_caller]
+fn assert_delivers_within(cluster: &mut Cluster, through: NodeId, limit: Duration) {
+    let took = cluster.deliver(through);
+    assert!(
+        took.is_some_and(|took| took <= limit),
+        "a delivery took {took:?}"
+    );
+}
+
+#[track_caller]
+fn assert_mail_flows(cluster: &mut Cluster, through: NodeId, time: Duration) {
+    let until = cluster.now() + time;
+    while cluster.now() < until {
+        assert_delivers_within(cluster, through, PROMPT);
+        cluster.run_for(PROMPT);
+    }
+}
+
+#[track_caller]
+fn assert_nothing_is_answered(cluster: &mut Cluster, through: NodeId) {
+    cluster.run_for(PROMPT);
+    let answers = |it: &Cluster| it.count(Path::ChangeAcknowledged) + it.count(Path::ReadAnswered);
+    let before = answers(cluster);
+    assert_eq!(cluster.deliver(through), None);
+    assert_eq!(answers(cluster), before);
+}
+
+#[test]
+fn mail_is_taken_within_three_seconds_of_killing_the_active() {
+    scenario(|cluster, [active, passive, _]| {
+        cluster.kill(active);
+        assert_delivers_within(cluster, passive, 3 * SECOND);
+    });
+}
+
+#[test]
+fn mail_is_taken_within_three_seconds_of_pausing_the_active() {
+    scenario(|cluster, [active, passive, _]| {
+        cluster.pause(active);
+        assert_delivers_within(cluster, passive, 3 * SECOND);
+    });
+}
+
+#[test]
+fn mail_is_taken_within_three_seconds_of_the_active_restarting_at_once() {
+    scenario(|cluster, [active, passive, _]| {
+        cluster.kill(active);
+        cluster.start(active);
+        assert_delivers_within(cluster, passive, 3 * SECOND);
+    });
+}
+
+#[test]
+fn failovers_in_a_row_each_take_under_three_seconds() {
+    scenario(|cluster, _| {
+        for round in 0..6 {
+            let active = cluster.active().unwrap();
+            match round % 2 {
+                0 => cluster.pause(active),
+                _ => cluster.cut_power(active),
+            }
+            assert_delivers_within(cluster, NodeId((active.0 + 1) % 3), 3 * SECOND);
+            cluster.resume(active);
+            cluster.start(active);
+            cluster.await_health();
+        }
+    });
+}
+
+#[test]
+fn a_slow_hung_paused_or_dead_passive_does_not_slow_commits() {
+    scenario(|cluster, [active, passive, _]| {
+        let slow: fn(&mut Cluster, NodeId) = |cluster, node| cluster.slow_disk(node, SECOND / 2);
+        for harm in [slow, Cluster::hang_disk, Cluster::pause, Cluster::kill] {
+            harm(cluster, passive);
+            assert_mail_flows(cluster, active, 5 * SECOND);
+            cluster.free_disk(passive);
+            cluster.resume(passive);
+            cluster.start(passive);
+            cluster.await_health();
+        }
+    });
+}
+
+#[test]
+fn nothing_is_answered_while_both_passives_are_down() {
+    scenario(|cluster, [active, one, other]| {
+        cluster.kill(one);
+        cluster.kill(other);
+        assert_nothing_is_answered(cluster, active);
+        let waiting = cluster.status(active).unwrap().waiting.unwrap();
+        assert_eq!(waiting.reason, WaitReason::NoSecondCopy);
+        cluster.start(other);
+        assert_delivers_within(cluster, active, 3 * SECOND);
+    });
+}
+
+#[test]
+fn mail_flows_without_the_coordinator_even_when_a_passive_dies() {
+    scenario(|cluster, [_, passive, doomed]| {
+        cluster.stop_coordinator();
+        assert_mail_flows(cluster, passive, 5 * SECOND);
+        cluster.kill(doomed);
+        assert_mail_flows(cluster, passive, 10 * SECOND);
+    });
+}
+
+#[test]
+fn an_old_disk_and_a_stale_copy_wait_for_the_dead_third_and_name_it() {
+    scenario(|cluster, [dead, old, stale]| {
+        cluster.back_up_disk(old);
+        cluster.isolate(stale);
+        assert_mail_flows(cluster, dead, SECOND);
+        cluster.kill(dead);
+        cluster.roll_back_disk(old);
+        cluster.start(old);
+        cluster.heal_network();
+        assert_nothing_is_answered(cluster, stale);
+        for node in [old, stale] {
+            let waiting = cluster.status(node).unwrap().waiting.unwrap();
+            assert_eq!(
+                (waiting.reason, waiting.nodes),
+                (WaitReason::MayHoldNewestMail, vec![dead])
+            );
+        }
+        cluster.start(dead);
+        assert_delivers_within(cluster, stale, 3 * SECOND);
+    });
+}
+
+#[test]
+fn a_diverged_tail_is_cut() {
+    scenario(|cluster, [active, passive, _]| {
+        // Under load it would fall a whole ring behind, and be seeded instead.
+        cluster.set_load(false);
+        cluster.isolate(active);
+        assert_eq!(cluster.deliver(active), None);
+        assert_mail_flows(cluster, passive, SECOND);
+        let cuts = cluster.count(Path::TailCut);
+        cluster.heal_network();
+        cluster.await_health();
+        assert_eq!(cluster.count(Path::TailCut), cuts + 1);
+    });
+}
+
+fn assert_is_seeded_while_mail_flows(cluster: &mut Cluster, active: NodeId, behind: NodeId) {
+    let lap = cluster.status(active).unwrap().log_end + candor_store::MIN_LOG_BYTES;
+    assert!(cluster.run_until(60 * SECOND, |it| it.status(active).unwrap().log_end > lap));
+    cluster.start(behind);
+    assert_mail_flows(cluster, active, 3 * SECOND);
+    assert_eq!(cluster.count(Path::Seeding), 1);
+    assert!(cluster.is_healthy());
+    assert!(!cluster.status(behind).unwrap().seeding);
+}
+
+#[test]
+fn an_empty_copy_is_seeded_while_mail_flows() {
+    scenario(|cluster, [active, passive, _]| {
+        cluster.wipe_disk(passive);
+        assert_is_seeded_while_mail_flows(cluster, active, passive);
+    });
+}
+
+#[test]
+fn a_far_behind_copy_is_seeded_while_mail_flows() {
+    scenario(|cluster, [active, passive, _]| {
+        cluster.run_for(10 * SECOND);
+        cluster.kill(passive);
+        assert_is_seeded_while_mail_flows(cluster, active, passive);
+    });
+}
+
+#[test]
+fn a_copy_that_is_cut_off_from_the_active_alone_does_not_depose_it() {
+    scenario(|cluster, [active, cut_off, other]| {
+        let epoch = cluster.assignment().epoch;
+        cluster.sever(active, cut_off);
+        assert_mail_flows(cluster, other, 15 * SECOND);
+        assert_eq!(cluster.status(cut_off).unwrap().role, RoleName::Leaderless);
+        assert_eq!(cluster.assignment().epoch, epoch);
+    });
+}
+
+#[test]
+fn logs_with_different_holes_are_joined() {
+    scenario(|cluster, [active, ..]| {
+        assert_eq!(cluster.punch_log_holes(), 6);
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        assert_delivers_within(cluster, active, 3 * SECOND);
+        assert!(cluster.count(Path::LogFetched) > 0);
+    });
+}
+
+#[test]
+fn a_switchover_loses_and_repeats_nothing() {
+    scenario(|cluster, [first, second, third]| {
+        for to in [second, third, first, third] {
+            cluster.switch_over(to);
+            assert!(cluster.run_until(SECOND / 2, |it| it.active() == Some(to)));
+            assert_delivers_within(cluster, first, SECOND / 2);
+            cluster.await_health();
+        }
+        assert_eq!(cluster.count(Path::ChangeGivenUp), 0);
+    });
+}
+
+#[test]
+fn an_idle_database_can_be_switched_over() {
+    scenario(|cluster, [_, passive, _]| {
+        cluster.set_load(false);
+        cluster.run_for(60 * SECOND);
+        cluster.switch_over(passive);
+        assert!(cluster.run_until(SECOND / 2, |it| it.active() == Some(passive)));
+    });
+}
+
+#[test]
+fn an_active_whose_disk_hangs_hands_over() {
+    scenario(|cluster, [active, ..]| {
+        cluster.hang_disk(active);
+        assert_delivers_within(cluster, active, 3 * SECOND);
+        assert_ne!(cluster.active(), Some(active));
+        assert!(cluster.count(Path::HandedOverBadDisk) > 0);
+    });
+}
+
+/// Leaves the coordinator with a backup that is two epochs old. Returns the latest record's version.
+fn outdate_backup(cluster: &mut Cluster, [first, second, _]: [NodeId; 3]) -> u64 {
+    cluster.back_up_coordinator();
+    for to in [second, first] {
+        cluster.switch_over(to);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.active(), Some(to));
+    }
+    cluster.assignment().version
+}
+
+#[test]
+fn a_working_active_corrects_a_restored_coordinator() {
+    scenario(|cluster, nodes| {
+        let version = outdate_backup(cluster, nodes);
+        cluster.restore_coordinator();
+        assert_mail_flows(cluster, nodes[2], 3 * SECOND);
+        assert!(cluster.assignment().version > version);
+    });
+}
+
+#[test]
+fn without_an_active_a_restored_coordinator_waits_for_every_copy() {
+    scenario(|cluster, nodes @ [active, passive, _]| {
+        let version = outdate_backup(cluster, nodes);
+        cluster.stop_coordinator();
+        cluster.kill(active);
+        cluster.restore_coordinator();
+        cluster.reconnect_coordinator();
+        assert_nothing_is_answered(cluster, passive);
+        let waiting = cluster.status(passive).unwrap().waiting.unwrap();
+        assert_eq!(
+            (waiting.reason, waiting.nodes),
+            (WaitReason::CoordinatorRestored, vec![active])
+        );
+        cluster.start(active);
+        assert_delivers_within(cluster, passive, 3 * SECOND);
+        assert!(cluster.assignment().version > version);
+    });
+}
