@@ -32,6 +32,8 @@ pub enum Message {
     Superseded {
         promised: Epoch,
     },
+    /// The coordinator has shown the sender an older record than it had seen before.
+    CoordinatorBehind,
     FetchLog {
         from: Position,
     },

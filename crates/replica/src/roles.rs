@@ -105,6 +105,12 @@ impl Role {
         let (found, expected) = (current.version, cx.highest_version);
         cx.highest_version = found.max(expected);
         cx.promise(current.epoch, current.candidate);
+        // Only the active can put the record right, and its own hint may have been lost.
+        if let Self::Passive(passive) = self
+            && found < expected
+        {
+            cx.send(passive.leader, Message::CoordinatorBehind);
+        }
         let ours = match self {
             Self::Candidate(candidate) => Some(&candidate.claim),
             Self::Active(active) => Some(&active.assignment),
@@ -170,6 +176,7 @@ impl Role {
             }
             Message::Lead { epoch } => drop(self.obey(cx, from, epoch).map(Passive::offer)),
             Message::FetchLog { from: position } => drop(cx.read_log(Reader::Peer(from), position)),
+            Message::CoordinatorBehind => cx.coordinator.refresh(),
             Message::Superseded { promised } if outdates(promised) => {
                 cx.coordinator.refresh();
                 self.resign(cx, "another copy has promised a later epoch");
