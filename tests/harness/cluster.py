@@ -1,0 +1,222 @@
+"""Starts `candor dev`, talks to its admin API, and does harm to its nodes."""
+
+import http.client
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .imap import Imap
+from .lmtp import Lmtp
+from .system import claim_ports, is_running, thread_states, wait_until
+
+CANDOR = os.environ.get("CANDOR") or str(Path(__file__).parents[2] / "target/release/candor")
+PASSWORD = "correct-horse"
+
+
+def address(number):
+    return f"user{number}@example.test"
+
+
+def candor(*arguments, seconds=60, **options):
+    command = [CANDOR, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=seconds, **options)
+
+
+class Node:
+    def __init__(self, entry, folder, token):
+        self.entry = entry
+        self.id = entry["id"]
+        self.pid = entry["pid"]
+        self.data = Path(entry["data_dir"])
+        self.log = folder / f"node{self.id}-restarted.log"
+        self.token = token
+        self.process = None
+        self.up = True
+
+    def lmtp(self, **options):
+        return Lmtp(self.entry["lmtp"], **options)
+
+    def imap(self, user=None, password=PASSWORD, **options):
+        session = Imap(self.entry["imap"], **options)
+        if user:
+            session.ok(f'LOGIN "{user}" "{password}"')
+        return session
+
+    def http(self, method, path, authorization=None):
+        connection = http.client.HTTPConnection(self.entry["admin"], timeout=120)
+        try:
+            headers = {"Authorization": authorization} if authorization else {}
+            connection.request(method, path, headers=headers)
+            reply = connection.getresponse()
+            return reply.status, reply.read()
+        finally:
+            connection.close()
+
+    def admin(self, method, path):
+        code, body = self.http(method, path, f"Bearer {self.token}")
+        assert 200 <= code < 300, f"{method} {path} on node {self.id}: {code} {body}"
+        return json.loads(body) if body else None
+
+    def status(self):
+        return self.admin("GET", "/v1/status")
+
+    def answers(self):
+        try:
+            return self.http("GET", "/healthz")[0] == 200
+        except OSError:
+            return False
+
+    def signal(self, number):
+        assert is_running(self.pid), f"node {self.id} died by itself"
+        os.kill(self.pid, number)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        self.await_death()
+
+    def await_death(self):
+        self.up = False
+        wait_until(lambda: not is_running(self.pid), f"node {self.id} to end")
+        if self.process:
+            self.process.wait()
+
+    def pause(self):
+        self.up = False
+        self.signal(signal.SIGSTOP)
+        wait_until(lambda: set(thread_states(self.pid)) == {"T"}, f"node {self.id} to stop")
+
+    def resume(self):
+        self.signal(signal.SIGCONT)
+        self.up = True
+
+    def start(self):
+        with open(self.log, "ab") as log:
+            self.process = subprocess.Popen(self.entry["command"], stdout=log, stderr=log)
+        self.pid = self.process.pid
+        wait_until(lambda: self.answers() or self.process.poll() is not None, f"node {self.id}")
+        assert self.process.poll() is None, f"node {self.id}: {self.log.read_text()[-1000:]}"
+        self.up = True
+
+    def copy_disk(self, target):
+        subprocess.run(["cp", "-a", "--sparse=always", self.data, target], check=True)
+        return target
+
+    def replace_disk(self, source=None):
+        """Puts `source`, or nothing, in place of the data folder."""
+        assert not is_running(self.pid)
+        shutil.rmtree(self.data)
+        if source:
+            source.rename(self.data)
+        else:
+            self.data.mkdir()
+
+    def files(self, word):
+        """The stored files with `word` in their name, by relative path."""
+        found = (path for path in self.data.rglob(f"*{word}*") if path.is_file())
+        return {path.relative_to(self.data): path for path in found}
+
+
+class Cluster:
+    def __init__(self, folder, **options):
+        self.folder = folder
+        self.dir = folder / "cluster"
+        self.base_port = claim_ports()
+        self.options = {"users": 60, "password": PASSWORD, **options}
+        self.process = None
+        self.nodes = []
+
+    def start(self):
+        """Returns how many seconds it took until `ready`."""
+        command = [CANDOR, "dev", "--dir", self.dir, "--base-port", str(self.base_port)]
+        for name, value in self.options.items():
+            command += ["--" + name.replace("_", "-"), str(value)]
+        output = self.folder / "dev-output.log"
+        started = time.monotonic()
+        with open(output, "wb") as out, open(self.folder / "dev.log", "ab") as log:
+            self.process = subprocess.Popen(command, stdout=out, stderr=log)
+
+        def ready():
+            assert self.process.poll() is None, (self.folder / "dev.log").read_text()[-1000:]
+            return any(line.startswith("ready") for line in output.read_text().splitlines())
+
+        wait_until(ready, "the ready line")
+        seconds = time.monotonic() - started
+        self.description = json.loads((self.dir / "cluster.json").read_text())
+        token = self.description["admin_token"]
+        self.nodes = [Node(entry, self.folder, token) for entry in self.description["nodes"]]
+        return seconds
+
+    def stop(self, number=signal.SIGTERM):
+        self.process.send_signal(number)
+        return self.process.wait(30)
+
+    def destroy(self):
+        for node in self.nodes:
+            if is_running(node.pid):
+                node.kill()
+        if self.process and self.process.poll() is None:
+            self.stop()
+
+    def node(self, id):
+        return next(node for node in self.nodes if node.id == id)
+
+    def others(self, victim):
+        return [node for node in self.nodes if node is not victim]
+
+    def living(self):
+        return next(node for node in self.nodes if node.up)
+
+    def databases(self):
+        return {database["id"]: database for database in self.living().status()["databases"]}
+
+    def active_on(self, node):
+        return {id for id, database in self.databases().items() if database["active"] == node.id}
+
+    def database_of(self, user):
+        return self.living().admin("GET", f"/v1/users/{user}")["database"]
+
+    def one_user_per_database(self):
+        users, wanted = {}, len(self.databases())
+        for user in map(address, range(self.options["users"])):
+            users.setdefault(self.database_of(user), user)
+            if len(users) == wanted:
+                return users
+        raise AssertionError(f"only the databases {sorted(users)} have users")
+
+    def command(self, verb, *arguments, **options):
+        """Runs an operator's command, such as `candor status`, against this cluster."""
+        return candor(*verb.split(), "--dir", self.dir, *arguments, **options)
+
+    def switch_over(self, database, node):
+        result = self.command("switchover", database, "--to", node.id)
+        assert result.returncode == 0, f"switchover of {database} to {node.id}: {result.stderr}"
+        wait_until(lambda: database in self.active_on(node), f"{database} on node {node.id}", 10)
+
+    def wait_healthy(self):
+        def healthy():
+            return all(
+                database["state"] == "online"
+                and [copy["state"] for copy in database["copies"]] == ["healthy"] * 3
+                for database in self.databases().values()
+            )
+
+        wait_until(healthy, lambda: f"healthy copies:\n{self.summary()}")
+
+    def summary(self):
+        return "\n".join(
+            f"database {id}: {database['state']}, epoch {database['epoch']}, "
+            f"active {database['active']}, "
+            f"{[(copy['node'], copy['state'], copy['lag_bytes']) for copy in database['copies']]}"
+            for id, database in self.databases().items()
+        )
+
+    def checkpoint(self):
+        for id in self.databases():
+            self.living().admin("POST", f"/v1/databases/{id}/checkpoint")
+
+    def verify(self, database):
+        return self.living().admin("POST", f"/v1/databases/{database}/verify")

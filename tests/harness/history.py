@@ -1,0 +1,96 @@
+"""The record of what clients sent and got back. All times are on one monotonic clock."""
+
+import dataclasses
+import json
+import math
+from dataclasses import dataclass, field
+
+OK = "ok"
+TRY_AGAIN = "try again"
+# Any other answer, or none at all.
+FAILED = "failed"
+
+
+@dataclass(eq=False)
+class Exchange:
+    """One request. The plain kind is a login, or a listing's first step."""
+
+    user: str
+    node: int
+    start: float = 0.0
+    end: float = math.inf
+    outcome: str = FAILED
+    error: str = ""
+
+
+@dataclass(eq=False)
+class Change(Exchange):
+    subjects: tuple = ()
+    # The UID that APPENDUID or COPYUID gave each subject.
+    uids: dict = field(default_factory=dict)
+    validity: int = None
+
+
+@dataclass(eq=False)
+class Save(Change):
+    folder: str = "INBOX"
+    digest: str = ""
+    by_lmtp: bool = True
+
+
+@dataclass(eq=False)
+class Move(Change):
+    folder: str = "Archive"
+
+
+@dataclass(eq=False)
+class Expunge(Change):
+    folder = None
+
+
+@dataclass(eq=False)
+class Store(Change):
+    flag: str = ""
+    present: bool = True
+
+
+@dataclass(eq=False)
+class Read(Exchange):
+    folder: str = "INBOX"
+    validity: int = None
+
+
+@dataclass(eq=False)
+class Listing(Read):
+    # (uid, subject, flags) for the whole folder.
+    messages: list = field(default_factory=list)
+
+
+@dataclass(eq=False)
+class Status(Read):
+    next_uid: int = 0
+
+
+@dataclass(eq=False)
+class Fetch(Read):
+    """Of a message that nobody else may move or expunge, so it has to be there."""
+
+    subject: str = ""
+    digest: str = None
+    digest_after_trace: str = None
+
+
+@dataclass
+class Outage:
+    """While a node may answer "try again"."""
+
+    node: int
+    start: float
+    end: float = math.inf
+
+
+def save_to(path, history):
+    with open(path, "w") as file:
+        for entry in history:
+            values = {key.name: getattr(entry, key.name) for key in dataclasses.fields(entry)}
+            print(json.dumps({"kind": type(entry).__name__, **values}), file=file)

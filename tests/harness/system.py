@@ -1,0 +1,72 @@
+"""Ports, processes and waiting."""
+
+import random
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+PORTS_PER_BLOCK = 40
+_claims = []
+
+
+def claim_ports():
+    """Returns the first of a block of free ports, which stays ours until this process ends."""
+    blocks = list(range(20000, 30000, PORTS_PER_BLOCK))
+    random.SystemRandom().shuffle(blocks)
+    for first in blocks:
+        last = first + PORTS_PER_BLOCK - 1
+        try:
+            # Listening on the last port is the claim that other tests see.
+            _claims.append(socket.create_server(("127.0.0.1", last)))
+            for port in range(first, last):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+    raise RuntimeError("no free block of ports in 20000-29999")
+
+
+def connect(address, timeout):
+    host, port = address.rsplit(":", 1)
+    connection = socket.create_connection((host, int(port)), timeout)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+def wait_until(condition, what, seconds=60):
+    """Returns the condition's first true value. `what` may be a function, called on failure."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"waited {seconds} s for {what() if callable(what) else what}")
+        time.sleep(0.02)
+    return value
+
+
+def in_parallel(function, items):
+    items = list(items)
+    with ThreadPoolExecutor(len(items)) as pool:
+        return list(pool.map(function, items))
+
+
+def thread_states(pid):
+    states = []
+    try:
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            try:
+                states.append((task / "stat").read_text().rsplit(") ", 1)[1][0])
+            except OSError:
+                pass
+    except OSError:
+        pass
+    return states
+
+
+def is_running(pid):
+    return any(state not in "ZX" for state in thread_states(pid))
+
+
+def peak_memory_bytes(pid):
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) * 1024
