@@ -2,6 +2,7 @@
 
 import unittest
 
+from harness.case import FaultCase
 from harness.checker import check
 from harness.history import FAILED, OK, TRY_AGAIN
 from harness.history import Expunge, Fetch, Listing, Move, Outage, Save, Status, Store
@@ -102,3 +103,13 @@ class Checker(unittest.TestCase):
         for outage in (Outage(2, 0), Outage(1, 0, 4), Outage(1, 7)):
             retry = save(5, "a", outcome=TRY_AGAIN)
             self.finds("error on a surviving node", retry, outages=[outage])
+
+
+class Sabotage(FaultCase):
+    def test_mail_removed_behind_the_recorder_s_back_fails_the_check(self):
+        self.load.stop()
+        session = self.cluster.living().imap(self.load.users[0])
+        for command in ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE"):
+            session.ok(command)
+        self.load.read_everything()
+        self.assertEqual({kind for kind, _ in check(self.load.history)}, {"lost or stale"})

@@ -1,9 +1,11 @@
 """Nodes return on an old or an empty disk under load, with each coordinator."""
 
+import random
 import re
 import time
 
 from harness.case import FaultCase
+from harness.cluster import Node
 from harness.history import OK, Exchange, Save
 from harness.system import wait_until
 
@@ -69,6 +71,32 @@ class Disks:
         self.wrap_log()
         victim.start()
         self.check_history(served_by=victim)
+
+    def test_overlapping_faults_while_one_disk_goes_back(self):
+        dice = random.Random(1)
+        nodes = self.cluster.nodes
+        for turn in range(6):
+            self.load.excuse(*nodes)
+            # One liar at a time is what the design promises to survive.
+            liar = dice.choice(nodes)
+            liar.kill()
+            disk = liar.copy_disk(self.folder / "old-disk") if turn % 2 else None
+            liar.start()
+            self.run_load(0.5)
+            liar.kill()
+            liar.replace_disk(disk)
+            self.note(f"restart of node {liar.id} on {disk or 'an empty disk'}")
+            liar.start()
+            for _ in range(4):
+                victims = dice.sample(nodes, dice.randint(1, 2))
+                fault, cure = dice.choice([(Node.kill, Node.start), (Node.pause, Node.resume)])
+                for step, seconds in ((fault, 1.5), (cure, 0.3)):
+                    for victim in victims:
+                        self.note(f"{step.__name__} of node {victim.id}")
+                        step(victim)
+                    time.sleep(dice.uniform(0, seconds))
+            self.recover()
+        self.check_history()
 
     def test_old_disk_and_stale_copy_wait_for_the_dead_third(self):
         self.wait_for_the_third(stale_is_killed=True)

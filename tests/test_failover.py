@@ -18,6 +18,23 @@ class Failover:
             self.recover()
         self.check_history(served_by=victim)
 
+    def kill_again_and_again(self):
+        self.load.longest_rest_seconds = 0.01
+        for _ in range(6):
+            victim = self.busiest_node()
+            self.assertTrue(self.strike(victim, victim.kill))
+            victim.start()
+            self.recover()
+        self.load.longest_rest_seconds = 0.15
+        self.check_history()
+
+    def test_commands_in_flight_at_a_kill_apply_exactly_once(self):
+        self.kill_again_and_again()
+
+    def test_large_messages_in_flight_at_a_kill_arrive_whole(self):
+        self.load.sizes = [3_000_000]
+        self.kill_again_and_again()
+
     def test_paused_active_is_replaced_and_serves_nothing_stale_when_it_wakes(self):
         victim = self.busiest_node()
         send_requests = self.load.ambush(victim)

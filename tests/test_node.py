@@ -1,12 +1,78 @@
 """`candor node`, `candor init` and `candor user`, and what a node refuses."""
 
+import json
 import random
+import subprocess
 from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import Cluster, address, candor
-from harness.system import connect
+from harness.cluster import CANDOR, Cluster, address, candor
+from harness.etcd import Etcd
+from harness.imap import Imap
+from harness.lmtp import Lmtp, LmtpError
+from harness.system import claim_ports, connect, wait_until
+
+
+class Operator(ClusterCase):
+    def test_files_from_init_start_a_cluster_on_etcd(self):
+        etcd = Etcd(self.folder)
+        self.addCleanup(etcd.kill)
+        etcd.start()
+        port = claim_ports()
+        hosts = [f"127.0.0.1:{port + 4 * index}" for index in range(3)]
+        options = ["--etcd", etcd.url, "--data-dir", self.folder / "data", "--out", self.folder]
+        self.assertEqual(candor("init", *hosts, *options).returncode, 0)
+        configs = [self.folder / f"node{id}.toml" for id in (1, 2, 3)]
+        secrets = configs[0].read_text()
+        self.assertNotEqual(candor("init", *hosts, *options).returncode, 0)
+        self.assertEqual(configs[0].read_text(), secrets)
+        for config in configs:
+            self.assertEqual(config.stat().st_mode & 0o077, 0)
+            with open(config.with_suffix(".log"), "wb") as log:
+                node = subprocess.Popen([CANDOR, "node", "--config", config], stderr=log)
+            self.addCleanup(node.wait)
+            self.addCleanup(node.kill)
+
+        def online():
+            result = candor("status", "--json", "--config", configs[0])
+            databases = [] if result.returncode else json.loads(result.stdout)["databases"]
+            return {database["state"] for database in databases} == {"online"}
+
+        wait_until(online, "every database to be online")
+        added = candor("user", "add", "eve@mail.test", "--config", configs[1], input="secret\n")
+        self.assertEqual(added.returncode, 0, added.stderr)
+        Lmtp(f"127.0.0.1:{port + 1}").deliver("eve@mail.test", mail.message("hello"))
+        session = Imap(hosts[2])
+        session.ok("LOGIN eve@mail.test secret")
+        self.assertEqual(mail.without_trace(session.bodies()[1]), mail.message("hello"))
+
+    def test_user_is_added_limited_and_deleted(self):
+        first, second, _ = self.start().nodes
+        user = "eve@mail.test"
+
+        def succeeds(verb, *arguments):
+            return self.cluster.command(f"user {verb}", user, *arguments).returncode == 0
+
+        self.assertTrue(succeeds("add", "--password", "old", "--quota", "1MB"))
+        self.assertFalse(succeeds("add", "--password", "other"))
+        self.assertIn(user, self.cluster.command("user list").stdout.split())
+        second.imap(user, "old")
+        self.assertTrue(succeeds("passwd", "--password", "new"))
+        self.assertEqual(second.imap().run(f"LOGIN {user} old").status, "NO")
+
+        session, large = second.imap(user, "new"), mail.message("large", 600_000)
+        first.lmtp().deliver(user, large)
+        self.assertRaisesRegex(LmtpError, "^[45]52", first.lmtp().deliver, user, large)
+        session.run("APPEND INBOX", large).code("OVERQUOTA")
+        for command in ("SELECT INBOX", r"STORE 1 +FLAGS (\Deleted)", "EXPUNGE"):
+            session.ok(command)
+        first.lmtp().deliver(user, large)
+
+        self.assertTrue(succeeds("delete"))
+        self.assertRaisesRegex(LmtpError, "^550", first.lmtp().deliver, user, large)
+        self.assertTrue(succeeds("add", "--password", "new"))
+        self.assertEqual(second.imap(user, "new").bodies(), {})
 
 
 class Refusals(ClusterCase):
@@ -42,13 +108,12 @@ class Refusals(ClusterCase):
         self.assertIn("missing.toml", self.refusal(self.folder / "missing.toml"))
 
     def test_data_folder_in_use(self):
-        owner, intruder, _ = self.start().nodes
+        owner = self.start().nodes[0]
         self.assertRegex(self.refusal(owner.entry["config"]), "in use")
         # With ports of its own, so that only the folder can be the reason.
-        intruder.kill()
         text = Path(owner.entry["config"]).read_text()
-        for name in ("imap", "lmtp", "admin", "peer"):
-            text = text.replace(owner.entry[name], intruder.entry[name])
+        for port, name in enumerate(("imap", "lmtp", "admin", "peer"), start=claim_ports()):
+            text = text.replace(owner.entry[name], f"127.0.0.1:{port}")
         config = Path(owner.entry["config"]).with_name("second.toml")
         config.write_text(text)
         self.assertRegex(self.refusal(config), "in use")

@@ -28,8 +28,8 @@ class ClusterCase(unittest.TestCase):
         self.addCleanup(self.keep_only_logs)
 
     def keep_only_logs(self):
-        for path in self.folder.iterdir():
-            if path.is_dir():
+        for pattern in ("cluster/node*/data", "old-disk", "etcd"):
+            for path in self.folder.glob(pattern):
                 shutil.rmtree(path, ignore_errors=True)
 
     def new_cluster(self, **options):

@@ -23,6 +23,8 @@ class Load:
         self.doubtful = set()
         self.threads = []
         self.crashes = []
+        self.longest_rest_seconds = 0.15
+        self.sizes = SIZES
         self.stopping = threading.Event()
 
     def client(self, user, node):
@@ -59,13 +61,13 @@ class Load:
 
     def repeat(self, step, client):
         dice = random.Random(f"{step.__name__} {client.user} {client.node.id}")
-        while not self.stopping.wait(dice.uniform(0, 0.15)):
+        while not self.stopping.wait(dice.uniform(0, self.longest_rest_seconds)):
             with contextlib.suppress(Interrupted):
                 step(client, dice)
         client.close()
 
     def deliver(self, client, dice):
-        client.deliver(dice.choice(SIZES))
+        client.deliver(dice.choice(self.sizes))
 
     def owns(self, client, subject):
         """Every message has one writer, mostly on another node than the one that took it."""
@@ -77,7 +79,7 @@ class Load:
         folder = dice.choice(FOLDERS + ("INBOX",))
         client.status(folder)
         if dice.random() < 0.3:
-            client.append(dice.choice(SIZES))
+            client.append(dice.choice(self.sizes))
         mine = [
             (uid, subject, flags)
             for uid, subject, flags in client.list(folder)
