@@ -92,9 +92,9 @@ class FaultCase(ClusterCase):
         before = self.cluster.databases()
         self.load.excuse(victim)
         self.note(f"{fault.__name__} of node {victim.id}\n{self.cluster.summary()}")
-        began = time.monotonic()
         fault()
-        done = time.monotonic()
+        # The clock runs from the signal, but only mail begun after it took effect counts.
+        began, done = victim.signalled_at, time.monotonic()
         waits = self.load.wait_for_mail(done, self.cluster.others(victim))
         waits = {database: seconds + done - began for database, seconds in waits.items()}
         led = [id for id, database in before.items() if database["active"] == victim.id]

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .imap import Imap
 from .lmtp import Lmtp
-from .system import claim_ports, is_running, thread_states, wait_until
+from .system import claim_ports, is_running, process_state, wait_until
 
 CANDOR = os.environ.get("CANDOR") or str(Path(__file__).parents[2] / "target/release/candor")
 PASSWORD = "correct-horse"
@@ -35,6 +35,7 @@ class Node:
         self.log = folder / f"node{self.id}-restarted.log"
         self.token = token
         self.process = None
+        self.signalled_at = None
         self.up = True
 
     def lmtp(self, **options):
@@ -72,6 +73,7 @@ class Node:
 
     def signal(self, number):
         assert is_running(self.pid), f"node {self.id} died by itself"
+        self.signalled_at = time.monotonic()
         os.kill(self.pid, number)
 
     def kill(self):
@@ -87,7 +89,7 @@ class Node:
     def pause(self):
         self.up = False
         self.signal(signal.SIGSTOP)
-        wait_until(lambda: set(thread_states(self.pid)) == {"T"}, f"node {self.id} to stop")
+        wait_until(lambda: process_state(self.pid)[0] == "T", f"node {self.id} to stop")
 
     def resume(self):
         self.signal(signal.SIGCONT)

@@ -50,21 +50,23 @@ def in_parallel(function, items):
         return list(pool.map(function, items))
 
 
-def thread_states(pid):
-    states = []
+def process_state(pid):
+    """The state letter and the number of threads.
+
+    It takes few system calls, since each one queues behind the load's threads for the interpreter.
+    """
     try:
-        for task in Path(f"/proc/{pid}/task").iterdir():
-            try:
-                states.append((task / "stat").read_text().rsplit(") ", 1)[1][0])
-            except OSError:
-                pass
+        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            fields = file.read(4096).rsplit(b") ", 1)[1].split()
     except OSError:
-        pass
-    return states
+        return "X", 0
+    return fields[0].decode(), int(fields[17])
 
 
 def is_running(pid):
-    return any(state not in "ZX" for state in thread_states(pid))
+    # A zombie's files stay open until its last thread has ended.
+    state, threads = process_state(pid)
+    return state not in "ZX" or threads > 1
 
 
 def peak_memory_bytes(pid):
