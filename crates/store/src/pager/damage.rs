@@ -110,6 +110,7 @@ impl Pager {
             // The log has reached what the disk once held. Only a read shows that it still does.
             // Later changes go to the backlog, which drops none: this may be the only image left.
             self.reached.insert(page);
+            self.healed.push(page);
             self.load(&[page], Purpose::Job, out);
             return;
         }

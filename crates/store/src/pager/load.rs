@@ -98,7 +98,6 @@ impl Pager {
             self.loading.remove(&page);
             let result = self.examine(page, read, cut_short, out);
             if self.reached.remove(&page) && !self.damaged.contains_key(&page) {
-                self.healed.push(page);
                 out.push(Event::Repaired(page));
             }
             if let (Some(image), Purpose::Job | Purpose::Flush) = (&result.image, purpose) {
