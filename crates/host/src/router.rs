@@ -92,7 +92,13 @@ impl Host {
         request: Request,
     ) -> Result<Reply, Refusal> {
         let answer = tokio::time::timeout(PATIENCE, self.keep_calling(database, request)).await;
-        answer.unwrap_or(Err(Refusal::Unavailable))
+        answer.unwrap_or_else(|_| {
+            let route = self.route(database);
+            if let Some(active) = route.assignment().and_then(|record| record.serving()) {
+                route.believe(active);
+            }
+            Err(Refusal::Unavailable)
+        })
     }
 
     async fn keep_calling(&self, database: DatabaseId, request: Request) -> Result<Reply, Refusal> {
@@ -114,6 +120,7 @@ impl Host {
                 id,
                 request: request.clone(),
             });
+            let believed = route.active();
             let attempt = async {
                 let hint = match self.ask(target, Question::Call(database, call)).await {
                     Response::Call(result) => match *result {
@@ -133,7 +140,8 @@ impl Host {
                 biased;
                 outcome = attempt => match outcome {
                     Ok(result) => {
-                        if result.is_ok() && route.active() != target {
+                        // An old active's late answer must not undo news of its successor.
+                        if result.is_ok() && route.active() == believed && believed != target {
                             route.believe(target);
                         }
                         return result;
