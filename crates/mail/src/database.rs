@@ -1,7 +1,7 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use candor_replica::{Action, Input, Proof, Replica};
@@ -12,7 +12,10 @@ use crate::model::{self, Stop};
 use crate::{Answer, Call, Change, Operation, Refusal, Reply};
 
 const MAX_CALLS: usize = 8192;
-const MAX_CALL_BYTES: usize = 64 << 20;
+/// Changes beyond this are told to try again.
+const MAX_CHANGE_BYTES: usize = 256 << 20;
+/// Queries wait while this much has been read and awaits its proof.
+const MAX_REPLY_BYTES: usize = 32 << 20;
 /// A call that gets no further for this long is told to try again.
 const PATIENCE: Duration = Duration::from_secs(10);
 const TIDY_EVERY: Duration = Duration::from_millis(500);
@@ -44,7 +47,8 @@ struct Job {
     stage: Stage,
     proof: Option<Proof>,
     progressed: Duration,
-    bytes: usize,
+    change_bytes: usize,
+    reply_bytes: usize,
 }
 
 enum Stage {
@@ -61,8 +65,10 @@ pub struct Database {
     /// The epoch in which `jobs` were taken.
     epoch: Option<Epoch>,
     jobs: BTreeMap<JobId, Job>,
-    bytes: usize,
+    change_bytes: usize,
+    reply_bytes: usize,
     ready: VecDeque<JobId>,
+    awaiting_memory: BTreeSet<JobId>,
     awaiting_commit: VecDeque<(Position, JobId)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
     tidy: Tidy,
@@ -82,8 +88,10 @@ impl Database {
             replica,
             epoch: None,
             jobs: BTreeMap::new(),
-            bytes: 0,
+            change_bytes: 0,
+            reply_bytes: 0,
             ready: VecDeque::new(),
+            awaiting_memory: BTreeSet::new(),
             awaiting_commit: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             tidy: Tidy::default(),
@@ -114,7 +122,7 @@ impl Database {
                 .outputs
                 .push_back(Output::Reply(ticket, Err(self.not_active())));
         }
-        if self.jobs.len() >= MAX_CALLS || self.bytes >= MAX_CALL_BYTES {
+        if self.jobs.len() >= MAX_CALLS || self.change_bytes >= MAX_CHANGE_BYTES {
             return self
                 .outputs
                 .push_back(Output::Reply(ticket, Err(Refusal::Unavailable)));
@@ -131,9 +139,10 @@ impl Database {
             stage: Stage::Run,
             proof,
             progressed: now.monotonic,
-            bytes,
+            change_bytes: bytes,
+            reply_bytes: 0,
         };
-        self.bytes += bytes;
+        self.change_bytes += bytes;
         self.jobs.insert(id, job);
         self.ready.push_back(id);
     }
@@ -212,7 +221,9 @@ impl Database {
 
     fn finish(&mut self, id: JobId, result: Result<Reply, Refusal>) {
         if let Some(job) = self.jobs.remove(&id) {
-            self.bytes -= job.bytes;
+            self.change_bytes -= job.change_bytes;
+            self.reply_bytes -= job.reply_bytes;
+            self.awaiting_memory.remove(&id);
             self.replica.abandon(id);
             self.outputs.push_back(Output::Reply(job.ticket, result));
         }
@@ -230,6 +241,9 @@ impl Database {
             && self.replica.is_proven(*first.key())
         {
             self.ready.extend(first.remove());
+        }
+        if self.reply_bytes < MAX_REPLY_BYTES {
+            self.ready.extend(self.awaiting_memory.pop_first());
         }
     }
 
@@ -249,6 +263,11 @@ impl Database {
         let mut wrote = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => return self.answer(id),
+            (Stage::Run, Operation::Query(_)) if self.reply_bytes >= MAX_REPLY_BYTES => {
+                replica.abandon(id);
+                self.awaiting_memory.insert(id);
+                return;
+            }
             (Stage::Run, Operation::Query(query)) => {
                 wrote = false;
                 let reply = replica.read(id, |pages| model::query(pages, &call.request, query));
@@ -295,8 +314,8 @@ impl Database {
         let new_end = self.replica.store().end().position;
         self.tidy.wanted |= new_end > end;
         if let Stage::Answered(result) = &job.stage {
-            let bytes = (**result).as_ref().map_or(0, reply_bytes);
-            (job.bytes, self.bytes) = (job.bytes + bytes, self.bytes + bytes);
+            job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
+            self.reply_bytes += job.reply_bytes;
             // A change that wrote nothing has no commit of its own to prove this copy active.
             if new_end == end && job.proof.is_none() {
                 job.proof = self.replica.request_proof();
