@@ -42,5 +42,19 @@ when restarted disks are trusted.
 - **A switchover is a failover** that the active asks for. It serves until it is fenced, so a
   coordinator that is down cannot leave the database without an active.
 
+## What went wrong
+
+- **An empty epoch outranked saved mail.** A copy opens epoch 2 and dies; the coordinator is restored;
+  the copy that had promised epoch 2 restarts and forgets; the old active saves mail in epoch 1. When
+  the first copy returned, its epoch 2 was the "best" log, and the mail was cut. No disk had lied.
+  8,000 simulated runs with 9,810 restores missed it; a review by hand found it. Now an unpublished
+  epoch with only its opening record ranks as the log under it (`failover/chain.rs`).
+- **Two ways to stay stuck with two good copies**, from the same review: a hung active only ever asked
+  its first passive to take over, and an active cut off from the coordinator kept a database whose only
+  acker had died. It now asks its passives in turn, in both cases.
+- The simulation found seven faults of liveness, mostly on idle databases, where no later message
+  repairs a lost one. It also found one that lost a page on all three copies: a page that was ahead
+  of a log with a hole counted as damaged, and its changes were dropped for lack of room.
+
 Exactly once is a layer above: each change leaves a receipt in its own transaction, and the client's
 node retries under the same id. See `mail-on-pages.md`.

@@ -71,7 +71,9 @@ pub enum Notice {
     Diverged(NodeId),
     #[error("the coordinator has gone back to version {found} from {expected}")]
     CoordinatorWentBack { found: u64, expected: u64 },
-    #[error("this disk is failing or hung; asking node {0} to take over")]
+    #[error(
+        "its disk is failing or hung, or the coordinator is out of its reach; asking node {0} to take over"
+    )]
     HandingOver(NodeId),
     #[error(transparent)]
     Fault(PageFault),

@@ -293,3 +293,100 @@ fn without_an_active_a_restored_coordinator_waits_for_every_copy() {
         assert!(cluster.assignment().version > version);
     });
 }
+
+#[test]
+fn a_hung_active_hands_over_to_whichever_passive_can_reach_the_coordinator() {
+    scenario(|cluster, [active, cut_off, other]| {
+        cluster.cut_off_coordinator(cut_off);
+        cluster.hang_disk(active);
+        assert!(cluster.run_until(10 * SECOND, |it| it.active() == Some(other)));
+        assert_delivers_within(cluster, other, SECOND);
+    });
+}
+
+#[test]
+fn an_active_that_cannot_replace_its_dead_acker_hands_over_to_a_copy_that_can() {
+    scenario(|cluster, [active, acker, other]| {
+        cluster.kill(other);
+        cluster.run_for(5 * SECOND);
+        cluster.cut_off_coordinator(active);
+        cluster.start(other);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.assignment().ackers, [acker]);
+        cluster.kill(acker);
+        assert_delivers_within(cluster, other, 5 * SECOND);
+    });
+}
+
+/// One passive opens an epoch and dies. The coordinator forgets the claim, and the other passive
+/// its promise, so the old active goes on and saves a message. Returns the dead passive.
+fn forget_an_opened_epoch(cluster: &mut Cluster, [active, first, second]: [NodeId; 3]) -> NodeId {
+    cluster.set_load(false);
+    cluster.run_for(5 * SECOND);
+    cluster.back_up_coordinator();
+    let end = cluster.status(active).unwrap().log_end;
+    cluster.cut_off_coordinator(active);
+    cluster.isolate(active);
+    let has_opened = |it: &Cluster, node| it.status(node).unwrap().log_end > end;
+    assert!(cluster.run_until(10 * SECOND, |it| has_opened(it, first)
+        || has_opened(it, second)));
+    let (opener, other) = match has_opened(cluster, first) {
+        true => (first, second),
+        false => (second, first),
+    };
+    cluster.isolate(opener);
+    cluster.run_for(SECOND);
+    cluster.kill(opener);
+    cluster.kill(other);
+    cluster.restore_coordinator();
+    cluster.reconnect_coordinator();
+    cluster.heal_network();
+    cluster.start(other);
+    cluster.run_for(3 * SECOND);
+    assert_delivers_within(cluster, active, 5 * SECOND);
+    opener
+}
+
+#[test]
+fn an_epoch_that_the_coordinator_forgot_does_not_block_the_database() {
+    scenario(|cluster, nodes| {
+        let opener = forget_an_opened_epoch(cluster, nodes);
+        cluster.start(opener);
+        cluster.run_for(5 * SECOND);
+        assert_delivers_within(cluster, opener, SECOND);
+    });
+}
+
+#[test]
+fn an_epoch_that_the_coordinator_forgot_does_not_outrank_mail_saved_since() {
+    scenario(|cluster, nodes| {
+        let opener = forget_an_opened_epoch(cluster, nodes);
+        for node in nodes.into_iter().filter(|&node| node != opener) {
+            cluster.kill(node);
+        }
+        for node in nodes {
+            cluster.start(node);
+        }
+        assert_delivers_within(cluster, opener, 8 * SECOND);
+    });
+}
+
+#[test]
+fn an_epoch_that_the_coordinator_forgot_may_be_used_again() {
+    scenario(|cluster, nodes| {
+        let opener = forget_an_opened_epoch(cluster, nodes);
+        let others = || nodes.into_iter().filter(|&node| node != opener);
+        for node in others() {
+            cluster.kill(node);
+        }
+        others().for_each(|node| cluster.start(node));
+        assert_delivers_within(cluster, nodes[0], 8 * SECOND);
+        for node in others() {
+            cluster.kill(node);
+        }
+        for node in nodes {
+            cluster.start(node);
+        }
+        assert_delivers_within(cluster, opener, 8 * SECOND);
+    });
+}

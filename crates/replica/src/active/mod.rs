@@ -38,7 +38,10 @@ pub(crate) struct Active {
     /// The highest probe that a counted acker has echoed.
     proven: u64,
     pub tell_commit: bool,
-    handed_over_at: Option<Duration>,
+    /// The last passive that was asked to take over, and when.
+    handed_over: Option<(NodeId, Duration)>,
+    /// Since when no passive that counts has been there.
+    alone_since: Option<Duration>,
 }
 
 impl Active {
@@ -55,7 +58,8 @@ impl Active {
             wants_probe: false,
             proven: 0,
             tell_commit: false,
-            handed_over_at: None,
+            handed_over: None,
+            alone_since: None,
         }
     }
 
@@ -131,7 +135,7 @@ impl Active {
     /// The new active fences this one and fetches its tail, so mail flows until the last moment.
     pub fn hand_over(&mut self, cx: &mut Context, to: NodeId) {
         if self.feeds.get(&to).is_some_and(|feed| feed.is_sound(cx)) {
-            self.handed_over_at = Some(cx.now);
+            self.handed_over = Some((to, cx.now));
             cx.send(
                 to,
                 Message::TakeOver {
@@ -148,8 +152,14 @@ impl Active {
         self.lag.observe(cx.store.end().position, cx.now);
         self.ship(cx);
         self.revise(cx);
-        if !cx.disk_works() {
-            self.leave_bad_disk(cx);
+        // With a sound passive at hand, staying alone means that the coordinator is out of reach
+        // from here. It may not be from there.
+        let is_alone = self.waiting(cx).is_some() && cx.coordinator.proposal().is_some();
+        self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(cx.now));
+        let is_stranded =
+            (self.alone_since).is_some_and(|since| cx.since(since) >= HAND_OVER_EVERY);
+        if is_stranded || !cx.disk_works() {
+            self.seek_successor(cx);
         }
         let progressed = self
             .feeds
@@ -200,13 +210,20 @@ impl Active {
             .keep_in_memory_from(needed.min().unwrap_or_default());
     }
 
-    fn leave_bad_disk(&mut self, cx: &mut Context) {
-        let is_better =
-            |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(|ack| ack.disk_works);
+    /// Asks the passives in turn, since one of them may be unable to reach the coordinator.
+    fn seek_successor(&mut self, cx: &mut Context) {
         if self
-            .handed_over_at
-            .is_none_or(|at| cx.since(at) >= HAND_OVER_EVERY)
-            && let Some((&node, _)) = self.feeds.iter().find(|(_, feed)| is_better(feed))
+            .handed_over
+            .is_some_and(|(_, at)| cx.since(at) < HAND_OVER_EVERY)
+        {
+            return;
+        }
+        let is_fit = |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(|ack| ack.disk_works);
+        let fit = self.feeds.iter().filter(|(_, feed)| is_fit(feed));
+        let last = self.handed_over.map(|(node, _)| node);
+        if let Some(node) = fit
+            .map(|(&node, _)| node)
+            .min_by_key(|&node| Some(node) <= last)
         {
             cx.notice(Notice::HandingOver(node));
             self.hand_over(cx, node);

@@ -3,18 +3,47 @@
 //! Each copy's unbroken log is a true log. Islands extend one: a hole in one copy's log may be
 //! filled from another's, and then the records beyond it count again.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use candor_store::{Epoch, Position, Run};
+use candor_store::{Epoch, Position, Record, Run};
 
 use super::Heard;
 
 /// The best log by last epoch, then length. It goes back as far as the standings tell.
-pub(super) fn best(heard: &Heard) -> Vec<Run> {
+///
+/// An unpublished epoch that has only its opening record ranks as the log that it was opened on.
+/// Nothing was committed in it, and if the coordinator has been restored since, the promises that
+/// fenced the old active may have been forgotten, and mail saved in the older epoch after all.
+pub(super) fn best(heard: &Heard, published: Epoch) -> Vec<Run> {
+    let reached = reach(heard);
+    let chains = reached.values().map(|&tip| ancestry(&reached, tip));
+    let rank = |chain: &Vec<Run>| {
+        let counts = |run: &&Run| run.epoch <= published || !is_only_opened(run);
+        let last = chain.iter().rfind(counts);
+        last.map(|run| (run.epoch, run.end))
+    };
+    // Among equals the last wins, so an opening record is cut only for a log that has more.
+    chains.max_by_key(rank).unwrap_or_default()
+}
+
+fn is_only_opened(run: &Run) -> bool {
+    run.end - run.start <= Record::EMPTY_BYTES
+}
+
+/// How far each epoch can be followed.
+fn reach(heard: &Heard) -> BTreeMap<Epoch, Run> {
     let mut reached = BTreeMap::<Epoch, Run>::new();
-    for run in heard.values().flat_map(|standing| &standing.runs) {
+    let mut standings: Vec<_> = heard.values().collect();
+    standings.sort_by_key(|standing| Reverse(standing.log_end()));
+    for run in standings.into_iter().flat_map(|standing| &standing.runs) {
         let known = reached.entry(run.epoch).or_insert(*run);
-        if run.end > known.end {
+        // They start apart only if a restored coordinator has given the epoch out twice.
+        let is_better = match run.start == known.start {
+            true => run.end > known.end,
+            false => is_only_opened(known) && !is_only_opened(run),
+        };
+        if is_better {
             *known = *run;
         }
     }
@@ -36,8 +65,11 @@ pub(super) fn best(heard: &Heard) -> Vec<Run> {
             _ => {}
         }
     }
+    reached
+}
 
-    let mut chain: Vec<Run> = reached.values().next_back().copied().into_iter().collect();
+fn ancestry(reached: &BTreeMap<Epoch, Run>, tip: Run) -> Vec<Run> {
+    let mut chain = vec![tip];
     while let Some(&child) = chain.last()
         && let Some(parent) = reached
             .get(&child.parent)

@@ -74,7 +74,7 @@ pub(super) fn judge(
         return wait(WaitReason::NoSecondCopy, silent);
     }
 
-    let chain = chain::best(heard);
+    let chain = chain::best(heard, assignment.published_epoch);
     let (epoch, end) = end_of(&chain);
     let known_commits = heard.values().map(|standing| standing.known_commit);
     if epoch < assignment.published_epoch || end < known_commits.fold(noted_commit, Position::max) {

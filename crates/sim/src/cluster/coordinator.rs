@@ -43,7 +43,7 @@ impl Cluster {
         self.coordinator.is_cut_off = PerNode([true; 3]);
     }
 
-    pub(super) fn cut_off_coordinator(&mut self, node: NodeId) {
+    pub fn cut_off_coordinator(&mut self, node: NodeId) {
         self.totals.hit(Path::CoordinatorCutOff);
         self.coordinator.is_cut_off[node] = true;
     }

@@ -45,6 +45,9 @@ impl std::fmt::Debug for Record {
 }
 
 impl Record {
+    /// The length of a record that changes no page.
+    pub const EMPTY_BYTES: u64 = HEADER_BYTES as u64;
+
     /// Checks the record at the front of `bytes`, and takes it off.
     pub fn take(bytes: &mut Bytes, identity: Identity) -> Result<Self, Damage> {
         let length = envelope::open(bytes, envelope::RECORD, identity)?.len();
