@@ -1,9 +1,9 @@
-//! The node's standing business with the coordinator.
+//! The node's standing business.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_replica::Input;
+use candor_replica::{Input, PATROL};
 
 use crate::Host;
 use crate::copy::Work;
@@ -40,5 +40,12 @@ pub(crate) async fn note_commits(host: Host) {
         {
             noted = commits;
         }
+    }
+}
+
+pub(crate) async fn patrol(host: Host) {
+    loop {
+        tokio::time::sleep(PATROL).await;
+        host.tell_copies(|| Input::Patrol);
     }
 }

@@ -201,7 +201,7 @@ impl HostedCopy {
                 tracing::error!("database {}: this copy has stopped: {error}", self.id);
                 self.stirred.notify_one();
             }
-            Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
+            Action::Ready(_) | Action::Incident(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
         }
     }
 }

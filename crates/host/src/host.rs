@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use candor_cluster::{Coordinator, Layout, LinkSettings, Links, Secret};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::{Address, Answer, Clock, Operation, Query, Refusal, Reply, Request};
-use candor_replica::{Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId};
+use candor_replica::{Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId, Pacer};
 use candor_store::PageCache;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -57,6 +57,7 @@ pub(crate) struct Shared {
     pub runtime: Handle,
     pub disk: DiskPool,
     pub cache: Arc<PageCache>,
+    pub pacer: Pacer,
     pub links: Links,
     pub coordinator: Coordinator,
     pub copies: BTreeMap<DatabaseId, Arc<HostedCopy>>,
@@ -93,6 +94,7 @@ impl Host {
             runtime: Handle::current(),
             disk: DiskPool::new(disk, copies.len()),
             cache: PageCache::new(settings.cache_bytes),
+            pacer: Pacer::default(),
             links: Links::new(LinkSettings {
                 me,
                 peers,
@@ -115,12 +117,18 @@ impl Host {
             tokio::spawn(lifecycle::keep_running(host.clone(), copy.clone()));
         }
         tokio::spawn(background::watch_assignments(host.clone()));
+        tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
         host
     }
 
     pub fn me(&self) -> NodeId {
         self.0.me
+    }
+
+    /// Holds the settings of repair and scrubbing, which may be changed at any time.
+    pub fn pacer(&self) -> &Pacer {
+        &self.0.pacer
     }
 
     pub fn layout(&self) -> &Layout {

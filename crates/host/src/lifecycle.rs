@@ -19,7 +19,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     loop {
         match open(&host, &copy).await {
             Ok(store) => {
-                let replica = Replica::new(host.me(), store, crate::random());
+                let replica = Replica::new(host.me(), store, host.0.pacer.clone(), crate::random());
                 copy.open(&host, Database::new(replica));
                 copy.close(run(&host, &copy).await);
                 retry = FIRST_RETRY;
@@ -40,6 +40,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
 async fn open(host: &Host, copy: &HostedCopy) -> Result<Store, StoreError> {
     let config = Config {
         log_bytes: host.layout().log_bytes,
+        reads_back: true,
         ..Config::new(copy.id, host.layout().identity(copy.id))
     };
     let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());

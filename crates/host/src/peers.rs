@@ -101,7 +101,7 @@ impl Host {
         }
     }
 
-    fn tell_copies(&self, input: impl Fn() -> Input) {
+    pub(crate) fn tell_copies(&self, input: impl Fn() -> Input) {
         for copy in self.0.copies.values() {
             copy.drive(self, [Work::Input(input())]);
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Action;
 use crate::context::Context;
-use crate::repair::Fetcher;
+use crate::repair::Repair;
 
 const MAX_CHORES: usize = 16;
 /// A chore that gets no further for this long has failed.
@@ -99,10 +99,10 @@ impl Chores {
         cx.actions.extend(failed);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, fetcher: &Fetcher) {
+    pub fn advance(&mut self, cx: &mut Context, repair: &Repair) {
         let checkpointed = self.checkpointed;
         self.running.retain_mut(|running| {
-            let is_done = running.advance(cx, fetcher, checkpointed);
+            let is_done = running.advance(cx, repair, checkpointed);
             let is_stuck = cx.since(running.progress.1) > PATIENCE;
             if is_done || is_stuck {
                 let report = is_done.then(|| std::mem::take(&mut running.report));
@@ -115,7 +115,7 @@ impl Chores {
 
 impl Running {
     /// Returns whether the chore is done.
-    fn advance(&mut self, cx: &mut Context, fetcher: &Fetcher, checkpointed: u64) -> bool {
+    fn advance(&mut self, cx: &mut Context, repair: &Repair, checkpointed: u64) -> bool {
         let store = &mut cx.store;
         let mut progress = store
             .check_progress()
@@ -130,7 +130,7 @@ impl Running {
                     return true;
                 }
                 self.stage = Stage::AwaitingTurn;
-                return self.advance(cx, fetcher, checkpointed);
+                return self.advance(cx, repair, checkpointed);
             }
             Stage::AwaitingTurn if store.check_progress().is_none() => {
                 store.start_check();
@@ -139,14 +139,14 @@ impl Running {
             Stage::Repairing(left) => {
                 while let Some(&page) = left.last() {
                     match store.pending().contains(page.0) {
-                        true if fetcher.is_exhausted(page) => self.report.unrepairable += 1,
+                        true if repair.fetcher.is_exhausted(page) => self.report.unrepairable += 1,
                         true => break,
                         false => {}
                     }
                     left.pop();
                 }
                 progress = store.pending().len();
-                if left.is_empty() {
+                if left.is_empty() && repair.log_patrol.is_idle() {
                     self.stage = Stage::WritingRepairs(store.request_checkpoint());
                 }
             }

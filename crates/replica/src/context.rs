@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_store::sabotage::Sabotage;
-use candor_store::{Epoch, IoId, JobId, LogError, Position, ReadId, Record, Store};
+use candor_store::{Epoch, Finding, IoId, JobId, LogError, Position, ReadId, Record, Store};
 
 use crate::coordinator::Coordinator;
+use crate::repair::{Cases, Pacer};
 use crate::standing::Standing;
 use crate::{Action, Message, NodeId, Notice};
 
@@ -24,6 +25,8 @@ pub(crate) const BATCH_BYTES: u64 = 512 << 10;
 pub(crate) enum Reader {
     Feed(NodeId),
     Peer(NodeId),
+    /// A peer that has a hole in its own log.
+    MendingPeer(NodeId),
     Candidate,
 }
 
@@ -31,6 +34,10 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub store: Store,
     pub coordinator: Coordinator,
+    pub pacer: Pacer,
+    pub cases: Cases,
+    /// As of the last patrol.
+    pub disk_lies: bool,
     pub now: Duration,
     pub up: BTreeSet<NodeId>,
     pub actions: VecDeque<Action>,
@@ -48,8 +55,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(me: NodeId, store: Store, nonce: u64) -> Self {
+    pub fn new(me: NodeId, store: Store, pacer: Pacer, nonce: u64) -> Self {
+        pacer.note_lag(store.config().database, Duration::ZERO, Duration::ZERO);
         Self {
+            pacer,
+            cases: Cases::default(),
+            disk_lies: false,
             me,
             promised: (store.end().last.epoch, None),
             highest_version: store.end().mark,
@@ -125,6 +136,10 @@ impl Context {
         self.actions.push_back(Action::Notice(notice));
     }
 
+    pub fn report(&mut self, finding: Finding) {
+        self.notice(Notice::Finding(finding));
+    }
+
     pub fn disk_works(&self) -> bool {
         let oldest = self.io_started.values().next();
         self.store.refused_write().is_none()
@@ -141,6 +156,7 @@ impl Context {
             version: self.highest_version.max(store.end().mark),
             trusted: self.trusted,
             disk_works: self.disk_works(),
+            disk_lies: self.disk_lies,
             willing: self.now >= self.unwilling_until && !store.is_seeding(),
             has_pending_pages: !store.pending().is_empty(),
             runs,

@@ -3,16 +3,23 @@
 use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome, Request};
-use candor_store::{Damage, Epoch, Finding, IoId, JobId, PageFault, PageId, Position, StoreError};
+use candor_store::{Epoch, Finding, IoId, JobId, PageFault, Position, StoreError};
 
-use crate::{Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Message, NodeId};
+use crate::{
+    Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Incident, Message, NodeId,
+};
 
 /// How often a replica that wants ticks should get one.
 pub const TICK: Duration = Duration::from_millis(50);
 
+/// How often every replica should get `Input::Patrol`.
+pub const PATROL: Duration = Duration::from_millis(250);
+
 #[derive(Debug)]
 pub enum Input {
     Tick,
+    /// Moves the scrubber on, and passes on what the node's other copies have found out about the disk.
+    Patrol,
     Io(IoId, Result<Outcome, DiskError>),
     Message(NodeId, Message),
     /// The link to a node works both ways. At start, all links count as down.
@@ -42,6 +49,8 @@ pub enum Action {
     /// `None` if the copy could not do it.
     ChoreDone(ChoreId, Option<ChoreReport>),
     Notice(Notice),
+    /// For the lasting record of faults.
+    Incident(Box<Incident>),
     /// The copy has stopped. Open it again, as a new replica, once its I/O has ended.
     Failed(StoreError),
 }
@@ -71,20 +80,12 @@ pub enum Notice {
     Diverged(NodeId),
     #[error("the coordinator has gone back to version {found} from {expected}")]
     CoordinatorWentBack { found: u64, expected: u64 },
-    #[error(
-        "its disk is failing or hung, or the coordinator is out of its reach; asking node {0} to take over"
-    )]
+    #[error("its disk or its way to the coordinator is bad; asking node {0} to take over")]
     HandingOver(NodeId),
     #[error(transparent)]
     Fault(PageFault),
     #[error(transparent)]
     Finding(Finding),
-    #[error("refused page {page} from node {from}: {damage}")]
-    PatchRefused {
-        page: PageId,
-        from: NodeId,
-        damage: Damage,
-    },
 }
 
 impl Notice {

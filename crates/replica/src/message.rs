@@ -1,5 +1,7 @@
 //! What the copies of one database say to each other.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use candor_store::{Epoch, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
@@ -82,6 +84,16 @@ pub enum Message {
     Pages {
         id: u64,
         images: Vec<Option<Bytes>>,
+        /// The source node's replication lag, by which the receiver paces itself.
+        lag: Duration,
+    },
+    /// Like `FetchLog` and `Log`, but to fill a hole in log that is applied already.
+    FetchOldLog {
+        from: Position,
+    },
+    OldLog {
+        from: Position,
+        records: Vec<Bytes>,
     },
 }
 
@@ -105,6 +117,7 @@ pub struct Ack {
     /// The passive has caught up in this session, and so is trusted.
     pub(crate) caught_up: bool,
     pub(crate) disk_works: bool,
+    pub(crate) disk_lies: bool,
 }
 
 impl Message {
@@ -112,7 +125,11 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::FetchPages { .. } | Self::Pages { .. } | Self::Seed { .. }
+            Self::FetchPages { .. }
+                | Self::Pages { .. }
+                | Self::FetchOldLog { .. }
+                | Self::OldLog { .. }
+                | Self::Seed { .. }
         )
     }
 }

@@ -87,6 +87,7 @@ impl Passive {
                 probe: 0,
                 caught_up: false,
                 disk_works: true,
+                disk_lies: false,
             },
             sent: None,
         });
@@ -210,6 +211,7 @@ impl Stream {
     fn acknowledge(&mut self, cx: &mut Context, leader: NodeId) {
         self.ack.durable = cx.store.durable();
         self.ack.disk_works = cx.disk_works();
+        self.ack.disk_lies = cx.disk_lies;
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {
             cx.trusted = true;

@@ -6,9 +6,9 @@ use candor_store::{Epoch, Event, JobError, JobId, PageId, ReadPages, Store, Writ
 use crate::chores::Chores;
 use crate::context::Context;
 use crate::failover::Canvass;
-use crate::repair::{Fetcher, Source};
+use crate::repair::Repair;
 use crate::roles::Role;
-use crate::{Action, CopyStatus, Input, Message, NodeId, Notice, Proof, RoleName};
+use crate::{Action, CopyStatus, Input, Message, NodeId, Notice, Pacer, Proof, RoleName};
 
 /// One copy of one database, among its peers.
 ///
@@ -18,29 +18,20 @@ use crate::{Action, CopyStatus, Input, Message, NodeId, Notice, Proof, RoleName}
 pub struct Replica {
     cx: Context,
     role: Role,
-    fetcher: Fetcher,
-    source: Source,
+    repair: Repair,
     chores: Chores,
-    /// Pages that the disk lied about and that are not repaired yet. Other pending pages are
-    /// merely out of date, after seeding.
-    faulty: BTreeSet<PageId>,
-    pages_detected: u64,
-    pages_repaired: u64,
 }
 
 impl Replica {
-    /// Starts untrusted, whatever the store holds. `nonce` must be random.
-    pub fn new(me: NodeId, store: Store, nonce: u64) -> Self {
-        let cx = Context::new(me, store, nonce);
+    /// Starts untrusted, whatever the store holds. A node's copies share one `pacer`.
+    /// `nonce` must be random.
+    pub fn new(me: NodeId, store: Store, pacer: Pacer, nonce: u64) -> Self {
+        let cx = Context::new(me, store, pacer, nonce);
         Self {
             role: Role::Leaderless(Canvass::new(&cx)),
             cx,
-            fetcher: Fetcher::default(),
-            source: Source::default(),
+            repair: Repair::default(),
             chores: Chores::default(),
-            faulty: BTreeSet::new(),
-            pages_detected: 0,
-            pages_repaired: 0,
         }
     }
 
@@ -56,13 +47,22 @@ impl Replica {
             _ if cx.store.failure().is_some() => {}
             Input::Tick => {
                 cx.store.tick(now);
+                if let Role::Active(active) = &self.role {
+                    cx.pacer
+                        .note_lag(cx.store.config().database, active.lag(cx), now);
+                }
                 self.tell_commit();
+            }
+            Input::Patrol => {
+                cx.disk_lies = cx.pacer.disk_keeps_lying(now);
+                self.repair.patrol.patrol(cx, &mut self.repair.log_patrol);
             }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             Input::Message(from, message) if cx.is_peer(from) => self.receive(from, message),
             Input::Message(..) => {}
             Input::PeerUp(node) => {
                 cx.up.insert(node);
+                self.repair.fetcher.start_afresh();
                 self.role.peer_changed(cx, node);
             }
             Input::PeerDown(node) => {
@@ -95,9 +95,15 @@ impl Replica {
         let cx = &mut self.cx;
         match message {
             Message::FetchPages { id, pages, through } => {
-                self.source.asked(cx, from, id, pages, through)
+                self.repair.source.asked(cx, from, id, pages, through)
             }
-            Message::Pages { id, images } => self.fetcher.answered(cx, from, id, images),
+            Message::Pages { id, images, lag } => {
+                self.repair.fetcher.peer_answered(cx, from, id, images, lag);
+            }
+            Message::OldLog { from: at, records } => {
+                let records = cx.parse(records).collect();
+                self.repair.log_patrol.peer_answered(cx, from, at, records);
+            }
             message => self.role.receive(cx, from, message),
         }
     }
@@ -120,6 +126,10 @@ impl Replica {
                 self.store_event(event);
             }
             if !stirred {
+                // Only now is every event told, so no case is closed ahead of its page's story.
+                if self.cx.cases.len() > 0 && self.cx.store.pending().is_empty() {
+                    self.cx.actions.extend(self.cx.cases.close_all(now));
+                }
                 break;
             }
         }
@@ -127,14 +137,13 @@ impl Replica {
     }
 
     fn advance(&mut self) {
-        if self.fetcher.advance(&mut self.cx) {
+        if self.repair.advance(&mut self.cx) {
             // A passive can supply only the versions that it knows to be committed.
             self.tell_commit();
         }
         let cx = &mut self.cx;
         self.role.advance(cx);
-        self.source.advance(cx);
-        self.chores.advance(cx, &self.fetcher);
+        self.chores.advance(cx, &self.repair);
         let request = cx.coordinator.next_request(cx.now);
         cx.actions.extend(request.map(Action::Coordinator));
     }
@@ -146,23 +155,28 @@ impl Replica {
                 cx.io_started.insert(id, cx.now);
                 cx.actions.push_back(Action::Io(id, request));
             }
-            Event::Ready(job) if self.source.ready(job) || self.fetcher.ready(job) => {}
+            Event::Ready(job) if self.repair.source.ready(job) => {}
             Event::Ready(job) => cx.actions.push_back(Action::Ready(job)),
+            Event::LogRead(id, read) if self.repair.log_patrol.is_reading(id) => {
+                self.repair.log_patrol.read(cx, read);
+            }
             Event::LogRead(id, read) => self.role.log_read(cx, id, read),
+            Event::LogMended => self.repair.log_patrol.mended(cx),
             Event::Fault(fault) => {
-                self.pages_detected += 1;
-                self.faulty.insert(fault.page);
-                cx.notice(Notice::Fault(fault));
+                cx.notice(Notice::Fault(fault.clone()));
+                self.repair.fault_found(cx, fault);
             }
             Event::Missing(_) => {}
-            Event::Repaired(page) => {
-                self.pages_repaired += u64::from(self.faulty.remove(&page));
-                self.fetcher.repaired(page);
+            Event::Repaired(page) => self.repair.page_repaired(cx, page),
+            Event::Inspected(id) => {
+                self.repair.fetcher.inspected(cx, id);
+                self.repair.patrol.inspected(cx, id);
             }
-            Event::Finding(finding) => cx.notice(Notice::Finding(finding)),
+            Event::Rebuilt(id, images) => self.repair.fetcher.rebuilt(cx, id, images),
+            Event::Finding(finding) => cx.report(finding),
             Event::Checkpointed(sequence) => self.chores.checkpointed(sequence),
             Event::Checked(report) => {
-                self.fetcher.start_afresh();
+                self.repair.checked(cx, &report);
                 self.chores.checked(&report);
             }
             Event::Failed(error) => {
@@ -182,7 +196,7 @@ impl Replica {
             Role::Passive(_) => true,
             Role::Leaderless(_) | Role::Candidate(_) => false,
         };
-        let is_idle = self.fetcher.is_idle(cx) && self.source.is_idle() && self.chores.is_idle();
+        let is_idle = self.repair.is_idle(cx) && self.chores.is_idle();
         cx.store.failure().is_none()
             && (cx.store.wants_ticks() || cx.coordinator.has_work() || !role_is_settled || !is_idle)
     }
@@ -222,6 +236,12 @@ impl Replica {
         matches!(&self.role, Role::Active(active) if active.is_proven(proof))
     }
 
+    /// The pending pages that no source that is up can supply, and a number that changes with them.
+    /// Repair goes on trying, and a page leaves the set when it succeeds.
+    pub fn unrepairable(&self) -> (&BTreeSet<PageId>, u64) {
+        self.repair.fetcher.unrepairable()
+    }
+
     pub fn new_job(&mut self) -> JobId {
         self.cx.new_job()
     }
@@ -254,11 +274,15 @@ impl Replica {
             role: RoleName::Activating,
             epoch: cx.promised(),
             caught_up: false,
-            seeding: store.is_seeding() || store.pending().len() > self.faulty.len() as u64,
+            seeding: store.is_seeding() || store.pending().len() > cx.cases.len() as u64,
             log_end: store.end().position,
             applied: store.applied().position,
-            pages_detected: self.pages_detected,
-            pages_repaired: self.pages_repaired,
+            counts: cx.cases.counts,
+            pages_unrepairable: self.unrepairable().0.len() as u64,
+            sweeping: self.repair.patrol.is_sweeping(),
+            scrubbed: (store.bookmark().0, store.page_count()),
+            verified: store.check_progress(),
+            disk_lies: cx.disk_lies,
             pages_pending: store.pending().len(),
             waiting: None,
             disk_trouble: (!cx.disk_works()).then(|| {

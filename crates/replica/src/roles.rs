@@ -176,6 +176,7 @@ impl Role {
             }
             Message::Lead { epoch } => drop(self.obey(cx, from, epoch).map(Passive::offer)),
             Message::FetchLog { from: position } => drop(cx.read_log(Reader::Peer(from), position)),
+            Message::FetchOldLog { from: at } => drop(cx.read_log(Reader::MendingPeer(from), at)),
             Message::CoordinatorBehind => cx.coordinator.refresh(),
             Message::Superseded { promised } if outdates(promised) => {
                 cx.coordinator.refresh();
@@ -233,17 +234,23 @@ impl Role {
         let Some((reader, from)) = cx.log_reads.remove(&id) else {
             return;
         };
+        // A peer may ask for log that this copy never had, or has rightly recycled.
+        let should_have = (cx.store.log_start()..cx.store.durable()).contains(&from);
         let records = read
-            .map_err(|finding| cx.notice(Notice::Finding(finding)))
+            .map_err(|finding| should_have.then(|| cx.report(finding)))
             .ok();
         match (reader, self) {
-            (Reader::Peer(node), _) => {
+            (Reader::Peer(node) | Reader::MendingPeer(node), _) => {
                 let records = records
                     .iter()
                     .flatten()
                     .map(|record| record.bytes().clone())
                     .collect();
-                cx.send(node, Message::Log { from, records });
+                let message = match reader {
+                    Reader::Peer(_) => Message::Log { from, records },
+                    _ => Message::OldLog { from, records },
+                };
+                cx.send(node, message);
             }
             (Reader::Feed(node), Self::Active(active)) => active.log_read(cx, node, id, records),
             (Reader::Candidate, Self::Candidate(candidate)) => {

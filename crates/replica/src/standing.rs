@@ -10,6 +10,7 @@ pub struct Standing {
     /// It holds everything that it ever acknowledged (I7).
     pub(crate) trusted: bool,
     pub(crate) disk_works: bool,
+    pub(crate) disk_lies: bool,
     /// False for a while after it has failed to activate, so that another copy tries.
     pub(crate) willing: bool,
     pub(crate) has_pending_pages: bool,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use candor_store::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Waiting};
+use crate::{NodeId, RepairCounts, Waiting};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoleName {
@@ -29,9 +29,18 @@ pub struct CopyStatus {
     pub seeding: bool,
     pub log_end: Position,
     pub applied: Position,
-    pub pages_detected: u64,
-    pub pages_repaired: u64,
+    pub counts: RepairCounts,
     pub pages_pending: u64,
+    /// Pending pages that no source that is up can supply.
+    pub pages_unrepairable: u64,
+    /// More bad pages may be about to be found.
+    pub sweeping: bool,
+    /// The scrubber's place, and the number of pages.
+    pub scrubbed: (u32, u32),
+    /// The same for a verification, if one is running.
+    pub verified: Option<(u32, u32)>,
+    /// The disk has been caught again and again, so this copy avoids being active.
+    pub disk_lies: bool,
     /// Set while the database takes no mail, if this copy knows why.
     pub waiting: Option<Waiting>,
     /// A write that the disk keeps refusing, or that it hangs.

@@ -90,10 +90,15 @@ impl Change {
         if self.fresh {
             payload.fill(0);
         }
-        let mut spans = &self.spans[..];
-        while let Some((offset, bytes)) = next_span(&mut spans) {
+        for (offset, bytes) in self.spans() {
             payload[offset..offset + bytes.len()].copy_from_slice(bytes);
         }
+    }
+
+    /// The bytes that it writes, with their offsets in the payload.
+    pub fn spans(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        let mut spans = &self.spans[..];
+        std::iter::from_fn(move || next_span(&mut spans))
     }
 
     pub fn is_large(&self) -> bool {

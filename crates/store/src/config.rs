@@ -17,6 +17,8 @@ pub struct Config {
     pub backlog_bytes: usize,
     /// The longest that a change waits for a checkpoint.
     pub checkpoint_interval: Duration,
+    /// The caller reads pages back (`Store::begin_read_back`), and their log is kept until then.
+    pub reads_back: bool,
 }
 
 impl Config {
@@ -27,6 +29,7 @@ impl Config {
             log_bytes: 256 << 20,
             backlog_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(60),
+            reads_back: false,
         }
     }
 

@@ -17,6 +17,7 @@ mod map;
 mod outbox;
 mod page;
 mod pager;
+mod rebuild;
 mod recovery;
 mod root;
 mod routine;
@@ -32,7 +33,7 @@ pub use ids::{Epoch, Identity, IoId, JobId, LogPoint, Lsn, MAX_PAGES, PageId, Po
 pub use log::{Record, Run};
 pub use map::{MapBuilder, MapImage, MapPart, MapParts};
 pub use outbox::Event;
-pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage};
+pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage, claimed_version};
 pub use pager::Patched;
 pub use recovery::{OpenMode, Opening};
 pub use routine::{Routine, Step};

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use candor_disk::{DiskError, Operation, Outcome, Request};
+use candor_disk::{Buffer, DiskError, Operation, Outcome, Request};
 use rustc_hash::FxHashMap;
 
 use crate::StoreError;
@@ -29,6 +29,11 @@ pub enum Event {
     /// The checkpoint with this number is durable.
     Checkpointed(u64),
     Checked(CheckReport),
+    /// Any faults among the pages have been reported.
+    Inspected(ReadId),
+    /// Patches, still to be offered to the store.
+    Rebuilt(ReadId, Vec<(PageId, Buffer)>),
+    LogMended,
     /// The copy has stopped for good. Open it again once its requests have ended.
     Failed(StoreError),
 }

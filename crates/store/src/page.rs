@@ -75,6 +75,11 @@ pub(crate) fn payload_mut(image: &mut Buffer) -> &mut Payload {
     image.last_chunk_mut().expect("a whole page")
 }
 
+/// The version that an image says it has. That proves nothing.
+pub fn claimed_version(image: &[u8]) -> Option<Lsn> {
+    (image.len() == PAGE_BYTES).then(|| header(image).version())
+}
+
 /// The version of an image that is whole and in its own place.
 pub(crate) fn identify(image: &[u8], identity: Identity, page: PageId) -> Result<Lsn, Damage> {
     if image.len() != PAGE_BYTES {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::map::MapExtent;
 use crate::routine::Io;
-use crate::{Config, Damage, Finding, LogPoint, PAGE_BYTES, Position, envelope};
+use crate::{Config, Damage, Finding, LogPoint, PAGE_BYTES, PageId, Position, envelope};
 
 pub(crate) const SLOTS: u64 = 2;
 /// Far enough apart that one stray page cannot land on both.
@@ -23,6 +23,9 @@ pub(crate) struct Root {
     pub checkpoint: LogPoint,
     /// Beyond the checkpoint if the copy knows that it has lost committed log.
     pub known_commit: Position,
+    /// Pages that changed from here on have not all been read back.
+    pub read_back_from: Position,
+    pub bookmark: PageId,
     pub map: MapExtent,
     /// The map before the last snapshot, to fall back on.
     pub older_map: Option<MapExtent>,
@@ -39,6 +42,8 @@ impl Root {
             log_bytes: config.log_bytes,
             checkpoint: LogPoint::GENESIS,
             known_commit: Position::START,
+            read_back_from: Position::START,
+            bookmark: PageId(0),
             map: MapExtent::EMPTY,
             older_map: None,
             marks: vec![Position::START],

@@ -26,7 +26,7 @@ pub(crate) struct Waiting {
     pages: usize,
     for_page: FxHashMap<PageId, Vec<JobId>>,
     for_repair: BTreeSet<(PageId, JobId)>,
-    repair_of: FxHashMap<JobId, PageId>,
+    repair_of: BTreeMap<JobId, PageId>,
     for_memory: BTreeSet<JobId>,
     for_room: BTreeSet<JobId>,
 }
@@ -110,7 +110,7 @@ impl Waiting {
 
     /// Damaged pages that a job is waiting for.
     pub fn awaited_repairs(&self) -> impl Iterator<Item = PageId> {
-        self.for_repair.iter().map(|&(page, _)| page)
+        self.repair_of.values().copied()
     }
 
     /// Wakes one job at a time, so that the rest stay asleep if it takes what there was.

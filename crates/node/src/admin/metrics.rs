@@ -63,10 +63,10 @@ const COPY_GAUGES: [CopyFigure; 8] = [
 
 const COPY_COUNTERS: [CopyFigure; 2] = [
     ("pages_detected", "Bad pages found", |copy| {
-        copy.pages_detected
+        copy.counts.pages_detected
     }),
     ("pages_repaired", "Bad pages repaired", |copy| {
-        copy.pages_repaired
+        copy.counts.pages_repaired
     }),
 ];
 

@@ -16,6 +16,7 @@ use feed::{Feed, News};
 use lag::LagClock;
 
 use crate::context::Context;
+use crate::message::Ack;
 use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
 
 /// An unpublished active whose passives make no progress for this long lets another copy try.
@@ -159,7 +160,9 @@ impl Active {
         let is_stranded =
             (self.alone_since).is_some_and(|since| cx.since(since) >= HAND_OVER_EVERY);
         if is_stranded || !cx.disk_works() {
-            self.seek_successor(cx);
+            self.seek_successor(cx, |ack| ack.disk_works);
+        } else if cx.disk_lies {
+            self.seek_successor(cx, |ack| ack.disk_works && !ack.disk_lies);
         }
         let progressed = self
             .feeds
@@ -211,14 +214,14 @@ impl Active {
     }
 
     /// Asks the passives in turn, since one of them may be unable to reach the coordinator.
-    fn seek_successor(&mut self, cx: &mut Context) {
+    fn seek_successor(&mut self, cx: &mut Context, will_do: fn(Ack) -> bool) {
         if self
             .handed_over
             .is_some_and(|(_, at)| cx.since(at) < HAND_OVER_EVERY)
         {
             return;
         }
-        let is_fit = |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(|ack| ack.disk_works);
+        let is_fit = |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(will_do);
         let fit = self.feeds.iter().filter(|(_, feed)| is_fit(feed));
         let last = self.handed_over.map(|(node, _)| node);
         if let Some(node) = fit
@@ -244,6 +247,13 @@ impl Active {
             reason: WaitReason::NoSecondCopy,
             nodes: self.feeds.keys().copied().collect(),
         })
+    }
+
+    /// How far the slowest passive that is keeping up is behind.
+    pub fn lag(&self, cx: &Context) -> Duration {
+        let sound = self.feeds.values().filter(|feed| feed.is_sound(cx));
+        let behind = sound.filter_map(Feed::durable).min();
+        behind.map_or(Duration::ZERO, |durable| self.lag.lag(durable, cx.now))
     }
 
     pub fn passives(&self, cx: &Context) -> Vec<PassiveStatus> {

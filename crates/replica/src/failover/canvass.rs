@@ -160,7 +160,12 @@ fn rank(me: NodeId, known: &Assignment, heard: &Heard) -> Option<u32> {
         let end = standing.log_end().1;
         let is_near = end >= best.log_start && best.log_end().1 - end <= NEAR_BYTES;
         let preference = known.copies.iter().position(|&copy| copy == node)?;
-        Some((is_near, !standing.has_pending_pages, Reverse(preference)))
+        Some((
+            is_near,
+            !standing.disk_lies,
+            !standing.has_pending_pages,
+            Reverse(preference),
+        ))
     };
     let mine = merit(me)?;
     Some(

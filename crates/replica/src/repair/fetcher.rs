@@ -1,254 +1,383 @@
-//! Asking for this copy's pending pages. Those that a job waits for go first, and have their own
-//! allowance. The rest are swept in order, a few requests at a time.
+//! Getting this copy's pending pages, the most urgent first.
+//!
+//! A reader's page is asked of a peer first, which takes one round trip. The rest try the log first:
+//! lost writes are recent writes, so that takes most of a storm off the healthy copy.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_store::{Interrupt, JobId, PageId, Patched};
+use candor_disk::Buffer;
+use candor_store::{Damage, PageId, Patched, ReadId, claimed_version};
 
-use super::BATCH_PAGES;
+use super::attempts::Attempts;
+use super::pacer::{Grant, Supplier, Urgency};
+use super::{BATCH_PAGES, RepairSource, SourceFailure};
 use crate::context::Context;
-use crate::{Message, NodeId, Notice};
+use crate::{Message, NodeId};
 
-const MAX_URGENT_REQUESTS: usize = 16;
-const MAX_BACKGROUND_REQUESTS: usize = 2;
-const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a page rests once every source has failed it, or while its patch is held back.
-const REST: Duration = Duration::from_millis(250);
-/// This disk is the last source to try, and seldom: a bad sector can stall it for seconds.
-const ROUNDS_BETWEEN_READS: u32 = 16;
+/// The pacer usually allows far fewer.
+const MAX_REQUESTS: usize = 48;
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+/// How many pending pages are looked over at a time for some that are due.
+const SCAN_PAGES: usize = 512;
 
 struct Request {
-    source: NodeId,
+    supplier: Supplier,
     pages: Vec<PageId>,
-    urgent: bool,
-    sent: Duration,
-}
-
-#[derive(Default)]
-struct Attempts {
-    /// The sources that have failed the page since its last rest.
-    tried: Vec<NodeId>,
-    rests_until: Duration,
-    /// How often every source that was up has failed it.
-    rounds: u32,
+    is_for_reader: bool,
+    grant: Grant,
 }
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
-    requests: BTreeMap<u64, Request>,
+    requests: BTreeMap<ReadId, Request>,
     asked: BTreeSet<PageId>,
-    attempts: BTreeMap<PageId, Attempts>,
-    sweep: PageId,
-    sweep_rests_until: Duration,
-    /// A read of pending pages that may turn out to be right on this disk after all.
-    probe: Option<(JobId, Vec<PageId>)>,
-    probe_is_ready: bool,
+    attempts: Attempts,
+    /// The background pass over the pending pages.
+    cursor: PageId,
+    cursor_rests_until: Duration,
     turn: usize,
+    asked_a_peer: bool,
 }
 
 impl Fetcher {
     pub fn is_idle(&self, cx: &Context) -> bool {
-        self.requests.is_empty() && self.probe.is_none() && cx.store.pending().is_empty()
+        self.requests.is_empty() && cx.store.pending().is_empty()
     }
 
-    /// No source that is up has a verified image of the page.
+    /// Every source that is up has failed the page, since the last [`Self::start_afresh`].
     pub fn is_exhausted(&self, page: PageId) -> bool {
-        self.attempts
-            .get(&page)
-            .is_some_and(|attempts| attempts.rounds > 0)
+        self.attempts.is_exhausted(page)
     }
 
-    /// Gives every source a new chance at every page.
+    pub fn unrepairable(&self) -> (&BTreeSet<PageId>, u64) {
+        (&self.attempts.unrepairable, self.attempts.changes)
+    }
+
     pub fn start_afresh(&mut self) {
-        self.attempts.clear();
+        self.attempts.start_afresh();
     }
 
     pub fn repaired(&mut self, page: PageId) {
-        self.attempts.remove(&page);
+        self.attempts.forget(page);
     }
 
-    /// Returns false if the job is not the probe.
-    pub fn ready(&mut self, job: JobId) -> bool {
-        let is_probe = self.probe.as_ref().is_some_and(|(probe, _)| *probe == job);
-        self.probe_is_ready |= is_probe;
-        is_probe
+    fn take(&mut self, cx: &Context, id: ReadId, from: Supplier, lag: Duration) -> Vec<PageId> {
+        if self
+            .requests
+            .get(&id)
+            .is_none_or(|request| request.supplier != from)
+        {
+            return Vec::new();
+        }
+        let Request { pages, grant, .. } = self.requests.remove(&id).expect("just seen");
+        grant.finish(cx.now, lag);
+        for page in &pages {
+            self.asked.remove(page);
+        }
+        pages
     }
 
-    pub fn answered(
+    /// No images at all means that the peer could not look.
+    pub fn peer_answered(
         &mut self,
         cx: &mut Context,
         from: NodeId,
         id: u64,
         images: Vec<Option<Bytes>>,
+        lag: Duration,
     ) {
-        if self
-            .requests
-            .get(&id)
-            .is_none_or(|request| request.source != from)
-        {
-            return;
-        }
-        let mut images = images.into_iter();
-        for page in self
-            .requests
-            .remove(&id)
-            .into_iter()
-            .flat_map(|request| request.pages)
-        {
-            self.asked.remove(&page);
-            match images
-                .next()
-                .flatten()
-                .map(|image| cx.store.patch(page, &image))
-            {
-                Some(Patched::Repaired | Patched::NotNeeded) => self.repaired(page),
-                Some(Patched::HeldBack) => {
-                    self.attempts.entry(page).or_default().rests_until = cx.now + REST;
+        let (supplier, mut images) = (Supplier::Peer(from), images.into_iter());
+        for page in self.take(cx, ReadId(id), supplier, lag) {
+            match images.next() {
+                _ if !cx.store.pending().contains(page.0) => {}
+                Some(Some(image)) => self.offer(cx, page, from, image),
+                Some(None) => {
+                    cx.cases.refuse(page, from, SourceFailure::Damaged);
+                    self.attempts.failed(page, supplier, true);
                 }
-                Some(Patched::Refused(damage)) => {
-                    cx.notice(Notice::PatchRefused { page, from, damage });
-                    self.attempts.entry(page).or_default().tried.push(from);
-                }
-                None => self.attempts.entry(page).or_default().tried.push(from),
+                None => self.attempts.failed(page, supplier, false),
             }
         }
     }
 
-    /// Returns whether it asked for anything.
-    pub fn advance(&mut self, cx: &mut Context) -> bool {
-        if self.is_idle(cx) {
-            self.attempts.clear();
-            return false;
-        }
-        let is_lost = |request: &Request| {
-            cx.since(request.sent) > ANSWER_PATIENCE || !cx.up.contains(&request.source)
+    fn offer(&mut self, cx: &mut Context, page: PageId, from: NodeId, image: Bytes) {
+        let settings = cx.pacer.settings();
+        let claimed = claimed_version(&image).unwrap_or_default();
+        let (is_allowed, source) = match claimed.cmp(&cx.store.version(page)) {
+            Ordering::Equal => (settings.exact_patches, RepairSource::Patch(from)),
+            Ordering::Greater => (settings.newer_patches, RepairSource::NewerPatch(from)),
+            Ordering::Less => (settings.log_rebuilds, RepairSource::OlderPatch(from)),
         };
-        let lost = self.requests.iter().filter(|(_, request)| is_lost(request));
-        for (id, source) in lost
-            .map(|(&id, request)| (id, request.source))
-            .collect::<Vec<_>>()
-        {
-            self.answered(cx, source, id, Vec::new());
+        match is_allowed.then(|| cx.store.patch(page, &image)) {
+            Some(Patched::Repaired) => cx.cases.credit(page, source),
+            Some(Patched::NotNeeded) => {}
+            Some(Patched::HeldBack) => {
+                cx.cases.credit(page, source);
+                self.attempts.rest(page, cx.now);
+            }
+            // There was no room to hold it back, or this copy's log has some way to go.
+            Some(Patched::Refused(Damage::Ahead { .. })) => {
+                self.attempts.failed(page, Supplier::Peer(from), false);
+            }
+            Some(Patched::Refused(damage)) => {
+                self.attempts.failed(page, Supplier::Peer(from), true);
+                if matches!(damage, Damage::Stale { .. }) {
+                    self.attempts.keep_older(page, image);
+                }
+                cx.cases.refuse(page, from, SourceFailure::Refused(damage));
+            }
+            None => self.attempts.failed(page, Supplier::Peer(from), true),
         }
-        if cx.store.is_recovering() {
+    }
+
+    pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Buffer)>) {
+        let pages = self.take(cx, id, Supplier::Log, Duration::ZERO);
+        for (page, image) in images {
+            if cx.store.patch(page, &image) == Patched::Repaired {
+                cx.cases.credit(page, RepairSource::Log);
+            }
+        }
+        for page in pages
+            .into_iter()
+            .filter(|page| cx.store.pending().contains(page.0))
+        {
+            self.attempts.failed(page, Supplier::Log, true);
+        }
+    }
+
+    /// The pages that turned out to be bad are fetched next, rather than on the cursor's next lap.
+    pub fn inspected(&mut self, cx: &Context, id: ReadId) {
+        let pages = self.take(cx, id, Supplier::Disk, Duration::ZERO);
+        if let Some(&first) = pages.iter().find(|&&page| self.is_due(cx, page)) {
+            self.cursor = self.cursor.min(first);
+        }
+    }
+
+    /// Returns whether it asked a peer for anything.
+    pub fn advance(&mut self, cx: &mut Context, holding_up_the_log: &[PageId]) -> bool {
+        if self.is_idle(cx) {
+            self.attempts.forget_all();
             return false;
         }
-        let before = self.requests.len();
-        while self.in_flight(true) < MAX_URGENT_REQUESTS {
-            let awaited = cx
-                .store
-                .awaited_repairs()
+        self.give_up_on_silent_peers(cx);
+        while self.ask_for_readers(cx) {}
+        loop {
+            let due = holding_up_the_log
+                .iter()
+                .copied()
                 .filter(|&page| self.is_due(cx, page));
-            let pages: BTreeSet<_> = awaited.take(BATCH_PAGES).collect();
-            if pages.is_empty() {
+            if !self.ask(cx, due.take(BATCH_PAGES).collect(), Urgency::LogReuse) {
                 break;
             }
-            self.ask(cx, pages, true);
         }
-        self.run_probe(cx);
-        while self.in_flight(false) < MAX_BACKGROUND_REQUESTS
-            && self.probe.is_none()
-            && cx.now >= self.sweep_rests_until
-        {
-            self.sweep(cx);
-        }
-        self.requests.len() > before
+        while cx.now >= self.cursor_rests_until && self.ask_in_background(cx) {}
+        std::mem::take(&mut self.asked_a_peer)
     }
 
-    fn in_flight(&self, urgent: bool) -> usize {
-        self.requests
-            .values()
-            .filter(|request| request.urgent == urgent)
-            .count()
+    fn give_up_on_silent_peers(&mut self, cx: &mut Context) {
+        let lost = self
+            .requests
+            .iter()
+            .filter_map(|(id, request)| match request.supplier {
+                Supplier::Peer(node) => {
+                    let is_late = cx.since(request.grant.at) > ANSWER_PATIENCE;
+                    (is_late || !cx.up.contains(&node)).then_some((id.0, node))
+                }
+                Supplier::Disk | Supplier::Log => None,
+            });
+        for (id, node) in lost.collect::<Vec<_>>() {
+            self.peer_answered(cx, node, id, Vec::new(), Duration::ZERO);
+        }
+    }
+
+    fn is_free(&self, cx: &Context, page: PageId) -> bool {
+        !self.asked.contains(&page) && !self.attempts.is_resting(page, cx.now)
     }
 
     fn is_due(&self, cx: &Context, page: PageId) -> bool {
-        !self.asked.contains(&page)
-            && (self.attempts.get(&page)).is_none_or(|attempts| cx.now >= attempts.rests_until)
+        cx.store.damage(page).is_some() && self.is_free(cx, page)
     }
 
-    fn sweep(&mut self, cx: &mut Context) {
-        let pending = cx.store.pending().range(self.sweep.0..).map(PageId);
-        let pages: Vec<_> = pending
-            .filter(|&page| self.is_due(cx, page))
-            .take(BATCH_PAGES)
-            .collect();
-        let Some(&last) = pages.last() else {
-            (self.sweep, self.sweep_rests_until) = (PageId(0), cx.now + crate::TICK);
-            return;
+    /// A job names only the first bad page that it meets. The rest of that body is asked for too.
+    fn ask_for_readers(&mut self, cx: &mut Context) -> bool {
+        let mut pages = Vec::new();
+        for first in cx.store.awaited_repairs() {
+            if pages.len() >= BATCH_PAGES {
+                break;
+            }
+            let version = cx.store.version(first);
+            let body = (first.0..)
+                .map(PageId)
+                .take(BATCH_PAGES)
+                .take_while(|&page| {
+                    cx.store.damage(page).is_some() && cx.store.version(page) == version
+                });
+            for page in body {
+                if self.is_free(cx, page) && !pages.contains(&page) {
+                    pages.push(page);
+                }
+            }
+        }
+        let has_asked = self.requests.values().any(|request| request.is_for_reader);
+        self.ask(
+            cx,
+            pages,
+            if has_asked {
+                Urgency::Reader
+            } else {
+                Urgency::FirstReader
+            },
+        )
+    }
+
+    fn ask_in_background(&mut self, cx: &mut Context) -> bool {
+        let ahead = cx
+            .store
+            .pending()
+            .range(self.cursor.0..)
+            .map(PageId)
+            .take(SCAN_PAGES);
+        let mut last = None;
+        let free = ahead
+            .inspect(|&page| last = Some(page))
+            .filter(|&page| self.is_free(cx, page));
+        let mut pages: Vec<_> = free.take(BATCH_PAGES).collect();
+        let Some(&first) = pages.first() else {
+            self.cursor = last.map_or(PageId(0), |last| PageId(last.0 + 1));
+            if last.is_none() {
+                self.cursor_rests_until = cx.now + crate::TICK;
+            }
+            return last.is_some();
         };
-        self.sweep = PageId(last.0 + 1);
-        if pages.iter().all(|&page| cx.store.damage(page).is_some()) {
-            return self.ask(cx, pages, false);
+        self.cursor = first;
+        // A page that is only probably out of date may be right on this disk after all.
+        let is_unread = cx.store.damage(first).is_none();
+        pages.retain(|&page| cx.store.damage(page).is_none() == is_unread);
+        let went_on = match is_unread {
+            true => self.send(cx, Supplier::Disk, pages, Urgency::Background),
+            false => self.ask(cx, pages, Urgency::Background),
+        };
+        // Its own answers wake it sooner. Polling the pacer at every event would be a waste.
+        if !went_on && self.requests.is_empty() {
+            self.cursor_rests_until = cx.now + crate::TICK / 2;
         }
-        (self.probe, self.probe_is_ready) = (Some((cx.new_job(), pages)), true);
-        self.run_probe(cx);
+        went_on
     }
 
-    fn run_probe(&mut self, cx: &mut Context) {
-        if std::mem::take(&mut self.probe_is_ready)
-            && let Some((job, pages)) = &self.probe
-            && cx.store.examine(*job, pages) != Err(Interrupt::Wait)
-            && let Some((_, mut pages)) = self.probe.take()
-        {
-            pages.retain(|&page| cx.store.damage(page).is_some() && self.is_due(cx, page));
-            self.ask(cx, pages, false);
+    /// Asks one supplier for some of the pages, or ends the round of those that have none left.
+    /// Returns false if it could do nothing.
+    fn ask(&mut self, cx: &mut Context, mut pages: Vec<PageId>, urgency: Urgency) -> bool {
+        if pages.is_empty() {
+            return false;
         }
-    }
-
-    /// Sends each page to a source that has not failed it yet, or lets it rest.
-    fn ask(&mut self, cx: &mut Context, pages: impl IntoIterator<Item = PageId>, urgent: bool) {
-        let mut sources = cx.peers();
-        sources.retain(|source| cx.up.contains(source));
-        self.turn += 1;
-        let first = self.turn.checked_rem(sources.len()).unwrap_or(0);
-        sources.rotate_left(first);
-
-        let mut batches = BTreeMap::<NodeId, Vec<PageId>>::new();
-        for page in pages {
-            let tried = self
-                .attempts
-                .get(&page)
-                .map_or(&[][..], |attempts| &attempts.tried);
-            if let Some(&source) = sources.iter().find(|source| !tried.contains(source)) {
-                batches.entry(source).or_default().push(page);
-                continue;
-            }
-            let attempts = self.attempts.entry(page).or_default();
-            attempts.tried.clear();
-            attempts.rests_until = cx.now + REST;
-            attempts.rounds = attempts.rounds.wrapping_add(1);
-            if attempts.rounds.is_multiple_of(ROUNDS_BETWEEN_READS) {
-                cx.store.read_again(page);
-            }
+        let mut peers = cx.peers();
+        peers.retain(|peer| cx.up.contains(peer));
+        let first = self.turn.checked_rem(peers.len()).unwrap_or(0);
+        peers.rotate_left(first);
+        let mut suppliers: Vec<_> = peers.into_iter().map(Supplier::Peer).collect();
+        if cx.pacer.settings().log_rebuilds {
+            let place = if urgency <= Urgency::Reader {
+                suppliers.len()
+            } else {
+                0
+            };
+            suppliers.insert(place, Supplier::Log);
         }
-        for (source, pages) in batches {
-            let newest = pages
+        let log_start = cx.store.log_start();
+        let can_try = |attempts: &Attempts, cx: &Context, page, supplier| {
+            attempts.may_try(page, supplier)
+                && (supplier != Supplier::Log || cx.store.version(page).position >= log_start)
+        };
+
+        let has_none = |page: &mut PageId| {
+            !suppliers
                 .iter()
-                .map(|&page| cx.store.version(page).position)
-                .max();
-            let (id, through) = (cx.next_id(), newest.unwrap_or_default() + 1);
-            self.asked.extend(&pages);
-            cx.send(
-                source,
-                Message::FetchPages {
-                    id,
-                    pages: pages.clone(),
-                    through,
-                },
-            );
-            let sent = cx.now;
-            self.requests.insert(
-                id,
-                Request {
-                    source,
-                    pages,
-                    urgent,
-                    sent,
-                },
-            );
+                .any(|&s| can_try(&self.attempts, cx, *page, s))
+        };
+        let mut failed: Vec<_> = pages.extract_if(.., has_none).collect();
+        if !failed.is_empty() {
+            failed.retain(|&page| self.attempts.end_round(cx, page));
+            self.send(cx, Supplier::Disk, failed, Urgency::FirstReader);
+            return true;
         }
+        for (place, &supplier) in suppliers.iter().enumerate() {
+            let mut pages = pages.clone();
+            pages.retain(|&page| can_try(&self.attempts, cx, page, supplier));
+            let is_a_choice = !pages.is_empty();
+            if self.send(cx, supplier, pages, urgency) {
+                return true;
+            }
+            // The log's window being full is no reason to load a peer.
+            if is_a_choice && (place, supplier, urgency) == (0, Supplier::Log, Urgency::Background)
+            {
+                return false;
+            }
+        }
+        false
+    }
+
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        supplier: Supplier,
+        mut pages: Vec<PageId>,
+        urgency: Urgency,
+    ) -> bool {
+        let limit = MAX_REQUESTS
+            + if urgency <= Urgency::Reader {
+                MAX_REQUESTS / 4
+            } else {
+                0
+            };
+        if pages.is_empty() || self.requests.len() >= limit {
+            return false;
+        }
+        let Some(grant) = cx
+            .pacer
+            .grant(supplier, urgency, pages.len().min(BATCH_PAGES), cx.now)
+        else {
+            return false;
+        };
+        pages.truncate(grant.pages);
+        pages.sort_unstable();
+        let id = ReadId(cx.next_id());
+        match supplier {
+            Supplier::Disk => {
+                for busy in cx.store.inspect(id, pages.clone()) {
+                    self.attempts.rest(busy, cx.now);
+                }
+            }
+            Supplier::Log => {
+                let with_older = pages
+                    .iter()
+                    .map(|&page| (page, self.attempts.take_older(page)));
+                cx.store.rebuild(id, with_older.collect());
+            }
+            Supplier::Peer(node) => {
+                let newest = pages
+                    .iter()
+                    .map(|&page| cx.store.version(page).position)
+                    .max();
+                let fetch = Message::FetchPages {
+                    id: id.0,
+                    pages: pages.clone(),
+                    through: newest.unwrap_or_default() + 1,
+                };
+                cx.send(node, fetch);
+                (self.turn, self.asked_a_peer) = (self.turn + 1, true);
+            }
+        }
+        self.asked.extend(&pages);
+        let request = Request {
+            supplier,
+            pages,
+            is_for_reader: urgency <= Urgency::Reader && supplier != Supplier::Disk,
+            grant,
+        };
+        self.requests.insert(id, request);
+        true
     }
 }

@@ -1,12 +1,91 @@
-//! Getting pending pages from the other copies, and supplying theirs.
+//! Finding damage before a client does, and repairing it from a verified source (I8).
 //!
-//! Any copy may be a source, trusted or not: the store checks each patch against its own log (I8).
+//! - `patrol` looks for bad pages, and `log_patrol` for holes in the log, which it also fills.
+//! - `fetcher` gets each pending page from a peer or from the log; `source` supplies the peers'.
+//! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail.
+//! - `cases` turns what happened to each faulty page into a record.
+//!
+//! Any copy may be a source, trusted or not: the store checks each patch against its own log.
 
+mod attempts;
+mod cases;
 mod fetcher;
+mod log_patrol;
+mod pacer;
+mod patrol;
 mod source;
 
-pub(crate) use fetcher::Fetcher;
-pub(crate) use source::Source;
+use candor_store::{CheckReport, Finding, PageFault, PageId, Position};
+
+pub(crate) use cases::Cases;
+pub use cases::{Incident, RepairCounts, RepairSource, SourceFailure};
+use fetcher::Fetcher;
+use log_patrol::LogPatrol;
+pub use pacer::{Pacer, RepairSettings};
+use patrol::Patrol;
+use source::Source;
+
+use crate::context::Context;
 
 /// The most pages in one request.
 const BATCH_PAGES: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Repair {
+    pub fetcher: Fetcher,
+    pub source: Source,
+    pub patrol: Patrol,
+    pub log_patrol: LogPatrol,
+    /// The log's end when the disk was last blamed. A fault beyond it shows that it still lies.
+    blamed_at: Position,
+}
+
+impl Repair {
+    pub fn is_idle(&self, cx: &Context) -> bool {
+        self.fetcher.is_idle(cx)
+            && self.source.is_idle()
+            && self.patrol.is_idle()
+            && self.log_patrol.is_idle()
+    }
+
+    /// Returns whether it asked a peer for pages.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        self.source.advance(cx);
+        if !cx.store.has_pages() {
+            return false;
+        }
+        self.patrol.advance(cx, &mut self.log_patrol, &self.fetcher);
+        self.log_patrol.advance(cx);
+        self.fetcher.advance(cx, self.patrol.holding_up_the_log())
+    }
+
+    pub fn fault_found(&mut self, cx: &mut Context, fault: PageFault) {
+        self.patrol.sweep_around(cx, &fault);
+        let is_new_lie = fault.expected.position >= self.blamed_at;
+        if cx.pacer.fault_found(cx.now, is_new_lie) {
+            self.blamed_at = cx.store.end().position;
+        }
+        cx.cases.open(fault, cx.now);
+    }
+
+    pub fn page_repaired(&mut self, cx: &mut Context, page: PageId) {
+        self.fetcher.repaired(page);
+        cx.actions.extend(cx.cases.close(page, cx.now));
+    }
+
+    pub fn checked(&mut self, cx: &mut Context, report: &CheckReport) {
+        self.fetcher.start_afresh();
+        report
+            .findings
+            .iter()
+            .for_each(|finding| cx.report(finding.clone()));
+        let log = cx.store.config().file(candor_disk::FileKind::Log);
+        if report
+            .findings
+            .iter()
+            .any(|Finding { file, .. }| *file == log)
+        {
+            self.log_patrol.walk_from(Position(0));
+        }
+    }
+}

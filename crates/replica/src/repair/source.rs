@@ -10,7 +10,7 @@ use super::BATCH_PAGES;
 use crate::context::Context;
 use crate::{Message, NodeId};
 
-const MAX_REQUESTS: usize = 64;
+const MAX_REQUESTS: usize = 128;
 /// How long a request waits for this copy's replay to reach the wanted versions.
 const REPLAY_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -42,8 +42,8 @@ impl Source {
         through: Position,
     ) {
         if pages.len() > BATCH_PAGES || self.requests.len() >= MAX_REQUESTS {
-            let images = Vec::new();
-            return cx.send(from, Message::Pages { id, images });
+            let (images, lag) = (Vec::new(), cx.pacer.lag(cx.now));
+            return cx.send(from, Message::Pages { id, images, lag });
         }
         let request = Request {
             from,
@@ -76,8 +76,8 @@ impl Source {
                 Err(_) => Vec::new(),
                 Ok(images) => images.into_iter().map(|image| image.map(share)).collect(),
             };
-            let id = request.id;
-            cx.send(request.from, Message::Pages { id, images });
+            let (id, lag) = (request.id, cx.pacer.lag(cx.now));
+            cx.send(request.from, Message::Pages { id, images, lag });
             false
         });
     }

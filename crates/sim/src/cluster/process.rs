@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, Refusal, Reply, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
-use candor_replica::{NodeId, Notice, Replica, TICK};
+use candor_replica::{NodeId, Notice, Pacer, Replica, TICK};
 use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
 use rand::RngExt;
 
@@ -157,7 +157,7 @@ impl Cluster {
                 self.story(format_args!(
                     "{node}: opened at {last}..{end}, commit {known}, {islands:?}"
                 ));
-                let replica = Replica::new(node, store, self.random.random());
+                let replica = Replica::new(node, store, Pacer::default(), self.random.random());
                 self.process(node).copy = Copy::Open(Box::new(Database::new(replica)));
                 self.drive(node);
                 for peer in others(node) {
@@ -243,6 +243,7 @@ impl Cluster {
         let process = self.process(node);
         let run = process.run;
         match action {
+            Action::Incident(_) => {}
             Action::Io(id, request) => {
                 process.io_in_flight += 1;
                 self.submit_io(run, Some(id), request);

@@ -162,6 +162,9 @@ impl World {
 
     pub fn handle(&mut self, event: Event) {
         match event {
+            Event::Inspected(_) | Event::Rebuilt(..) | Event::LogMended => {
+                unreachable!("not asked for")
+            }
             Event::Io(id, request) => {
                 self.note_request(&request);
                 self.device.submit(id, request);

@@ -4,17 +4,20 @@
 //! part, the tail, is also kept in memory.
 
 mod epochs;
+mod mend;
 mod reader;
 mod record;
 mod scan;
 mod writer;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use candor_disk::Buffer;
 
 pub use epochs::Run;
 pub(crate) use epochs::{EpochStart, Epochs};
+pub(crate) use mend::mend;
 pub(crate) use reader::read;
 pub use record::Record;
 pub(crate) use record::RecordBuilder;
@@ -141,6 +144,15 @@ impl Log {
             self.writer
                 .write(records, self.end.position, reach, config, out);
         }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writer.busy
+    }
+
+    /// Writes nothing, while someone else rewrites that stretch, until [`Self::written`].
+    pub fn stand_aside(&mut self, stretch: Range<Position>) {
+        self.writer.stand_aside(stretch);
     }
 
     pub fn block_read(&mut self, block: Position, bytes: Buffer) {

@@ -3,6 +3,7 @@
 //! The log is an unpadded stream, so a write usually starts inside the block that the last one
 //! ended in. That block's old bytes are written again unchanged, and no tear can harm them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, Buffer, FileKind, Request};
@@ -16,7 +17,7 @@ const MAX_WRITE_BYTES: u64 = 4 << 20;
 pub(super) struct Writer {
     /// Everything before this is durable. It may lie inside a record.
     pub flushed: Position,
-    busy: bool,
+    pub busy: bool,
     /// Where the write in flight ends.
     target: Position,
     /// The disk's present content of the blocks that the next write covers only in part.
@@ -87,6 +88,12 @@ impl Writer {
             sync: true,
         };
         out.submit(request, Then::LogWritten);
+    }
+
+    pub fn stand_aside(&mut self, stretch: Range<Position>) {
+        (self.busy, self.target) = (true, self.flushed);
+        let touched = stretch.start.block_start()..stretch.end;
+        self.edges.retain(|(block, _)| !touched.contains(block));
     }
 
     pub fn block_read(&mut self, block: Position, bytes: Buffer) {

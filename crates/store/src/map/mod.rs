@@ -5,6 +5,7 @@
 mod file;
 mod image;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -88,7 +89,11 @@ impl FlushMap {
 
     /// The pages that have been written, from `first` on.
     pub fn entries(&self, first: PageId) -> impl Iterator<Item = (PageId, Position)> {
-        (first.0..self.page_count)
+        self.entries_in(first.0..self.page_count)
+    }
+
+    pub fn entries_in(&self, pages: Range<u32>) -> impl Iterator<Item = (PageId, Position)> {
+        (pages.start..pages.end.min(self.page_count))
             .map(|page| (PageId(page), self.position(PageId(page))))
             .filter(|&(_, position)| position != Lsn::NEVER.position)
     }

@@ -6,7 +6,7 @@ use super::Pager;
 use super::redo::OnDisk;
 use crate::outbox::{Event, Outbox, Then};
 use crate::page::Rejected;
-use crate::{Damage, PAGE_BYTES, PageFault, PageId, VerifiedPage};
+use crate::{Damage, PAGE_BYTES, PageFault, PageId, ReadId, VerifiedPage};
 
 pub(super) const MAX_IO_PAGES: u32 = 64;
 
@@ -16,6 +16,7 @@ pub(crate) enum Purpose {
     /// The page's backlog is to be written, and needs the image to apply to.
     Flush,
     Check,
+    Inspect(ReadId),
 }
 
 pub(crate) struct Loaded {
@@ -31,10 +32,6 @@ impl Pager {
         self.loading.contains(&page)
             || self.writing.contains_key(&page)
             || (self.backlog.get(page)).is_some_and(|redo| redo.on_disk == OnDisk::Bad)
-    }
-
-    pub fn is_being_written(&self, page: PageId) -> bool {
-        self.writing.contains_key(&page)
     }
 
     /// Starts reading the `pages`, which are in rising order. Those being written are left out,

@@ -105,24 +105,43 @@ impl Store {
     }
 
     fn check_files(&mut self) {
-        if !self.pager.map.matches_its_digest() {
-            let (database, position) = (self.config.database, self.applied().position);
-            return self.fail(StoreError::MapDiverged { database, position });
-        }
+        self.check_map_in_memory();
         let mut boundaries: Vec<_> = self.retained_boundaries().collect();
         boundaries.push(self.applied().position);
         let stretches = boundaries
             .windows(2)
             .map(|pair| self.log.epochs.runs(pair[0], pair[1]));
-        let runs = stretches.flatten().collect();
+        self.read_files(stretches.flatten().collect(), Finished::FilesChecked);
+    }
+
+    /// Checks the saved map and the root, and writes them afresh if they are damaged.
+    pub fn check_metadata(&mut self) {
+        if !self.is_seeding() {
+            self.read_files(Vec::new(), Finished::MetadataChecked);
+        }
+    }
+
+    /// Stops the copy if its flush map no longer adds up.
+    pub fn check_map_in_memory(&mut self) {
+        if !self.pager.map.matches_its_digest() {
+            let (database, position) = (self.config.database, self.applied().position);
+            self.fail(StoreError::MapDiverged { database, position });
+        }
+    }
+
+    fn read_files(&mut self, runs: Vec<Run>, then: fn(FileFindings) -> Finished) {
+        if self.failure.is_some() {
+            return;
+        }
         let (config, root) = (self.config, self.checkpoints.root.clone());
         let is_amended = self.checkpoints.root_is_amended;
         self.proceed(Routine::start(move |io| async move {
-            Finished::FilesChecked(read_files(&io, &config, root, is_amended, runs).await)
+            then(read_files(&io, &config, root, is_amended, runs).await)
         }));
     }
 
-    pub(super) fn check_done(&mut self, found: FileFindings) {
+    /// The findings that still hold, now that the store has moved on.
+    pub(super) fn weigh(&mut self, found: FileFindings) -> Vec<Finding> {
         let (log_start, root) = (self.log_start(), &self.checkpoints.root);
         let in_log = found.in_log.into_iter().filter(|(at, _)| *at >= log_start);
         let mut findings: Vec<_> = in_log.map(|(_, finding)| finding).collect();
@@ -140,12 +159,17 @@ impl Store {
         if findings.len() > in_log {
             self.checkpoints.request_snapshot();
         }
+        findings
+    }
+
+    pub(super) fn check_done(&mut self, found: FileFindings) {
         // A misdirected write may have landed beyond the last page that was meant to be written.
         let in_file = found
             .page_file_bytes
             .div_ceil(PAGE_BYTES as u64)
             .min(MAX_PAGES.into());
         let pages = self.page_count().max(in_file as u32);
+        let findings = self.weigh(found);
         if let Some(check) = &mut self.check {
             check.stage = Stage::Pages;
             (check.report.pages, check.report.findings) = (pages, findings);

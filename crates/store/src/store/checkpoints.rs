@@ -115,8 +115,17 @@ impl Store {
         image.pending |= unwritten;
         let last = &checkpoints.root;
         let snapshot = std::mem::take(&mut checkpoints.needs_snapshot) || last.map.wants_snapshot();
+        if !checkpoints.saving_seed {
+            let pages = changed.iter().map(|page| page.0).collect();
+            self.read_back
+                .add(&self.config, last.checkpoint.position, pages);
+        }
         let plan = Plan {
-            root: last.successor(image.point, self.known_commit),
+            root: Root {
+                read_back_from: self.read_back.oldest().unwrap_or(image.point.position),
+                bookmark: self.bookmark,
+                ..last.successor(image.point, self.known_commit)
+            },
             parts: match snapshot {
                 true => image.into_parts(),
                 false => image.into_delta(last.checkpoint.position, changed),

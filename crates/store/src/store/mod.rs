@@ -10,24 +10,27 @@
 
 mod check;
 mod checkpoints;
+mod read_back;
+mod repair;
 mod replicate;
 mod transact;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{BLOCK_BYTES, Buffer, Disk, DiskError, Operation, Outcome};
-use roaring::RoaringBitmap;
 
 use check::Check;
 pub use check::CheckReport;
 use checkpoints::Checkpoints;
+use read_back::ReadBack;
 use transact::Leader;
 
 use crate::cache::Tenant;
 use crate::log::Log;
 use crate::outbox::{Event, Outbox, Then};
-use crate::pager::{Pager, Patched, Purpose};
+use crate::pager::{Pager, Purpose};
 use crate::recovery::Recovered;
 use crate::root::Root;
 use crate::routine::Step;
@@ -49,6 +52,12 @@ pub struct Store {
     checkpoints: Checkpoints,
     leader: Option<Leader>,
     check: Option<Check>,
+    read_back: ReadBack,
+    bookmark: PageId,
+    /// The pages that each inspection has yet to get from the disk.
+    inspections: BTreeMap<ReadId, usize>,
+    /// Records to write back into the ring, once its writer is free.
+    mend: Option<Vec<Record>>,
     /// May lie beyond the log's end, if the disk lost records.
     known_commit: Position,
     committed: Position,
@@ -69,12 +78,25 @@ pub(crate) enum Finished {
     Checkpoint(Result<Root, DiskError>),
     LogRead(ReadId, Result<Vec<Record>, Finding>),
     FilesChecked(check::FileFindings),
+    MetadataChecked(check::FileFindings),
+    Rebuilt(ReadId, Vec<(PageId, Buffer)>),
+    LogMended(Result<(), DiskError>),
 }
 
 impl Store {
     pub(crate) fn new(config: Config, cache: Arc<PageCache>, recovered: Recovered) -> Self {
         let Recovered { image, scan, .. } = recovered;
+        let mut read_back = ReadBack::default();
+        if config.reads_back {
+            let from = recovered.root.read_back_from;
+            let written = image.map.entries(PageId(0)).filter(|&(_, at)| at >= from);
+            read_back.add(&config, from, written.map(|(page, _)| page.0).collect());
+        }
         let mut store = Self {
+            read_back,
+            bookmark: recovered.root.bookmark,
+            inspections: BTreeMap::new(),
+            mend: None,
             log: Log::new(
                 image.point,
                 image.map.epochs.clone(),
@@ -119,6 +141,7 @@ impl Store {
         if self.seed.is_some() && !self.adopt_seed() {
             return;
         }
+        self.start_mend();
         self.log.write(&self.config, &mut self.out);
         let kept = self.config.max_record_bytes();
         let over_budget = Position(self.log.end().position.0.saturating_sub(2 * kept));
@@ -169,6 +192,8 @@ impl Store {
                     }
                     if let (Purpose::Check, Some(check)) = (purpose, &mut self.check) {
                         check.page_read(loaded.fault);
+                    } else if let Purpose::Inspect(id) = purpose {
+                        self.inspected(id, 1);
                     }
                 }
             }
@@ -210,7 +235,19 @@ impl Store {
         match step {
             Step::Io(request, routine) => self.out.submit(request, Then::Resume(routine)),
             Step::Done(Finished::Checkpoint(Ok(root))) => self.checkpoint_done(root),
-            Step::Done(Finished::Checkpoint(Err(error))) => self.fail(error.into()),
+            Step::Done(Finished::Checkpoint(Err(error)) | Finished::LogMended(Err(error))) => {
+                self.fail(error.into());
+            }
+            Step::Done(Finished::LogMended(Ok(()))) => {
+                self.log.written();
+                self.out.push(Event::LogMended);
+            }
+            Step::Done(Finished::Rebuilt(id, pages)) => self.out.push(Event::Rebuilt(id, pages)),
+            Step::Done(Finished::MetadataChecked(found)) => {
+                for finding in self.weigh(found) {
+                    self.out.push(Event::Finding(finding));
+                }
+            }
             Step::Done(Finished::LogRead(id, result)) => self.out.push(Event::LogRead(id, result)),
             Step::Done(Finished::FilesChecked(findings)) => self.check_done(findings),
         }
@@ -324,34 +361,5 @@ impl Store {
 
     pub fn map_memory_bytes(&self) -> usize {
         self.pager.map.memory_bytes()
-    }
-
-    /// The pages that are damaged, or probably out of date. Reading one settles which.
-    pub fn pending(&self) -> &RoaringBitmap {
-        &self.pager.pending
-    }
-
-    pub fn damage(&self, page: PageId) -> Option<&PageFault> {
-        self.pager.damage(page)
-    }
-
-    /// The damaged pages that jobs are waiting for, once for each job.
-    pub fn awaited_repairs(&self) -> impl Iterator<Item = PageId> {
-        self.waiting.awaited_repairs()
-    }
-
-    /// Reads a damaged page again. A read error may have passed, or a late write may have landed.
-    pub fn read_again(&mut self, page: PageId) {
-        if self.failure.is_none() && !self.is_seeding() && self.damage(page).is_some() {
-            self.pager.load(&[page], Purpose::Job, &mut self.out);
-        }
-    }
-
-    /// Offers an image of a pending page, from a source of any trustworthiness.
-    pub fn patch(&mut self, page: PageId, image: &[u8]) -> Patched {
-        if self.failure.is_some() || self.is_recovering() {
-            return Patched::NotNeeded;
-        }
-        self.pager.patch(page, image, &mut self.out)
     }
 }

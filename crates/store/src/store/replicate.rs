@@ -37,7 +37,7 @@ impl Store {
 
     pub(super) fn has_room_to_apply(&self) -> bool {
         let unsaved = self.applied().position - self.checkpoint().position;
-        self.pager.has_room() && unsaved < self.config.window_bytes()
+        self.pager.has_room() && unsaved < self.config.window_bytes() && self.may_recycle_more()
     }
 
     /// Root before log reuse: nothing after the durable checkpoint is ever overwritten.
@@ -193,6 +193,7 @@ impl Store {
         (self.committed, self.recovered_end) = (point.position, point.position);
         self.known_commit = self.known_commit.max(point.position);
         self.checkpoints.start_over();
+        self.read_back = Default::default();
         self.restart_check();
         true
     }

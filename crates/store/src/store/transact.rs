@@ -124,23 +124,6 @@ impl Store {
         })
     }
 
-    /// A job that reads those of the pages that are pending from the disk, whatever is in memory.
-    /// Afterwards each is sound or damaged. A damaged page can hold back a patch that is too new.
-    pub fn examine(&mut self, job: JobId, pages: &[PageId]) -> Result<(), Interrupt> {
-        self.view(job, |_| Ok::<_, Interrupt>(()))?;
-        let mut unread = pages.to_vec();
-        unread.retain(|&page| self.pending().contains(page.0) && self.damage(page).is_none());
-        unread.retain(|&page| !self.pager.is_being_written(page));
-        if unread.is_empty() {
-            return Ok(());
-        }
-        unread.sort_unstable();
-        unread.dedup();
-        let (held, wanted) = (Images::default(), unread);
-        self.park(job, Stopped::NeedsPages { held, wanted });
-        Err(Interrupt::Wait)
-    }
-
     fn view<T, E: JobError>(
         &mut self,
         job: JobId,

@@ -138,8 +138,8 @@ fn summarize_open(node: NodeId, copy: &CopyStatus, leader: Option<Leader>) -> Co
         state,
         lag_bytes: feed.map_or(behind, |feed| feed.lag_bytes),
         lag_ms: feed.map_or(0, |feed| feed.lag.as_millis() as u64),
-        pages_detected: copy.pages_detected,
-        pages_repaired: copy.pages_repaired,
+        pages_detected: copy.counts.pages_detected,
+        pages_repaired: copy.counts.pages_repaired,
         pages_pending: copy.pages_pending,
         problem: copy.disk_trouble.clone(),
     }

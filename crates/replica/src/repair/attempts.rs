@@ -1,0 +1,122 @@
+//! Which sources have failed a page, and when to try them again.
+//!
+//! A round tries each source once. A page is *unrepairable* once whole rounds have failed for a
+//! while with every source that is up saying no. The rounds go on, so that ends when one returns.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_store::PageId;
+
+use super::pacer::Supplier;
+use crate::context::Context;
+
+const FIRST_REST: Duration = Duration::from_millis(125);
+const MAX_DOUBLINGS: u32 = 4;
+/// By then a peer that was damaged too has had time to rebuild the page from its own log.
+const ROUNDS_TO_DESPAIR: u32 = 4;
+/// The log and this disk seldom change their answer, and a bad sector can stall for seconds.
+const ROUNDS_BETWEEN_LOCAL_TRIES: u32 = 3;
+const MAX_OLDER_IMAGES: usize = 256;
+
+#[derive(Default)]
+struct Attempt {
+    tried: Vec<Supplier>,
+    /// A source was too busy or too slow in this round, so the round proves nothing.
+    is_unsure: bool,
+    failed_rounds: u32,
+    rests_until: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Attempts {
+    pages: BTreeMap<PageId, Attempt>,
+    /// Peers' images that were too old, for the log to roll forward.
+    older_images: BTreeMap<PageId, Bytes>,
+    pub unrepairable: BTreeSet<PageId>,
+    /// Counts the changes to `unrepairable`.
+    pub changes: u64,
+}
+
+impl Attempts {
+    pub fn is_resting(&self, page: PageId, now: Duration) -> bool {
+        self.pages
+            .get(&page)
+            .is_some_and(|attempt| now < attempt.rests_until)
+    }
+
+    pub fn is_exhausted(&self, page: PageId) -> bool {
+        (self.pages.get(&page)).is_some_and(|attempt| attempt.failed_rounds >= ROUNDS_TO_DESPAIR)
+    }
+
+    pub fn may_try(&self, page: PageId, supplier: Supplier) -> bool {
+        self.pages.get(&page).is_none_or(|attempt| {
+            let is_its_turn = supplier != Supplier::Log
+                || attempt
+                    .failed_rounds
+                    .is_multiple_of(ROUNDS_BETWEEN_LOCAL_TRIES);
+            is_its_turn && !attempt.tried.contains(&supplier)
+        })
+    }
+
+    pub fn failed(&mut self, page: PageId, supplier: Supplier, is_sure: bool) {
+        let attempt = self.pages.entry(page).or_default();
+        attempt.tried.push(supplier);
+        attempt.is_unsure |= !is_sure;
+    }
+
+    pub fn keep_older(&mut self, page: PageId, image: Bytes) {
+        if self.older_images.len() < MAX_OLDER_IMAGES {
+            self.older_images.insert(page, image);
+            let tried = &mut self.pages.entry(page).or_default().tried;
+            tried.retain(|&supplier| supplier != Supplier::Log);
+        }
+    }
+
+    pub fn take_older(&mut self, page: PageId) -> Option<Bytes> {
+        self.older_images.remove(&page)
+    }
+
+    pub fn rest(&mut self, page: PageId, now: Duration) {
+        self.pages.entry(page).or_default().rests_until = now + FIRST_REST;
+    }
+
+    /// Returns whether it is time to read the page from this disk again: a read error may have
+    /// passed, or a late write may have landed.
+    pub fn end_round(&mut self, cx: &mut Context, page: PageId) -> bool {
+        self.older_images.remove(&page);
+        let attempt = self.pages.entry(page).or_default();
+        attempt.tried.clear();
+        attempt.rests_until = cx.now + FIRST_REST * (1 << attempt.failed_rounds.min(MAX_DOUBLINGS));
+        if std::mem::take(&mut attempt.is_unsure) {
+            return false;
+        }
+        attempt.failed_rounds = attempt.failed_rounds.saturating_add(1);
+        if attempt.failed_rounds >= ROUNDS_TO_DESPAIR && self.unrepairable.insert(page) {
+            self.changes += 1;
+            cx.actions.extend(cx.cases.unsolved(page, cx.now));
+        }
+        attempt
+            .failed_rounds
+            .is_multiple_of(ROUNDS_BETWEEN_LOCAL_TRIES)
+    }
+
+    pub fn forget(&mut self, page: PageId) {
+        self.pages.remove(&page);
+        self.older_images.remove(&page);
+        self.changes += u64::from(self.unrepairable.remove(&page));
+    }
+
+    /// Gives every source a new chance at every page. Unrepairable pages stay so until it succeeds.
+    pub fn start_afresh(&mut self) {
+        self.pages.clear();
+    }
+
+    pub fn forget_all(&mut self) {
+        *self = Self {
+            changes: self.changes + u64::from(!self.unrepairable.is_empty()),
+            ..Self::default()
+        };
+    }
+}

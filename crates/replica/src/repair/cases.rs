@@ -1,0 +1,135 @@
+//! The story of each page that the disk lied about, from its finding to its repair.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_store::{Damage, PageFault, PageId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, NodeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RepairSource {
+    /// The cache or the backlog had it, it was overwritten, or the disk came right by itself.
+    #[error("this node")]
+    Local,
+    #[error("node {0}")]
+    Patch(NodeId),
+    #[error("node {0}, held back")]
+    NewerPatch(NodeId),
+    #[error("node {0}, rolled forward")]
+    OlderPatch(NodeId),
+    #[error("the log")]
+    Log,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SourceFailure {
+    #[error("its own page failed the check")]
+    Damaged,
+    #[error("its patch failed the check: {0}")]
+    Refused(Damage),
+}
+
+/// Given when the page is repaired, and once before that if no source has it.
+#[derive(Clone, Debug)]
+pub struct Incident {
+    pub fault: PageFault,
+    pub source: Option<RepairSource>,
+    pub refused: BTreeMap<NodeId, SourceFailure>,
+    pub took: Duration,
+}
+
+/// Since the copy was opened.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RepairCounts {
+    pub pages_detected: u64,
+    pub pages_repaired: u64,
+    pub from_patches: u64,
+    pub from_newer_patches: u64,
+    /// Rolled forward along the log, from a peer's image or this disk's.
+    pub from_log: u64,
+    /// Once for each page and source.
+    pub sources_refused: u64,
+    pub log_holes_found: u64,
+    pub log_holes_filled: u64,
+    pub scrub_passes: u64,
+}
+
+struct Case {
+    incident: Incident,
+    opened: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Cases {
+    /// Other pending pages are merely out of date, after seeding.
+    open: BTreeMap<PageId, Case>,
+    pub counts: RepairCounts,
+}
+
+impl Cases {
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn open(&mut self, fault: PageFault, now: Duration) {
+        self.counts.pages_detected += 1;
+        let incident = Incident {
+            fault,
+            source: None,
+            refused: BTreeMap::new(),
+            took: Duration::ZERO,
+        };
+        let opened = now;
+        self.open
+            .insert(incident.fault.page, Case { incident, opened });
+    }
+
+    pub fn credit(&mut self, page: PageId, source: RepairSource) {
+        if let Some(case) = self.open.get_mut(&page) {
+            case.incident.source = Some(source);
+        }
+    }
+
+    pub fn refuse(&mut self, page: PageId, node: NodeId, failure: SourceFailure) {
+        if let Some(case) = self.open.get_mut(&page) {
+            self.counts.sources_refused +=
+                u64::from(case.incident.refused.insert(node, failure).is_none());
+        }
+    }
+
+    pub fn unsolved(&self, page: PageId, now: Duration) -> Option<Action> {
+        let case = self.open.get(&page)?;
+        Some(Action::Incident(Box::new(Incident {
+            source: None,
+            took: now.saturating_sub(case.opened),
+            ..case.incident.clone()
+        })))
+    }
+
+    pub fn close(&mut self, page: PageId, now: Duration) -> Option<Action> {
+        let Case {
+            mut incident,
+            opened,
+        } = self.open.remove(&page)?;
+        incident.took = now.saturating_sub(opened);
+        self.counts.pages_repaired += 1;
+        match incident.source.get_or_insert(RepairSource::Local) {
+            RepairSource::Local => {}
+            RepairSource::Patch(_) => self.counts.from_patches += 1,
+            RepairSource::NewerPatch(_) => self.counts.from_newer_patches += 1,
+            RepairSource::OlderPatch(_) | RepairSource::Log => self.counts.from_log += 1,
+        }
+        Some(Action::Incident(Box::new(incident)))
+    }
+
+    /// Pages can also stop being pending without a word, as when a seed replaces the map.
+    pub fn close_all(&mut self, now: Duration) -> Vec<Action> {
+        let pages: Vec<_> = self.open.keys().copied().collect();
+        pages
+            .into_iter()
+            .filter_map(|page| self.close(page, now))
+            .collect()
+    }
+}

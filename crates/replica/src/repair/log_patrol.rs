@@ -1,0 +1,173 @@
+//! Walks the retained log on the disk, and fills its holes from memory or from a peer (I5).
+
+use std::time::Duration;
+
+use candor_store::{Finding, Position, ReadId, Record};
+
+use crate::context::{BATCH_BYTES, Context};
+use crate::{Message, NodeId};
+
+const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Ready,
+    Reading(ReadId),
+    /// There is a hole at `at`. These peers have yet to be asked.
+    Asking {
+        untried: Vec<NodeId>,
+        asked: Option<(NodeId, Duration)>,
+    },
+    Mending,
+}
+
+#[derive(Default)]
+pub(crate) struct LogPatrol {
+    stage: Stage,
+    /// The next record to read. The walk is over once that is at `until`.
+    at: Position,
+    until: Position,
+    /// A walk that is wanted, from the first known boundary at or after this.
+    wanted: Option<Position>,
+    /// The scrubber's walk reads only as much as it is given.
+    allowance: Option<u64>,
+}
+
+impl LogPatrol {
+    fn is_walking(&self) -> bool {
+        self.at < self.until || !matches!(self.stage, Stage::Ready)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.wanted.is_none() && !self.is_walking()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_done() || (self.allowance == Some(0) && matches!(self.stage, Stage::Ready))
+    }
+
+    /// Walks without pause. It takes the place of the scrubber's walk.
+    pub fn walk_from(&mut self, position: Position) {
+        if self.allowance.take().is_some() {
+            self.wanted = Some(Position(0));
+        }
+        self.wanted = Some(self.wanted.map_or(position, |wanted| wanted.min(position)));
+    }
+
+    pub fn scrub(&mut self) {
+        if self.is_done() {
+            (self.wanted, self.allowance) = (Some(Position(0)), Some(0));
+        }
+    }
+
+    pub fn allow(&mut self, bytes: u64) {
+        self.allowance = self.allowance.map(|_| bytes);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        match &mut self.stage {
+            Stage::Ready => self.read_on(cx),
+            Stage::Asking { untried, asked } => {
+                asked.take_if(|(_, at)| cx.since(*at) > ANSWER_PATIENCE);
+                if asked.is_some() {
+                    return;
+                }
+                match untried.pop() {
+                    Some(peer) => {
+                        *asked = Some((peer, cx.now));
+                        cx.send(peer, Message::FetchOldLog { from: self.at });
+                    }
+                    None => {
+                        self.at = cx.store.log_boundary_after(self.at);
+                        self.stage = Stage::Ready;
+                    }
+                }
+            }
+            Stage::Reading(_) | Stage::Mending => {}
+        }
+    }
+
+    fn read_on(&mut self, cx: &mut Context) {
+        if !self.is_walking() {
+            let Some(from) = self.wanted.take() else {
+                self.allowance = None;
+                return;
+            };
+            self.at = cx
+                .store
+                .log_boundary_after(Position(from.0.saturating_sub(1)));
+            self.until = cx.store.applied().position;
+        }
+        self.at = self.at.max(cx.store.log_start());
+        if self.at < self.until && self.allowance != Some(0) && !cx.store.is_seeding() {
+            let id = ReadId(cx.next_id());
+            cx.store.inspect_log(id, self.at, BATCH_BYTES);
+            self.allowance = self
+                .allowance
+                .map(|bytes| bytes.saturating_sub(BATCH_BYTES));
+            self.stage = Stage::Reading(id);
+        }
+    }
+
+    pub fn is_reading(&self, id: ReadId) -> bool {
+        matches!(self.stage, Stage::Reading(ours) if ours == id)
+    }
+
+    pub fn read(&mut self, cx: &mut Context, read: Result<Vec<Record>, Finding>) {
+        self.stage = Stage::Ready;
+        match read {
+            Ok(records) => {
+                self.at = records
+                    .last()
+                    .map_or(self.until, |last| last.end().position)
+            }
+            // The ring came round while it was being read.
+            Err(_) if self.at < cx.store.log_start() => {}
+            Err(finding) => {
+                cx.cases.counts.log_holes_found += 1;
+                cx.report(finding);
+                let until = self.at + BATCH_BYTES;
+                let in_memory = cx.store.recent_records(self.at).into_iter().flatten();
+                let in_memory = in_memory
+                    .take_while(|record| record.position() < until)
+                    .cloned()
+                    .collect();
+                let mut untried = cx.peers();
+                untried.retain(|peer| cx.up.contains(peer));
+                self.stage = Stage::Asking {
+                    untried,
+                    asked: None,
+                };
+                self.mend(cx, in_memory);
+            }
+        }
+    }
+
+    pub fn peer_answered(
+        &mut self,
+        cx: &mut Context,
+        peer: NodeId,
+        from: Position,
+        records: Vec<Record>,
+    ) {
+        if let Stage::Asking { asked, .. } = &mut self.stage
+            && from == self.at
+            && asked.take_if(|(asked, _)| *asked == peer).is_some()
+        {
+            self.mend(cx, records);
+        }
+    }
+
+    /// The walk goes on after the records. If this write is lost too, the next walk finds that.
+    fn mend(&mut self, cx: &mut Context, records: Vec<Record>) {
+        if let Some(end) = cx.store.mend_log(self.at, records) {
+            (self.at, self.stage) = (end, Stage::Mending);
+        }
+    }
+
+    pub fn mended(&mut self, cx: &mut Context) {
+        cx.cases.counts.log_holes_filled += 1;
+        self.stage = Stage::Ready;
+    }
+}

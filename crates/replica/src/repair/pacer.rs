@@ -1,0 +1,256 @@
+//! Keeps a node's repair work from delaying its mail. All of the node's copies share one.
+//!
+//! Each supplier of pages has a window: how many may be asked of it at once. The window shrinks when
+//! answers slow down or replication lags, at either end. So a backlog waits here, where a reader can
+//! pass it, and not in a network or disk queue that the log must go through as well.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+const MIN_WINDOW_PAGES: f64 = 8.0;
+const MAX_WINDOW_PAGES: f64 = 128.0;
+/// An answer that takes this much longer than the quickest has stood in a queue.
+const QUEUEING: Duration = Duration::from_millis(8);
+const QUICKEST_LASTS: Duration = Duration::from_secs(30);
+const TOLERATED_LAG: Duration = Duration::from_millis(60);
+const LAG_LASTS: Duration = Duration::from_millis(300);
+/// Even when nothing suffers visibly, background work takes no more of one supplier than this.
+const BACKGROUND_PAGES_A_SECOND: f64 = 8192.0;
+/// Work that was turned away keeps less urgent work out until it has had a tick to come back.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(60);
+
+/// A disk that is caught in this many separate episodes loses its active copies for a while.
+const EPISODES_TOLERATED: usize = 2;
+const EPISODE: Duration = Duration::from_secs(5);
+const GRUDGE: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RepairSettings {
+    /// A peer's page at the wanted version.
+    pub exact_patches: bool,
+    /// A peer's newer page, held back until the log confirms it.
+    pub newer_patches: bool,
+    /// An older image, rolled forward along the retained log.
+    pub log_rebuilds: bool,
+    pub paced: bool,
+    /// For the whole disk. The default covers 10 TB in a week.
+    pub scrub_bytes_a_second: u64,
+    /// The least time from the start of one pass over a copy to the next.
+    pub scrub_every: Duration,
+}
+
+impl Default for RepairSettings {
+    fn default() -> Self {
+        Self {
+            exact_patches: true,
+            newer_patches: true,
+            log_rebuilds: true,
+            paced: true,
+            scrub_bytes_a_second: 16 << 20,
+            scrub_every: Duration::from_secs(30),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Supplier {
+    /// Sweeps of this disk.
+    Disk,
+    Log,
+    Peer(NodeId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// A reader of a copy that has asked for nothing else. It is never turned away, since only its
+    /// own answers or a tick would wake it.
+    FirstReader,
+    Reader,
+    /// Writers will soon wait, because the log that could rebuild the page must be recycled.
+    LogReuse,
+    Background,
+}
+
+#[derive(Clone, Default)]
+pub struct Pacer(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    settings: RepairSettings,
+    windows: BTreeMap<Supplier, Window>,
+    /// Each copy's replication lag, and when it was seen.
+    lags: BTreeMap<DatabaseId, (Duration, Duration)>,
+    faults: u64,
+    episodes: VecDeque<Duration>,
+}
+
+#[derive(Default)]
+struct Window {
+    above_minimum: f64,
+    in_flight: usize,
+    shrunk_at: Duration,
+    quickest: Option<(Duration, Duration)>,
+    /// Background work has used up its rate until this time.
+    spent_until: Duration,
+    turned_away: Option<(Urgency, Duration)>,
+}
+
+/// Leave to ask for some pages. Dropping it gives them back to the window.
+pub(crate) struct Grant {
+    pacer: Pacer,
+    supplier: Supplier,
+    pub pages: usize,
+    pub at: Duration,
+}
+
+impl Pacer {
+    pub fn settings(&self) -> RepairSettings {
+        self.0.lock().settings
+    }
+
+    pub fn set(&self, settings: RepairSettings) {
+        self.0.lock().settings = settings;
+    }
+
+    /// Grants up to `wanted` pages, and at least one.
+    pub(crate) fn grant(
+        &self,
+        supplier: Supplier,
+        urgency: Urgency,
+        wanted: usize,
+        now: Duration,
+    ) -> Option<Grant> {
+        let mut state = self.0.lock();
+        let is_paced = state.settings.paced;
+        let window = state.windows.entry(supplier).or_default();
+        let pages = if is_paced {
+            window.admit(urgency, wanted, now)?
+        } else {
+            wanted
+        };
+        window.in_flight += pages;
+        Some(Grant {
+            pacer: self.clone(),
+            supplier,
+            pages,
+            at: now,
+        })
+    }
+
+    pub(crate) fn note_lag(&self, database: DatabaseId, lag: Duration, now: Duration) {
+        self.0.lock().lags.insert(database, (lag, now));
+    }
+
+    /// The worst recent replication lag of the databases that this node is active for.
+    pub(crate) fn lag(&self, now: Duration) -> Duration {
+        let state = self.0.lock();
+        let recent = state
+            .lags
+            .values()
+            .filter(|(_, seen)| now < *seen + LAG_LASTS);
+        recent.map(|&(lag, _)| lag).max().unwrap_or_default()
+    }
+
+    /// Each copy notes its lag when it starts, so this counts them.
+    pub(crate) fn copies(&self) -> u64 {
+        self.0.lock().lags.len().max(1) as u64
+    }
+
+    /// Returns whether the disk was blamed for it: for an episode of its own, or as part of one.
+    pub(crate) fn fault_found(&self, now: Duration, is_new_lie: bool) -> bool {
+        let mut state = self.0.lock();
+        state.faults += 1;
+        if is_new_lie
+            && state
+                .episodes
+                .back()
+                .is_none_or(|&last| now >= last + EPISODE)
+        {
+            if state.episodes.len() > EPISODES_TOLERATED {
+                state.episodes.pop_front();
+            }
+            state.episodes.push_back(now);
+        }
+        is_new_lie
+    }
+
+    /// The faults found on this disk so far, in any database.
+    pub(crate) fn faults(&self) -> u64 {
+        self.0.lock().faults
+    }
+
+    pub fn disk_keeps_lying(&self, now: Duration) -> bool {
+        let episodes = &self.0.lock().episodes;
+        episodes.len() > EPISODES_TOLERATED && now < episodes[0] + GRUDGE
+    }
+}
+
+impl Window {
+    fn admit(&mut self, urgency: Urgency, wanted: usize, now: Duration) -> Option<usize> {
+        let size = (MIN_WINDOW_PAGES + self.above_minimum) as usize;
+        let mut free = size.saturating_sub(self.in_flight);
+        self.turned_away
+            .take_if(|(_, at)| now >= *at + RIGHT_OF_WAY);
+        if self.turned_away.is_some_and(|(other, _)| other < urgency) {
+            return None;
+        }
+        match urgency {
+            Urgency::FirstReader => free = free.max(MIN_WINDOW_PAGES as usize),
+            Urgency::Background if now + crate::TICK < self.spent_until => return None,
+            _ => {}
+        }
+        // Small leftovers of the window would only make for many small requests.
+        if free < wanted.min(size / 4) {
+            self.turned_away = Some((urgency, now));
+            return None;
+        }
+        let pages = wanted.min(free);
+        if urgency == Urgency::Background {
+            let takes = Duration::from_secs_f64(pages as f64 / BACKGROUND_PAGES_A_SECOND);
+            self.spent_until = self.spent_until.max(now) + takes;
+        }
+        Some(pages)
+    }
+
+    fn adapt(&mut self, asked_at: Duration, now: Duration, lag: Duration) {
+        let took = now.saturating_sub(asked_at);
+        self.quickest
+            .take_if(|(quickest, at)| took <= *quickest || now > *at + QUICKEST_LASTS);
+        let (quickest, _) = *self.quickest.get_or_insert((took, now));
+        let size = MIN_WINDOW_PAGES + self.above_minimum;
+        let size = if took <= quickest + QUEUEING && lag <= TOLERATED_LAG {
+            size + 1.0
+        } else if asked_at >= self.shrunk_at {
+            // Once for each round trip: older requests say nothing of the present window.
+            self.shrunk_at = now;
+            size * 0.7
+        } else {
+            size
+        };
+        self.above_minimum = size.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES) - MIN_WINDOW_PAGES;
+    }
+}
+
+impl Grant {
+    pub fn finish(self, now: Duration, suppliers_lag: Duration) {
+        let lag = self.pacer.lag(now).max(suppliers_lag);
+        if let Some(window) = self.pacer.0.lock().windows.get_mut(&self.supplier) {
+            window.adapt(self.at, now, lag);
+        }
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        if let Some(window) = self.pacer.0.lock().windows.get_mut(&self.supplier) {
+            window.in_flight -= self.pages;
+        }
+    }
+}

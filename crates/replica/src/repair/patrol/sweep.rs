@@ -1,0 +1,160 @@
+//! Faults cluster, in time and in space. One find starts a sweep of the page's neighbours, and of
+//! what was written at about the same time, in every database on the disk.
+//!
+//! Time is cut into stretches of log. A find adds its stretch and those on both sides, so the sweep
+//! spreads for as long as it finds anything, and covers a fault of any length.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use candor_store::{PageFault, PageId, Position, ReadId};
+
+use super::READ_PAGES;
+use crate::context::Context;
+use crate::repair::log_patrol::LogPatrol;
+use crate::repair::pacer::{Grant, Supplier, Urgency};
+
+const STRETCH_BYTES: u64 = 16 << 20;
+/// A disk that lies all the time must not be swept all the time.
+const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const NEIGHBOURS: u32 = 16;
+const MAX_NEIGHBOURS: usize = 1024;
+/// How much of the flush map is searched in one go.
+const SEARCH_PAGES: u32 = 1 << 18;
+/// Found pages must not pile up faster than they are repaired: each takes memory.
+const MAX_PENDING_PAGES: u64 = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    wanted: BTreeSet<u64>,
+    /// When each stretch was last taken up.
+    taken: BTreeMap<u64, Duration>,
+    /// The stretches of the present pass over the map, and its place.
+    pass: Option<(BTreeSet<u64>, u32)>,
+    neighbours: BTreeSet<PageId>,
+    /// Pages of the pass that wait for the pacer.
+    next: Vec<PageId>,
+    reading: Option<(ReadId, Grant)>,
+    faults_heeded: u64,
+    files_checked_at: Option<Duration>,
+}
+
+impl Sweep {
+    pub fn is_idle(&self) -> bool {
+        self.wanted.is_empty()
+            && self.pass.is_none()
+            && self.next.is_empty()
+            && self.neighbours.is_empty()
+    }
+
+    pub fn around(&mut self, cx: &Context, fault: &PageFault) {
+        // What the present pass finds, it will find the neighbours of too.
+        if self.pass.is_none() && self.neighbours.len() < MAX_NEIGHBOURS {
+            let near = fault.page.0.saturating_sub(NEIGHBOURS)..=fault.page.0 + NEIGHBOURS;
+            let near = near.filter(|&page| page != fault.page.0 && page < cx.store.page_count());
+            self.neighbours.extend(near.map(PageId));
+        }
+        self.want_around(cx, fault.expected.position);
+    }
+
+    pub fn heed_other_databases(&mut self, cx: &Context) {
+        let faults = cx.pacer.faults();
+        if std::mem::replace(&mut self.faults_heeded, faults) != faults {
+            self.want_around(cx, cx.store.applied().position);
+        }
+    }
+
+    fn want_around(&mut self, cx: &Context, position: Position) {
+        let stretch = position.0 / STRETCH_BYTES;
+        let around = stretch.saturating_sub(1)..=stretch + 1;
+        let is_due = |stretch: &u64| {
+            (self.taken.get(stretch)).is_none_or(|&at| cx.since(at) > SWEEP_AGAIN_AFTER)
+        };
+        self.wanted.extend(around.filter(is_due));
+    }
+
+    pub fn inspected(&mut self, cx: &Context, id: ReadId) {
+        if let Some((_, grant)) = self.reading.take_if(|(ours, _)| *ours == id) {
+            grant.finish(cx.now, Duration::ZERO);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, log: &mut LogPatrol) {
+        if self.reading.is_some() || self.is_idle() {
+            return;
+        }
+        if self.next.is_empty() {
+            self.choose_next(cx, log);
+        }
+        // A seeded copy's pages are pending without being damaged, and take no memory.
+        if self.next.is_empty() || cx.cases.len() as u64 > MAX_PENDING_PAGES {
+            return;
+        }
+        if let Some(grant) =
+            cx.pacer
+                .grant(Supplier::Disk, Urgency::Background, self.next.len(), cx.now)
+        {
+            let id = ReadId(cx.next_id());
+            cx.store
+                .inspect(id, self.next.drain(..grant.pages).collect());
+            self.reading = Some((id, grant));
+        }
+    }
+
+    fn choose_next(&mut self, cx: &mut Context, log: &mut LogPatrol) {
+        while self.next.len() < READ_PAGES
+            && let Some(page) = self.neighbours.pop_first()
+        {
+            self.next
+                .extend((!cx.store.pending().contains(page.0)).then_some(page));
+        }
+        if !self.next.is_empty() {
+            return;
+        }
+        if self.pass.is_none() && !self.wanted.is_empty() {
+            self.begin_pass(cx, log);
+        }
+        let Some((stretches, from)) = &mut self.pass else {
+            return;
+        };
+        let until = from.saturating_add(SEARCH_PAGES);
+        let found = cx.store.written(*from..until).filter(|(page, position)| {
+            stretches.contains(&(position.0 / STRETCH_BYTES))
+                && !cx.store.pending().contains(page.0)
+        });
+        self.next
+            .extend(found.map(|(page, _)| page).take(READ_PAGES));
+        *from = self
+            .next
+            .get(READ_PAGES - 1)
+            .map_or(until, |last| last.0 + 1);
+        if *from >= cx.store.page_count() {
+            // Counted from the end of a long pass, so that its own finds don't start it again.
+            self.taken
+                .extend(stretches.iter().map(|&stretch| (stretch, cx.now)));
+            self.wanted.retain(|stretch| !stretches.contains(stretch));
+            self.pass = None;
+        }
+    }
+
+    fn begin_pass(&mut self, cx: &mut Context, log: &mut LogPatrol) {
+        self.taken
+            .retain(|_, at| cx.since(*at) <= SWEEP_AGAIN_AFTER);
+        self.pass = Some((std::mem::take(&mut self.wanted), 0));
+        // The second victim of a misdirected write may be in any file, and a cache fault takes all.
+        if self
+            .files_checked_at
+            .is_none_or(|at| cx.since(at) > 3 * SWEEP_AGAIN_AFTER)
+        {
+            self.files_checked_at = Some(cx.now);
+            cx.store.check_metadata();
+            log.walk_from(Position(
+                cx.store
+                    .applied()
+                    .position
+                    .0
+                    .saturating_sub(2 * STRETCH_BYTES),
+            ));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Rebuilding pages from an older image and the retained log.
+//!
+//! Each change names the one before it, so a page's history is walked backwards, and only as far as
+//! needed: to a fresh start, or to an image that is at hand. The result is just a patch, and must
+//! pass the same check as one from a peer (I8).
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use candor_disk::{Buffer, FileKind};
+
+use crate::change::Change;
+use crate::envelope::Checksum;
+use crate::log::{self, Epochs};
+use crate::page::{self, Stamp};
+use crate::routine::Io;
+use crate::{Config, Lsn, PAGE_BYTES, PAYLOAD_BYTES, PageId, Payload, Position, Record, Run};
+
+/// The log as it was when the rebuild began.
+pub(crate) struct History {
+    pub start: Position,
+    pub epochs: Epochs,
+    /// The records in memory, which the disk may have lost along with the page.
+    pub tail: Vec<Record>,
+}
+
+impl History {
+    async fn record(&self, io: &Io, config: &Config, at: Position) -> Option<Record> {
+        if let Ok(index) = self.tail.binary_search_by_key(&at, Record::position) {
+            return Some(self.tail[index].clone());
+        }
+        if at < self.start {
+            return None;
+        }
+        let epoch = self.epochs.lsn(at).epoch;
+        let run = Run {
+            epoch,
+            start: at,
+            end: at + 1,
+            parent: epoch,
+        };
+        log::read(io, config, &[run], 1).await.ok()?.pop()
+    }
+}
+
+/// The bytes that a page's latest changes wrote. However many those are, it takes the same memory.
+pub(crate) struct Patchwork {
+    wanted: Stamp,
+    checksum: Option<Checksum>,
+    bytes: Box<Payload>,
+    is_known: Vec<bool>,
+    /// Images to start from: one from a peer, and what this disk holds.
+    bases: Vec<Buffer>,
+    has_read_disk: bool,
+    /// The newest of the bases that is whole and older than the wanted version.
+    newest_base: Position,
+}
+
+impl Patchwork {
+    pub fn new(wanted: Stamp, older: Option<Bytes>) -> Self {
+        let mut patchwork = Self {
+            wanted,
+            checksum: None,
+            bytes: Box::new([0; PAYLOAD_BYTES]),
+            is_known: vec![false; PAYLOAD_BYTES],
+            bases: Vec::new(),
+            has_read_disk: false,
+            newest_base: Lsn::NEVER.position,
+        };
+        if let Some(image) = older.filter(|image| image.len() == PAGE_BYTES) {
+            patchwork.add_base(Buffer::padded(&image));
+        }
+        patchwork
+    }
+
+    fn add_base(&mut self, image: Buffer) {
+        let version = page::identify(&image, self.wanted.identity, self.wanted.page);
+        if let Some(version) = version
+            .ok()
+            .filter(|&version| version <= self.wanted.version)
+        {
+            self.newest_base = self.newest_base.max(version.position);
+        }
+        self.bases.push(image);
+    }
+
+    fn add_earlier(&mut self, change: &Change) {
+        self.checksum.get_or_insert(change.checksum);
+        for (offset, bytes) in change.spans() {
+            let range = offset..offset + bytes.len();
+            let targets = self.bytes[range.clone()].iter_mut();
+            for ((target, is_known), &byte) in targets.zip(&mut self.is_known[range]).zip(bytes) {
+                *target = if *is_known { *target } else { byte };
+                *is_known = true;
+            }
+        }
+    }
+
+    fn over(&self, mut base: Buffer) -> Option<Buffer> {
+        let ours = self.bytes.iter().zip(&self.is_known);
+        for (target, (&byte, &is_known)) in page::payload_mut(&mut base).iter_mut().zip(ours) {
+            *target = if is_known { byte } else { *target };
+        }
+        self.wanted.write(&mut base, self.checksum?);
+        let version = page::identify(&base, self.wanted.identity, self.wanted.page);
+        version.is_ok().then_some(base)
+    }
+
+    /// Even a torn base may do: the changes may cover all that is wrong with it.
+    fn over_bases(&self) -> Option<Buffer> {
+        self.bases.iter().find_map(|base| self.over(base.clone()))
+    }
+
+    async fn read_disk(&mut self, io: &Io, config: &Config) {
+        let (file, offset) = (config.file(FileKind::Pages), self.wanted.page.offset());
+        if !std::mem::replace(&mut self.has_read_disk, true)
+            && let Ok((image, _)) = io.read(file, offset, PAGE_BYTES).await
+        {
+            self.add_base(image);
+        }
+    }
+}
+
+/// The newest record goes first, so pages that were written together share one read of it.
+pub(crate) async fn rebuild(
+    io: &Io,
+    config: &Config,
+    history: History,
+    pages: Vec<Patchwork>,
+) -> Vec<(PageId, Buffer)> {
+    let mut waiting = BTreeMap::<Position, Vec<Patchwork>>::new();
+    for page in pages {
+        waiting
+            .entry(page.wanted.version.position)
+            .or_default()
+            .push(page);
+    }
+    let mut rebuilt = Vec::new();
+    while let Some((position, pages)) = waiting.pop_last() {
+        let record = history.record(io, config, position).await;
+        let changes = record.iter().flat_map(Record::changes);
+        let changes: BTreeMap<_, _> = changes.map(|change| (change.page, change)).collect();
+        for mut page in pages {
+            let id = page.wanted.page;
+            let image = match changes.get(&id).filter(|change| change.previous < position) {
+                Some(change) if change.fresh || change.previous == Lsn::NEVER.position => {
+                    page.add_earlier(change);
+                    page.over(Buffer::zeroed(PAGE_BYTES))
+                }
+                Some(change) => {
+                    page.add_earlier(change);
+                    page.read_disk(io, config).await;
+                    if change.previous > page.newest_base {
+                        waiting.entry(change.previous).or_default().push(page);
+                        continue;
+                    }
+                    page.over_bases()
+                }
+                None => page.over_bases(),
+            };
+            rebuilt.extend(image.map(|image| (id, image)));
+        }
+    }
+    rebuilt
+}

@@ -1,0 +1,165 @@
+//! What repair needs: to look for damage before a client does, and to put it right.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+
+use super::{Finished, Store};
+use crate::outbox::Event;
+use crate::page::Stamp;
+use crate::pager::{Patched, Purpose};
+use crate::rebuild::{self, History, Patchwork};
+use crate::routine::Routine;
+use crate::{PageFault, PageId, Position, ReadId, Record, log};
+
+impl Store {
+    /// The pages that are damaged, or probably out of date. Reading one settles which.
+    pub fn pending(&self) -> &RoaringBitmap {
+        &self.pager.pending
+    }
+
+    pub fn damage(&self, page: PageId) -> Option<&PageFault> {
+        self.pager.damage(page)
+    }
+
+    /// The damaged pages that jobs are waiting for, the oldest job's first.
+    pub fn awaited_repairs(&self) -> impl Iterator<Item = PageId> {
+        self.waiting.awaited_repairs()
+    }
+
+    /// Whether pages can be read and patched just now.
+    pub fn has_pages(&self) -> bool {
+        self.failure.is_none() && !self.is_recovering() && self.seed.is_none()
+    }
+
+    /// Checks the `pages`, which are in rising order, on the disk, whatever memory holds and without
+    /// filling the cache. `Event::Inspected` follows. Returns those that were too busy to be read.
+    pub fn inspect(&mut self, id: ReadId, mut pages: Vec<PageId>) -> Vec<PageId> {
+        let can_read = self.has_pages();
+        let busy = (pages.extract_if(.., |page| !can_read || self.pager.is_busy(*page))).collect();
+        self.pager.load(&pages, Purpose::Inspect(id), &mut self.out);
+        self.inspections.insert(id, pages.len());
+        self.inspected(id, 0);
+        busy
+    }
+
+    pub(super) fn inspected(&mut self, id: ReadId, pages: usize) {
+        let left = self
+            .inspections
+            .remove(&id)
+            .unwrap_or(0)
+            .saturating_sub(pages);
+        match left {
+            0 => self.out.push(Event::Inspected(id)),
+            _ => drop(self.inspections.insert(id, left)),
+        }
+    }
+
+    /// Those of the `pages` that have been written, with the position of their last change.
+    pub fn written(&self, pages: Range<u32>) -> impl Iterator<Item = (PageId, Position)> {
+        self.pager.map.entries_in(pages)
+    }
+
+    /// A page number that is saved with each checkpoint, for a scrubber to resume from.
+    pub fn bookmark(&self) -> PageId {
+        self.bookmark
+    }
+
+    pub fn set_bookmark(&mut self, page: PageId) {
+        self.bookmark = page;
+    }
+
+    /// Offers an image of a pending page, from a source of any trustworthiness.
+    pub fn patch(&mut self, page: PageId, image: &[u8]) -> Patched {
+        if self.failure.is_some() || self.is_recovering() {
+            return Patched::NotNeeded;
+        }
+        self.pager.patch(page, image, &mut self.out)
+    }
+
+    /// Tries to make patches for the pages from the retained log, starting from what the disk holds
+    /// or from the older image given. `Event::Rebuilt` has those that it could.
+    pub fn rebuild(&mut self, id: ReadId, pages: Vec<(PageId, Option<Bytes>)>) {
+        let identity = self.config.identity;
+        let patchwork = |(page, older)| {
+            let version = self.version(page);
+            Patchwork::new(
+                Stamp {
+                    identity,
+                    page,
+                    version,
+                },
+                older,
+            )
+        };
+        let pages = pages.into_iter().map(patchwork).collect();
+        let history = History {
+            start: self.log_start(),
+            epochs: self.log.epochs.clone(),
+            tail: self.log.records_from(Position(0)).cloned().collect(),
+        };
+        let config = self.config;
+        self.proceed(Routine::start(move |io| async move {
+            Finished::Rebuilt(id, rebuild::rebuild(&io, &config, history, pages).await)
+        }));
+    }
+
+    /// Like [`Store::read_log`], but from the disk even if memory has the records.
+    ///
+    /// # Panics
+    /// Unless `from` lies before the applied position.
+    pub fn inspect_log(&mut self, id: ReadId, from: Position, max_bytes: u64) {
+        let (config, runs) = (
+            self.config,
+            self.log.epochs.runs(from, self.applied().position),
+        );
+        self.proceed(Routine::start(move |io| async move {
+            Finished::LogRead(id, log::read(&io, &config, &runs, max_bytes).await)
+        }));
+    }
+
+    /// Where to go on after a hole that cannot be filled: the next known record boundary.
+    pub fn log_boundary_after(&self, position: Position) -> Position {
+        let next = self
+            .retained_boundaries()
+            .find(|&boundary| boundary > position);
+        next.unwrap_or(self.applied().position)
+    }
+
+    /// Writes applied records, from any source, into their place in the ring again. It takes those
+    /// from `from` on that are this log's, and returns where they end. `Event::LogMended` follows,
+    /// unless it takes none. One mend runs at a time.
+    pub fn mend_log(&mut self, from: Position, mut records: Vec<Record>) -> Option<Position> {
+        let (mut next, applied) = (from, self.applied().position);
+        // An epoch and a position name one record, so this proves as much as the hash chain would.
+        let sound = records.iter().take_while(|record| {
+            let is_next = record.lsn() == self.log.epochs.lsn(next);
+            next = record.end().position;
+            is_next && next <= applied
+        });
+        records.truncate(sound.count());
+        let end = records.last()?.end().position;
+        self.mend.is_none().then(|| {
+            self.mend = Some(records);
+            end
+        })
+    }
+
+    pub(super) fn start_mend(&mut self) {
+        if self.mend.is_none() || self.log.is_writing() {
+            return;
+        }
+        let records = self.mend.take().expect("checked above");
+        let stretch = records[0].position()..records[records.len() - 1].end().position;
+        // The ring may have come round since, and then the place is another record's.
+        if stretch.start < self.log_start() {
+            return self.out.push(Event::LogMended);
+        }
+        self.log.stand_aside(stretch);
+        let config = self.config;
+        self.proceed(Routine::start(move |io| async move {
+            Finished::LogMended(log::mend(&io, &config, &records).await)
+        }));
+    }
+}
