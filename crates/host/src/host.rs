@@ -6,7 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 use candor_cluster::{Coordinator, Layout, LinkSettings, Links, Secret};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::{Address, Answer, Clock, Operation, Query, Refusal, Reply, Request};
-use candor_replica::{Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId, Pacer};
+use candor_replica::{
+    Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId, Pacer, RepairSettings,
+};
 use candor_store::PageCache;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -30,6 +32,7 @@ pub struct HostSettings {
     pub peers: BTreeMap<NodeId, String>,
     pub secret: Secret,
     pub cache_bytes: usize,
+    pub repair: RepairSettings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +115,7 @@ impl Host {
             fatal: watch::Sender::new(None),
             layout,
         }));
+        host.0.pacer.set(settings.repair);
         host.0.links.start(peer_listener, Arc::new(host.clone()));
         for copy in host.0.copies.values() {
             tokio::spawn(lifecycle::keep_running(host.clone(), copy.clone()));
@@ -129,6 +133,11 @@ impl Host {
     /// Holds the settings of repair and scrubbing, which may be changed at any time.
     pub fn pacer(&self) -> &Pacer {
         &self.0.pacer
+    }
+
+    /// So that the next reads reach the disk.
+    pub fn drop_page_cache(&self) {
+        self.0.cache.clear();
     }
 
     pub fn layout(&self) -> &Layout {

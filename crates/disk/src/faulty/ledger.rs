@@ -7,7 +7,7 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use super::change::Truth;
-use super::{Fault, State};
+use super::{Fault, Filter, State};
 use crate::FileId;
 use crate::block::{BLOCK_STRIDE, Span};
 
@@ -64,12 +64,15 @@ impl Ledger<'_> {
 
     /// How many blocks the cache fault has swallowed so far.
     pub fn blocks_at_stake(self) -> u64 {
-        self.0
-            .lock()
-            .records
-            .files
-            .values()
-            .map(|records| records.cached.len())
+        self.blocks_at_stake_in(&Filter::default())
+    }
+
+    pub fn blocks_at_stake_in(self, filter: &Filter) -> u64 {
+        let state = self.0.lock();
+        let files = state.records.files.iter();
+        files
+            .filter(|(file, _)| filter.matches(**file))
+            .map(|(_, records)| records.cached.len())
             .sum()
     }
 

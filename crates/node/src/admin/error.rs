@@ -9,6 +9,8 @@ use candor_mail::{Address, BadAddress, Refusal};
 use candor_replica::NodeId;
 use serde::de::DeserializeOwned;
 
+use super::faults::FaultError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
     #[error("the admin token is missing or wrong")]
@@ -31,6 +33,13 @@ pub enum ApiError {
     NoSuccessor(String),
     #[error("node {0} has not taken over yet, and may still do so; see `candor status`")]
     SwitchoverUnfinished(NodeId),
+    #[error(
+        "node {0} was not started with faulty disks, so it takes no faults. For a test, use \
+         `candor dev --faulty-disks`, or `faulty_disks = true` in the node's configuration"
+    )]
+    HonestDisk(NodeId),
+    #[error(transparent)]
+    Fault(#[from] FaultError),
 }
 
 impl IntoResponse for ApiError {
@@ -40,7 +49,11 @@ impl IntoResponse for ApiError {
             Self::NoSuchDatabase(_) | Self::Refused(Refusal::NoSuchAccount) => {
                 StatusCode::NOT_FOUND
             }
-            Self::UserExists(_) | Self::NoSuccessor(_) => StatusCode::CONFLICT,
+            Self::UserExists(_) | Self::NoSuccessor(_) | Self::HonestDisk(_) => {
+                StatusCode::CONFLICT
+            }
+            Self::Fault(FaultError::Disk(_)) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Fault(_) => StatusCode::BAD_REQUEST,
             Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
             Self::BadRequest(_) | Self::BadAddress(_) | Self::Refused(_) => StatusCode::BAD_REQUEST,
             Self::Offline(_) | Self::CheckpointFailed(_) | Self::SwitchoverUnfinished(_) => {

@@ -2,7 +2,9 @@
 
 mod chores;
 mod error;
+pub mod faults;
 mod metrics;
+mod repair;
 pub mod status;
 pub mod switchover;
 pub mod test_users;
@@ -38,6 +40,8 @@ pub struct Admin {
     pub passwords: Passwords,
     /// Hashes compare in constant time, whatever the lengths of the tokens.
     pub token_hash: blake3::Hash,
+    /// Only on a node that was started with faulty disks.
+    pub injector: Option<Arc<faults::Injector>>,
     /// By protocol.
     pub connections: Vec<(&'static str, Connections)>,
 }
@@ -53,6 +57,8 @@ impl Admin {
             .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))
+            .route("/v1/faults", get(faults::show).post(faults::act))
+            .route("/v1/repair", get(repair::show).put(repair::change))
             .route("/v1/users", get(users::list).post(users::add))
             .route(
                 "/v1/users/{address}",

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use candor_replica::NodeId;
+use candor_replica::{NodeId, RepairSettings};
 use reqwest::Url;
 
 use crate::config::{
@@ -80,6 +80,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             faulty_disks: false,
             listen: host.listen,
             limits: Limits::default(),
+            repair: RepairSettings::default(),
             cluster: cluster.clone(),
         };
         let file = file_of(node);

@@ -56,8 +56,8 @@ pub fn render(status: &ClusterStatus) -> String {
 
 fn row(database: &DatabaseStatus) -> [String; 7] {
     let copies = database.copies.iter();
-    let detected: u64 = copies.clone().map(|copy| copy.pages_detected).sum();
-    let repaired: u64 = copies.clone().map(|copy| copy.pages_repaired).sum();
+    let detected: u64 = copies.clone().map(|copy| copy.counts.pages_detected).sum();
+    let repaired: u64 = copies.clone().map(|copy| copy.counts.pages_repaired).sum();
     [
         database.id.to_string(),
         database.state.to_string(),

@@ -1,6 +1,7 @@
 //! A node's configuration file.
 
 mod read;
+mod repair;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -10,12 +11,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use candor_cluster::{CoordinatorAddress, Layout, Secret};
-use candor_replica::NodeId;
+use candor_replica::{NodeId, RepairSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::process::random_bytes;
 
 pub use read::check_etcd_url;
+pub use repair::RepairTable;
 
 /// Every database has this many, each on a node of its own.
 pub const COPIES: usize = 3;
@@ -31,6 +33,7 @@ pub struct Config {
     pub faulty_disks: bool,
     pub listen: Listen,
     pub limits: Limits,
+    pub repair: RepairSettings,
     pub cluster: Cluster,
 }
 

@@ -46,6 +46,7 @@ struct Document {
     listen: ListenTable,
     #[serde(default)]
     limits: LimitsTable,
+    repair: Option<Spanned<RepairTable>>,
     cluster: ClusterTable,
     coordinator: Spanned<CoordinatorTable>,
     nodes: Spanned<Vec<NodeTable>>,
@@ -142,6 +143,11 @@ impl Document {
         if self.data_dir.get_ref().as_os_str().is_empty() {
             return refuse(&self.data_dir, "data_dir must name a folder");
         }
+        let repair = match &self.repair {
+            Some(table) => (table.get_ref().applied_to(RepairSettings::default()))
+                .or_else(|error| refuse(table, error))?,
+            None => RepairSettings::default(),
+        };
         Ok(Config {
             node,
             data_dir: (file.parent().unwrap_or(Path::new(""))).join(self.data_dir.get_ref()),
@@ -149,6 +155,7 @@ impl Document {
             faulty_disks: self.faulty_disks,
             listen: self.listen.check()?,
             limits: self.limits.check()?,
+            repair,
             cluster,
         })
     }

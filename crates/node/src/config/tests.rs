@@ -20,6 +20,12 @@ fn example() -> Config {
             imap_connections: 7,
             lmtp_connections: 8,
         },
+        repair: RepairSettings {
+            newer_patches: false,
+            scrub_bytes_a_second: 3 * MIB,
+            scrub_every: std::time::Duration::from_secs(9),
+            ..RepairSettings::default()
+        },
         cluster: Cluster {
             keys: Keys::generate(),
             databases: 6,
@@ -63,6 +69,25 @@ fn a_relative_data_folder_lies_beside_the_file() {
     let (text, _) = edited("data_dir", "data_dir = 'data'");
     let config = Config::parse(&text, Path::new(FILE)).unwrap();
     assert_eq!(config.data_dir, Path::new("/etc/candor/data"));
+}
+
+#[test]
+fn repair_settings_that_are_left_out_take_their_defaults() {
+    let text = example().to_toml();
+    let (before, rest) = text.split_once("[repair]").unwrap();
+    let after = &rest[rest.find("[cluster]").unwrap()..];
+    let read = |table| Config::parse(&format!("{before}{table}{after}"), Path::new(FILE));
+    let mut expected = RepairSettings::default();
+    assert_eq!(read("").unwrap().repair, expected);
+    expected.paced = false;
+    assert_eq!(read("[repair]\npaced = false\n").unwrap().repair, expected);
+}
+
+#[test]
+fn a_scrub_rate_out_of_range_is_blamed_on_its_table() {
+    let (text, _) = edited("scrub_mib", "scrub_mib_per_second = 9999999999999999");
+    let line = edited("[repair]", "[repair]").1;
+    assert_refused(&text, line, "scrub_mib_per_second must be");
 }
 
 #[test]

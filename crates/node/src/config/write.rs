@@ -2,13 +2,14 @@
 
 use toml::Value;
 
-use super::{Config, CoordinatorChoice};
+use super::{Config, CoordinatorChoice, MIB};
 
 impl Config {
     pub fn to_toml(&self) -> String {
         let Self {
             listen,
             limits,
+            repair,
             cluster,
             ..
         } = self;
@@ -39,6 +40,19 @@ max_message_bytes = {max_message_bytes}
 imap_connections = {imap_connections}
 lmtp_connections = {lmtp_connections}
 
+[repair]
+# Where a bad page may be repaired from: a peer's page of the same version, a peer's newer page,
+# or an older page rolled forward along the log. Switch one off only to test the others.
+exact_patches = {exact_patches}
+newer_patches = {newer_patches}
+log_rebuilds = {log_rebuilds}
+# Holds background repair back whenever it would delay mail.
+paced = {paced}
+# The scrubber reads all that is stored, to find damage before a client does. The rate is for the
+# whole disk, and 0 stops it. A pass over a copy starts no sooner than this after the last began.
+scrub_mib_per_second = {scrub_mib_per_second}
+scrub_every_seconds = {scrub_every_seconds}
+
 # All that follows is the same on every node.
 
 [cluster]
@@ -63,6 +77,12 @@ admin_token = {admin_token}
             max_message_bytes = limits.max_message_bytes,
             imap_connections = limits.imap_connections,
             lmtp_connections = limits.lmtp_connections,
+            exact_patches = repair.exact_patches,
+            newer_patches = repair.newer_patches,
+            log_rebuilds = repair.log_rebuilds,
+            paced = repair.paced,
+            scrub_mib_per_second = repair.scrub_bytes_a_second / MIB,
+            scrub_every_seconds = repair.scrub_every.as_secs(),
             id = hex::encode(cluster.keys.cluster_id),
             databases = cluster.databases,
             log_mib = cluster.log_mib,

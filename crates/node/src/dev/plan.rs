@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use candor_replica::NodeId;
+use candor_replica::{NodeId, RepairSettings};
 
 use super::Options;
 use super::identity::Identity;
@@ -55,6 +55,7 @@ impl Plan {
             faulty_disks: options.faulty_disks,
             listen,
             limits: Limits::default(),
+            repair: RepairSettings::default(),
             cluster: cluster.clone(),
         });
         Ok(Self {

@@ -10,6 +10,7 @@ use candor_protocol::{imap, lmtp};
 
 use super::HostService;
 use super::listener::{Connections, Door, bind};
+use crate::admin::faults::Injector;
 use crate::admin::{self, Admin};
 use crate::config::Config;
 use crate::login::{Passwords, StoredLogin};
@@ -56,6 +57,7 @@ impl Doors {
         config: &Config,
         service: HostService,
         coordinator: Coordinator,
+        injector: Option<Arc<Injector>>,
     ) -> anyhow::Result<()> {
         let passwords = Passwords::start()?;
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
@@ -64,6 +66,7 @@ impl Doors {
         let admin = Admin {
             service: service.clone(),
             coordinator,
+            injector,
             passwords: passwords.clone(),
             token_hash: blake3::hash(config.cluster.keys.admin_token.as_bytes()),
             connections: vec![

@@ -17,6 +17,7 @@ use candor_host::{Host, HostSettings};
 use candor_mail::{Refusal, Reply, Request};
 use candor_protocol::MailService;
 
+use crate::admin::faults::Injector;
 use crate::config::Config;
 use crate::process::{self, StopSignals};
 use data_folder::Owner;
@@ -63,7 +64,7 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
     let lock = tokio::task::spawn_blocking(move || data_folder::claim(&folder, owner)).await??;
     // Disk threads may write until the process has ended, so only its end may release the folder.
     std::mem::forget(lock);
-    let disk = open_disk(&config)?;
+    let (disk, injector) = open_disk(&config)?;
     let peer_listener = bind(config.listen.peer, "peers").await?;
     let doors = Doors::bind(&config, open_files).await?;
 
@@ -84,9 +85,10 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
         peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),
         secret: config.cluster.secret(),
         cache_bytes: config.cache_bytes(),
+        repair: config.repair,
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone());
-    doors.open(&config, HostService(host.clone()), coordinator)?;
+    doors.open(&config, HostService(host.clone()), coordinator, injector)?;
     tracing::info!(
         node = %config.node,
         version = env!("CARGO_PKG_VERSION"),
@@ -102,20 +104,26 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
     }
 }
 
-fn open_disk(config: &Config) -> anyhow::Result<Arc<dyn Disk>> {
+fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Arc<Injector>>)> {
     let folder = &config.data_dir;
     let disk =
         FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
+    let disk: Arc<dyn Disk> = Arc::new(disk);
     if !config.faulty_disks {
-        return Ok(Arc::new(disk));
+        return Ok((disk, None));
     }
     let seed = u64::from_le_bytes(process::random_bytes());
     tracing::warn!(
         seed,
         "the fault injector is in place; this is for tests only"
     );
+    // A cache fault spills into nameless files, which vanish with the fault or the process.
     let options = FaultOptions::server(seed, std::env::temp_dir());
-    Ok(Arc::new(FaultyDisk::new(disk, options)))
+    let disk = Arc::new(FaultyDisk::new(disk, options));
+    let layout = config.cluster.layout();
+    let hosted = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
+    let injector = Injector::new(disk.clone(), hosted.collect());
+    Ok((disk, Some(Arc::new(injector))))
 }
 
 /// Asks until the coordinator has said whether it has the same layout.

@@ -7,7 +7,7 @@ mod tests;
 use std::fmt;
 
 use candor_disk::DatabaseId;
-use candor_replica::NodeId;
+use candor_replica::{NodeId, RepairCounts};
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -60,9 +60,20 @@ pub struct CopySummary {
     pub state: CopyState,
     pub lag_bytes: u64,
     pub lag_ms: u64,
-    pub pages_detected: u64,
-    pub pages_repaired: u64,
+    #[serde(flatten)]
+    pub counts: RepairCounts,
     pub pages_pending: u64,
+    /// Pending pages that no source that is up can supply.
+    pub pages_unrepairable: u64,
+    pub pages: u32,
+    /// The scrubber's place among those pages.
+    pub scrubbed_to: u32,
+    /// The same for a verification, if one is reading.
+    pub verified_to: Option<u32>,
+    /// Recent writes are being read back, because a bad page was found on this disk.
+    pub sweeping: bool,
+    /// The disk has been caught again and again, so this copy avoids being active.
+    pub disk_lies: bool,
     /// Why the copy is down although its node is up.
     pub problem: Option<String>,
 }

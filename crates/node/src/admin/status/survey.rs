@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_host::{CopyReport, Host, NodeReport};
-use candor_replica::{CopyStatus, NodeId, PassiveStatus, RoleName};
+use candor_replica::{CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName};
 use candor_store::Epoch;
 use futures_util::future::join_all;
 
@@ -138,9 +138,14 @@ fn summarize_open(node: NodeId, copy: &CopyStatus, leader: Option<Leader>) -> Co
         state,
         lag_bytes: feed.map_or(behind, |feed| feed.lag_bytes),
         lag_ms: feed.map_or(0, |feed| feed.lag.as_millis() as u64),
-        pages_detected: copy.counts.pages_detected,
-        pages_repaired: copy.counts.pages_repaired,
+        counts: copy.counts,
         pages_pending: copy.pages_pending,
+        pages_unrepairable: copy.pages_unrepairable,
+        pages: copy.scrubbed.1,
+        scrubbed_to: copy.scrubbed.0,
+        verified_to: copy.verified.map(|(passed, _)| passed),
+        sweeping: copy.sweeping,
+        disk_lies: copy.disk_lies,
         problem: copy.disk_trouble.clone(),
     }
 }
@@ -151,9 +156,14 @@ fn summarize_down(node: NodeId, problem: Option<String>) -> CopySummary {
         state: CopyState::Down,
         lag_bytes: 0,
         lag_ms: 0,
-        pages_detected: 0,
-        pages_repaired: 0,
+        counts: RepairCounts::default(),
         pages_pending: 0,
+        pages_unrepairable: 0,
+        pages: 0,
+        scrubbed_to: 0,
+        verified_to: None,
+        sweeping: false,
+        disk_lies: false,
         problem,
     }
 }

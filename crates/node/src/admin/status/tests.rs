@@ -79,7 +79,11 @@ fn a_sound_database_has_the_published_shape() {
     let expected = json!({
         "id": 0, "epoch": 3, "active": 1, "state": "online", "waiting_for": [], "reason": null,
         "copies": {"node": 2, "state": "healthy", "lag_bytes": 100, "lag_ms": 2, "problem": null,
-                   "pages_detected": 0, "pages_repaired": 0, "pages_pending": 0},
+                   "pages_detected": 0, "pages_repaired": 0, "pages_pending": 0,
+                   "pages_unrepairable": 0, "from_patches": 0, "from_newer_patches": 0,
+                   "from_log": 0, "sources_refused": 0, "log_holes_found": 0,
+                   "log_holes_filled": 0, "scrub_passes": 0, "scrubbed_to": 0, "pages": 0,
+                   "verified_to": null, "sweeping": false, "disk_lies": false},
         "quarantined_mailboxes": 0,
     });
     assert_eq!(found, expected);
@@ -151,8 +155,9 @@ fn a_cut_off_copy_that_waits_does_not_make_the_database_wait() {
 #[test]
 fn a_passive_is_healthy_only_if_it_and_the_active_both_say_so() {
     type Edit = fn(&mut Vec<PassiveStatus>, &mut CopyStatus);
-    let cases: [(Edit, CopyState); 9] = [
+    let cases: [(Edit, CopyState); 10] = [
         (|_, _| {}, Healthy),
+        (|_, copy| copy.sweeping = true, Healthy),
         (|feeds, _| feeds.clear(), CatchingUp),
         (|feeds, _| feeds[0].is_acker = false, CatchingUp),
         (|feeds, _| feeds[0].lag = Duration::from_secs(5), CatchingUp),
