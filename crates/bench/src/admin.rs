@@ -1,0 +1,148 @@
+//! The part of one node's admin API that the benchmarks use.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use reqwest::Method;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+/// Verifying a large database is the slowest request.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct Admin {
+    client: reqwest::Client,
+    address: SocketAddr,
+    token: String,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    pub databases: Vec<DatabaseStatus>,
+}
+
+#[derive(Deserialize)]
+pub struct DatabaseStatus {
+    pub id: u32,
+    pub epoch: u64,
+    pub active: Option<u32>,
+    pub copies: Vec<CopyStatus>,
+}
+
+#[derive(Deserialize)]
+pub struct CopyStatus {
+    pub state: String,
+    pub lag_ms: u64,
+    pub pages_pending: u64,
+    pub pages_repaired: u64,
+    pub from_patches: u64,
+    pub from_newer_patches: u64,
+    pub from_log: u64,
+    pub sources_refused: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Ledger {
+    pub pages_at_stake: u64,
+    pub damaged_pages: u64,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Verified {
+    pub bad: u64,
+    pub copies_identical: bool,
+}
+
+impl Status {
+    pub fn copies(&self) -> impl Iterator<Item = &CopyStatus> {
+        self.databases.iter().flat_map(|database| &database.copies)
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.databases.iter().all(|it| it.active.is_some())
+            && self.copies().all(|copy| copy.state == "healthy")
+    }
+}
+
+impl Admin {
+    pub fn new(address: SocketAddr, token: &str) -> anyhow::Result<Self> {
+        let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE);
+        Ok(Self {
+            client: client.build()?,
+            address,
+            token: token.into(),
+        })
+    }
+
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        self.call(Method::GET, "status", None).await
+    }
+
+    pub async fn ledger(&self) -> anyhow::Result<Ledger> {
+        self.call(Method::GET, "faults", None).await
+    }
+
+    pub async fn database_of(&self, address: &str) -> anyhow::Result<u32> {
+        let path = format!("users/{address}");
+        let user: Value = self.call(Method::GET, &path, None).await?;
+        Ok(u32::deserialize(&user["database"])?)
+    }
+
+    pub async fn fault(&self, order: Value) -> anyhow::Result<()> {
+        self.send(Method::POST, "faults", Some(order)).await?;
+        Ok(())
+    }
+
+    pub async fn set_repair(&self, settings: Value) -> anyhow::Result<()> {
+        self.send(Method::PUT, "repair", Some(settings)).await?;
+        Ok(())
+    }
+
+    pub async fn switch_over(&self, database: u32, to: u32) -> anyhow::Result<()> {
+        let (path, body) = (
+            format!("databases/{database}/switchover"),
+            json!({ "to": to }),
+        );
+        self.send(Method::POST, &path, Some(body)).await.map(drop)
+    }
+
+    pub async fn checkpoint(&self, database: u32) -> anyhow::Result<()> {
+        let path = format!("databases/{database}/checkpoint");
+        self.send(Method::POST, &path, None).await.map(drop)
+    }
+
+    pub async fn verify(&self, database: u32) -> anyhow::Result<Verified> {
+        let path = format!("databases/{database}/verify");
+        self.call(Method::POST, &path, None).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> anyhow::Result<T> {
+        let text = self.send(method, path, body).await?;
+        serde_json::from_str(&text).with_context(|| format!("/v1/{path} gave {text}"))
+    }
+
+    async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> anyhow::Result<String> {
+        let url = format!("http://{}/v1/{path}", self.address);
+        let mut request = self.client.request(method, &url).bearer_auth(&self.token);
+        if let Some(body) = body {
+            request = request.json(&body);
+        }
+        let response = request.send().await?;
+        let (code, text) = (response.status(), response.text().await?);
+        ensure!(code.is_success(), "{url} answered {code}: {text}");
+        Ok(text)
+    }
+}

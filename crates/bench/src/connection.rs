@@ -1,0 +1,42 @@
+//! What the LMTP and IMAP clients have in common.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+const MAX_LINE_BYTES: u64 = 64 << 10;
+const MAX_LITERAL_BYTES: usize = 256 << 20;
+
+pub(crate) struct Connection(BufReader<TcpStream>);
+
+impl Connection {
+    pub async fn open(server: SocketAddr) -> anyhow::Result<Self> {
+        let stream = (TcpStream::connect(server).await)
+            .with_context(|| format!("cannot connect to {server}"))?;
+        stream.set_nodelay(true)?;
+        Ok(Self(BufReader::new(stream)))
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
+        Ok(self.0.write_all(bytes).await?)
+    }
+
+    /// Without its ending.
+    pub async fn line(&mut self) -> anyhow::Result<String> {
+        let mut line = String::new();
+        let mut limited = (&mut self.0).take(MAX_LINE_BYTES);
+        limited.read_line(&mut line).await?;
+        ensure!(line.ends_with("\r\n"), "the server broke off: {line:?}");
+        line.truncate(line.len() - 2);
+        Ok(line)
+    }
+
+    pub async fn literal(&mut self, length: usize) -> anyhow::Result<Vec<u8>> {
+        ensure!(length <= MAX_LITERAL_BYTES, "a literal of {length} bytes");
+        let mut bytes = vec![0; length];
+        self.0.read_exact(&mut bytes).await?;
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,70 @@
+//! A small IMAP client. Callers set the time limits, and drop a client that has failed.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, ensure};
+
+use crate::connection::Connection;
+
+/// A session with its user's inbox selected.
+pub struct Imap {
+    connection: Connection,
+    exists: u32,
+}
+
+impl Imap {
+    pub async fn open_inbox(
+        server: SocketAddr,
+        user: &str,
+        password: &str,
+    ) -> anyhow::Result<Self> {
+        let mut connection = Connection::open(server).await?;
+        let greeting = connection.line().await?;
+        ensure!(greeting.starts_with("* OK"), "IMAP said: {greeting}");
+        let mut session = Self {
+            connection,
+            exists: 0,
+        };
+        let (user, password) = (quoted(user), quoted(password));
+        session.command(&format!("LOGIN {user} {password}")).await?;
+        session.command("SELECT INBOX").await?;
+        Ok(session)
+    }
+
+    /// Asks how many messages there are now.
+    pub async fn poll(&mut self) -> anyhow::Result<u32> {
+        self.command("NOOP").await?;
+        Ok(self.exists)
+    }
+
+    /// The whole message with this sequence number, which starts at 1, if there is one.
+    pub async fn fetch(&mut self, number: u32) -> anyhow::Result<Option<Vec<u8>>> {
+        if number > self.exists && number > self.poll().await? {
+            return Ok(None);
+        }
+        self.command(&format!("FETCH {number} BODY.PEEK[]")).await
+    }
+
+    /// Returns the last literal of the answer.
+    async fn command(&mut self, command: &str) -> anyhow::Result<Option<Vec<u8>>> {
+        let request = format!("b {command}\r\n");
+        self.connection.send(request.as_bytes()).await?;
+        let mut literal = None;
+        loop {
+            let line = self.connection.line().await?;
+            if let Some(outcome) = line.strip_prefix("b ") {
+                ensure!(outcome.starts_with("OK"), "IMAP answered: {outcome}");
+                return Ok(literal);
+            }
+            if let Some((_, length)) = line.strip_suffix('}').and_then(|it| it.rsplit_once('{')) {
+                literal = Some(self.connection.literal(length.parse()?).await?);
+            } else if let Some(count) = line.strip_suffix(" EXISTS") {
+                self.exists = count.strip_prefix("* ").context("a bad EXISTS")?.parse()?;
+            }
+        }
+    }
+}
+
+fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+}

@@ -1,0 +1,238 @@
+//! One cache fault loses many pages under load, and clients ask for just that mail.
+//!
+//! Node 1 is the victim, and is active for the four databases that it damages. Node 2 is always
+//! healthy, and is active for the other two, so its own log competes with the patches that it sends.
+
+mod report;
+mod traffic;
+mod watch;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::future::try_join_all;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
+
+use crate::bottleneck::Bottleneck;
+use crate::cluster::Cluster;
+use report::Run;
+use traffic::Traffic;
+use watch::Watch;
+
+const VICTIM: u32 = 1;
+const SOURCE: u32 = 2;
+const THIRD: u32 = 3;
+const DATABASES: u32 = 6;
+const STORM_DATABASES: [u32; 4] = [0, 1, 2, 3];
+const USERS: usize = 240;
+const CACHE_MIB: u32 = 64;
+/// About five times the cache.
+const PRELOADED_MESSAGES: u32 = 4400;
+const CAP_BYTES_A_SECOND: f64 = 40e6;
+const CAP_BUFFER: Duration = Duration::from_millis(250);
+/// The ports after those of `candor dev`.
+const PROXY_PORT_OFFSET: u16 = 16;
+/// Lets the disk finish with a bulk load, so that a measured phase is not blamed for it.
+const SETTLE: Duration = Duration::from_secs(2);
+const QUIET: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(250);
+/// For each 40,000 pages.
+const REPAIR_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum Variant {
+    /// Repair may use every source
+    All,
+    /// Only replicas' patches
+    Patches,
+    /// Only patches, from the one healthy copy, whose node can send 40 MB/s
+    Capped,
+    /// As capped, with repair's pacing off
+    Unpaced,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[arg(long)]
+    variant: Variant,
+    /// How many pages to lose, at least
+    #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1000..))]
+    pages: u64,
+    /// Where to put the cluster, which is deleted afterwards [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The first of 20 ports
+    #[arg(long, default_value_t = 12300, value_parser = clap::value_parser!(u16).range(1..65_500))]
+    base_port: u16,
+    /// Write latency, lag and damage over time to this file
+    #[arg(long)]
+    csv: Option<PathBuf>,
+    /// [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The server's program [default: `candor`, beside this one]
+    #[arg(long)]
+    candor: Option<PathBuf>,
+}
+
+impl Variant {
+    fn is_capped(self) -> bool {
+        matches!(self, Self::Capped | Self::Unpaced)
+    }
+
+    fn lying_nodes(self) -> &'static [u32] {
+        match self.is_capped() {
+            true => &[VICTIM, THIRD],
+            false => &[VICTIM],
+        }
+    }
+}
+
+fn active_for(database: u32) -> u32 {
+    match STORM_DATABASES.contains(&database) {
+        true => VICTIM,
+        false => SOURCE,
+    }
+}
+
+/// Prints the report, and returns whether every limit was met.
+pub async fn run(options: Options) -> anyhow::Result<bool> {
+    let mut files = getrlimit(Resource::Nofile);
+    files.current = files.maximum;
+    setrlimit(Resource::Nofile, files).context("cannot allow enough connections")?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let run = tokio::select! {
+        run = measure(&options) => run?,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    };
+    if let Some(file) = &options.csv {
+        std::fs::write(file, run.csv()).with_context(|| format!("cannot write {file:?}"))?;
+    }
+    Ok(run.report())
+}
+
+async fn measure(options: &Options) -> anyhow::Result<Run> {
+    let seed = options.seed.map_or_else(getrandom::u64, Ok)?;
+    let cluster = start_cluster(options).await?;
+    let traffic = Traffic::new(&cluster, seed).await?;
+    eprintln!("seed {seed}; loading mail");
+    traffic.preload(PRELOADED_MESSAGES).await?;
+    let everyday = traffic.start_everyday_load();
+    sleep(SETTLE).await;
+
+    eprintln!("measuring the quiet phase");
+    let watch = Watch::start(&cluster);
+    let quiet_from = Instant::now();
+    sleep(QUIET).await;
+    let quiet = quiet_from..Instant::now();
+
+    eprintln!("filling the faulty cache");
+    let liars = options.variant.lying_nodes().iter();
+    let liars: Vec<_> = liars.map(|&node| cluster.admin(node)).collect();
+    checkpoint(&cluster).await?;
+    let fault =
+        json!({"action": "start-cache-fault", "files": ["pages"], "databases": STORM_DATABASES});
+    try_join_all(liars.iter().map(|liar| liar.fault(fault.clone()))).await?;
+    let fault_from = Instant::now();
+    let is_full = async {
+        for liar in &liars {
+            while liar.ledger().await?.pages_at_stake < options.pages {
+                sleep(POLL / 5).await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    let doomed = traffic.write_doomed_mail(is_full).await?;
+    sleep(SETTLE).await;
+    let swallowed = fault_from..Instant::now();
+    checkpoint(&cluster).await?;
+    let before = cluster.admin(VICTIM).status().await?;
+    let rush = traffic.prepare_rush(doomed).await?;
+
+    let lose = json!({"action": "lose-cache"});
+    try_join_all(liars.iter().map(|liar| liar.fault(lose.clone()))).await?;
+    let lost_at = Instant::now();
+    let ledgers = try_join_all(liars.iter().map(|liar| liar.ledger())).await?;
+    let rush = traffic.start_rush(rush);
+    let lost: Vec<_> = ledgers.iter().map(|it| it.damaged_pages).collect();
+    eprintln!("lost {lost:?} pages");
+
+    let repair_limit = REPAIR_LIMIT.mul_f64((options.pages as f64 / 40_000.0).max(1.0));
+    let mut damage = vec![(lost_at, lost.clone())];
+    let (after, is_repaired) = loop {
+        sleep(POLL).await;
+        let ledgers = try_join_all(liars.iter().map(|liar| liar.ledger())).await?;
+        let left: Vec<_> = ledgers.iter().map(|it| it.damaged_pages).collect();
+        let status = cluster.admin(VICTIM).status().await?;
+        let is_repaired = left.iter().all(|&pages| pages == 0)
+            && (status.copies()).all(|copy| copy.pages_pending == 0 && copy.state != "down");
+        damage.push((Instant::now(), left));
+        if is_repaired || lost_at.elapsed() > 2 * repair_limit {
+            break (status, is_repaired);
+        }
+    };
+    let storm = lost_at..Instant::now();
+    let load_average = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    sleep(SETTLE).await;
+    drop((everyday, rush));
+    let (samples, lags) = (traffic.load.take_samples().await, watch.finish().await?);
+
+    eprintln!("verifying");
+    let verified = (0..DATABASES).map(|database| cluster.admin(VICTIM).verify(database));
+    Ok(Run {
+        verified: try_join_all(verified).await?,
+        variant: options.variant,
+        wanted_pages: options.pages,
+        load_average: load_average.split(' ').next().unwrap_or_default().into(),
+        databases: traffic.databases,
+        quiet,
+        swallowed,
+        storm,
+        is_repaired,
+        repair_limit,
+        samples,
+        lags,
+        damage,
+        before,
+        after,
+    })
+}
+
+async fn start_cluster(options: &Options) -> anyhow::Result<Cluster> {
+    let beside = std::env::current_exe()?.with_file_name("candor");
+    let program = options.candor.clone().unwrap_or(beside);
+    let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
+    let (port, variant) = (options.base_port, options.variant);
+    let dev = format!(
+        "--faulty-disks --cache-mib {CACHE_MIB} --databases {DATABASES} --users {USERS} \
+         --base-port {port}"
+    );
+    let mut cluster = Cluster::start(&program, &parent, &dev).await?;
+    if variant.is_capped() {
+        let bottleneck = Bottleneck::new(CAP_BYTES_A_SECOND, CAP_BUFFER);
+        (cluster.cap_egress(SOURCE, &bottleneck, port + PROXY_PORT_OFFSET)).await?;
+    }
+    let settings =
+        json!({"log_rebuilds": variant == Variant::All, "paced": variant != Variant::Unpaced});
+    for node in &cluster.nodes {
+        cluster.admin(node.id).set_repair(settings.clone()).await?;
+    }
+    let admin = cluster.admin(VICTIM);
+    try_join_all((0..DATABASES).map(|id| admin.switch_over(id, active_for(id)))).await?;
+    cluster.await_health().await?;
+    let databases = admin.status().await?.databases;
+    let are_placed = (databases.iter()).all(|it| it.active == Some(active_for(it.id)));
+    ensure!(are_placed, "the databases did not stay where they were put");
+    Ok(cluster)
+}
+
+async fn checkpoint(cluster: &Cluster) -> anyhow::Result<()> {
+    let admin = cluster.admin(VICTIM);
+    try_join_all(STORM_DATABASES.map(|database| admin.checkpoint(database))).await?;
+    Ok(())
+}
