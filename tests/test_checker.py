@@ -45,6 +45,12 @@ class Checker(unittest.TestCase):
             archive(14),
         )
 
+    def test_one_user_s_outage_excuses_no_other_user(self):
+        refused = save(0, "a", outcome=TRY_AGAIN)
+        self.finds(None, refused, outages=[Outage(node=1, start=0, user="user")])
+        other = [Outage(node=1, start=0, user="other")]
+        self.finds("error on a surviving node", refused, outages=other)
+
     def test_accepts_either_result_of_a_concurrent_or_doubtful_change(self):
         for change in (save(0, "a", seconds=9), save(0, "a", outcome=TRY_AGAIN)):
             self.finds(None, change, inbox(2), inbox(4))

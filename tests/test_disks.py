@@ -6,10 +6,9 @@ import time
 
 from harness.case import FaultCase
 from harness.cluster import Node
+from harness.disk import LOG_BYTES
 from harness.history import OK, Exchange, Save
 from harness.system import wait_until
-
-LOG_BYTES = 64 << 20
 
 
 class Disks:

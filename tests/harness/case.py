@@ -60,12 +60,16 @@ class FaultCase(ClusterCase):
 
     def setUp(self):
         super().setUp()
-        self.start(cache_mib=8).wait_healthy()
-        self.load = Load(self.cluster)
+        self.load = self.prepare()
         self.addCleanup(history.save_to, self.folder / "history.jsonl", self.load.history)
         self.addCleanup(self.load.stopping.set)
         self.load.start()
         self.run_load(2)
+
+    def prepare(self):
+        """Starts the cluster, and returns its load."""
+        self.start(cache_mib=8).wait_healthy()
+        return Load(self.cluster)
 
     def note(self, event):
         """Puts an event in a log whose times are those of the history."""

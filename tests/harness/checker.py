@@ -35,7 +35,10 @@ def check_errors(history, outages):
         if entry.outcome == FAILED:
             yield Violation("not retryable", f"{describe(entry)}: {entry.error}")
         elif entry.outcome != OK and not any(
-            outage.node == entry.node and outage.start <= entry.end and entry.start <= outage.end
+            outage.node == entry.node
+            and outage.user in (None, entry.user)
+            and outage.start <= entry.end
+            and entry.start <= outage.end
             for outage in outages
         ):
             yield Violation("error on a surviving node", f"{describe(entry)}: {entry.error}")

@@ -47,23 +47,47 @@ class Node:
             session.ok(f'LOGIN "{user}" "{password}"')
         return session
 
-    def http(self, method, path, authorization=None):
+    def http(self, method, path, authorization=None, body=None):
         connection = http.client.HTTPConnection(self.entry["admin"], timeout=120)
         try:
             headers = {"Authorization": authorization} if authorization else {}
-            connection.request(method, path, headers=headers)
+            if body is not None:
+                headers["Content-Type"], body = "application/json", json.dumps(body)
+            connection.request(method, path, body, headers)
             reply = connection.getresponse()
             return reply.status, reply.read()
         finally:
             connection.close()
 
-    def admin(self, method, path):
-        code, body = self.http(method, path, f"Bearer {self.token}")
+    def admin(self, method, path, request=None):
+        code, body = self.http(method, path, f"Bearer {self.token}", request)
         assert 200 <= code < 300, f"{method} {path} on node {self.id}: {code} {body}"
         return json.loads(body) if body else None
 
     def status(self):
         return self.admin("GET", "/v1/status")
+
+    def copies(self):
+        """The status of this node's own copies, by database."""
+        databases = self.status()["databases"]
+        return {d["id"]: c for d in databases for c in d["copies"] if c["node"] == self.id}
+
+    def count(self, counter):
+        return sum(copy[counter] for copy in self.copies().values())
+
+    def fault(self, action, **fields):
+        self.admin("POST", "/v1/faults", {"action": action, **fields})
+
+    def ledger(self):
+        """What the faulty block layer did, and what of it is still wrong on the disk."""
+        return self.admin("GET", "/v1/faults?list=1")
+
+    def set_repair(self, **settings):
+        self.admin("PUT", "/v1/repair", settings)
+
+    def logged(self):
+        logs = (self.data.parent / "log", self.log)
+        return "".join(log.read_text() for log in logs if log.exists())
 
     def answers(self):
         try:
@@ -135,7 +159,7 @@ class Cluster:
         """Returns how many seconds it took until `ready`."""
         command = [CANDOR, "dev", "--dir", self.dir, "--base-port", str(self.base_port)]
         for name, value in self.options.items():
-            command += ["--" + name.replace("_", "-"), str(value)]
+            command += ["--" + name.replace("_", "-")] + [str(value)] * (value is not True)
         output = self.folder / "dev-output.log"
         started = time.monotonic()
         with open(output, "wb") as out, open(self.folder / "dev.log", "ab") as log:
@@ -219,6 +243,12 @@ class Cluster:
     def checkpoint(self):
         for id in self.databases():
             self.living().admin("POST", f"/v1/databases/{id}/checkpoint")
+
+    def incidents(self):
+        return self.living().admin("GET", "/v1/incidents?limit=10000")["incidents"]
+
+    def quarantine(self):
+        return self.living().admin("GET", "/v1/quarantine")
 
     def verify(self, database):
         return self.living().admin("POST", f"/v1/databases/{database}/verify")

@@ -82,11 +82,12 @@ class Fetch(Read):
 
 @dataclass
 class Outage:
-    """While a node may answer "try again"."""
+    """While a node may answer "try again": to one user, or else to all."""
 
     node: int
     start: float
     end: float = math.inf
+    user: str = None
 
 
 def save_to(path, history):

@@ -116,9 +116,9 @@ class Load:
             requests += [polling.list, selecting.list]
         return lambda: [self.spawn(request) for request in requests]
 
-    def excuse(self, *nodes):
+    def excuse(self, *nodes, user=None):
         """From now until `end_outages`, these nodes may answer "try again"."""
-        self.outages += [Outage(node.id, time.monotonic()) for node in nodes]
+        self.outages += [Outage(node.id, time.monotonic(), user=user) for node in nodes]
 
     def end_outages(self):
         for outage in self.outages:

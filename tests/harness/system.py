@@ -34,13 +34,13 @@ def connect(address, timeout):
     return connection
 
 
-def wait_until(condition, what, seconds=60):
+def wait_until(condition, what, seconds=60, pause=0.02):
     """Returns the condition's first true value. `what` may be a function, called on failure."""
     deadline = time.monotonic() + seconds
     while not (value := condition()):
         if time.monotonic() > deadline:
             raise AssertionError(f"waited {seconds} s for {what() if callable(what) else what}")
-        time.sleep(0.02)
+        time.sleep(pause)
     return value
 
 

@@ -1,0 +1,59 @@
+"""Reads and spoils a copy's files from outside, behind the back of its node."""
+
+import hashlib
+import os
+
+PAGE_BYTES = 16384
+LOG_BYTES = 64 << 20
+
+
+class File:
+    def __init__(self, node, database, name):
+        self.path = node.data / f"db{database}" / name
+
+    def read(self, offset, length):
+        with open(self.path, "rb", buffering=0) as file:
+            return os.pread(file.fileno(), length, offset).ljust(length, b"\0")
+
+    def write(self, pieces):
+        """Takes bytes by offset."""
+        with open(self.path, "r+b", buffering=0) as file:
+            for offset, data in pieces.items():
+                os.pwrite(file.fileno(), data, offset)
+            os.fsync(file.fileno())
+
+    def size(self):
+        return self.path.stat().st_size
+
+    def digest(self):
+        return hashlib.sha256(self.path.read_bytes()).hexdigest()
+
+
+class Pages(File):
+    def __init__(self, node, database):
+        super().__init__(node, database, "pages")
+
+    def all(self):
+        data = self.path.read_bytes()
+        return {at // PAGE_BYTES: data[at : at + PAGE_BYTES] for at in range(0, len(data), PAGE_BYTES)}
+
+    def get(self, numbers):
+        return {number: self.read(number * PAGE_BYTES, PAGE_BYTES) for number in numbers}
+
+    def put(self, images):
+        self.write({number * PAGE_BYTES: image for number, image in images.items()})
+
+    def unlike(self, images):
+        """The pages that do not have these images."""
+        return sorted(n for n, image in self.get(images).items() if image != images[n])
+
+
+def holding(snapshot, messages):
+    """The pages with a line of one of these messages, whose noise no other message has."""
+    lines = {line for message in messages for line in message.split(b"\r\n")[20:-2]}
+    return {n: image for n, image in snapshot.items() if not lines.isdisjoint(image.split(b"\r\n"))}
+
+
+def as_in(snapshot, numbers):
+    """What these pages were at the time of the snapshot."""
+    return {number: snapshot.get(number, bytes(PAGE_BYTES)) for number in numbers}

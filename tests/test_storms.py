@@ -1,0 +1,148 @@
+"""Disks lie through the faulty block layer: at random, and in storms."""
+
+import time
+
+from harness.disk import Pages
+from harness.lying import LyingCase
+from harness.system import wait_until
+
+LIES = ("drop", "misdirect", "reorder", "tear", "flip-bit")
+LEAST_STORM_PAGES = 1000
+
+
+class RandomLies(LyingCase):
+    def lie(self, nodes, rate):
+        """In every way and to every file, until each way was tried and each node met damage."""
+        for node in nodes:
+            node.fault("rates", rates=dict.fromkeys(LIES, rate))
+        began = time.monotonic()
+
+        def enough():
+            self.load.fill(self.load.cool[:3], 2, 200_000)
+            self.cluster.checkpoint()
+            for node in nodes:
+                node.fault("drop-page-cache")
+            self.run_load(1)
+            ledgers = [node.ledger() for node in nodes]
+            return (
+                time.monotonic() - began > 10
+                and all(any(ledger["injected"].get(lie) for ledger in ledgers) for lie in LIES)
+                and all(sum(ledger["effective"].values()) >= 10 for ledger in ledgers)
+                and all(node.count("pages_detected") for node in nodes)
+            )
+
+        wait_until(enough, lambda: f"lies: {[node.ledger()['effective'] for node in nodes]}")
+
+    def stop_lying(self, nodes):
+        for node in nodes:
+            print(f"node {node.id}: {node.ledger()['effective']}")
+            node.fault("clear")
+        self.await_scrub()
+        self.await_clean_ledger(*nodes)
+
+    def test_one_disk_lies_in_every_way_and_loses_its_actives(self):
+        liar = self.cluster.nodes[0]
+        self.make_active(liar, self.load.users)
+        self.lie([liar], 0.03)
+        wait_until(lambda: not self.cluster.active_on(liar), "the actives to leave the liar")
+        self.assertTrue(liar.count("disk_lies"))
+        for honest in self.cluster.others(liar):
+            self.assertEqual([honest.count("disk_lies"), honest.count("pages_detected")], [0, 0])
+        self.stop_lying([liar])
+        self.check_history()
+
+    def test_all_three_disks_lie_at_a_low_rate(self):
+        self.lie(self.cluster.nodes, 0.004)
+        self.stop_lying(self.cluster.nodes)
+        self.check_history()
+
+
+class Storms(LyingCase):
+    """The scrubber is off: only clients, replay and the sweep after a find can meet the damage."""
+
+    def setUp(self):
+        super().setUp()
+        self.active, self.passive, self.third = self.cluster.nodes
+        self.make_active(self.active, self.load.users)
+
+    def lose_cache(self, *victims, patches_lost=0):
+        """Loses new mail in every database, and has its users ask for it at once."""
+        users = [self.load.new_user(id) for id in self.load.users for _ in range(4)]
+        for victim in victims:
+            victim.fault("start-cache-fault", files=["pages"])
+        self.load.fill(users, 10, 200_000)
+        self.cluster.checkpoint()
+        for victim in victims:
+            self.assertGreater(victim.ledger()["pages_at_stake"], LEAST_STORM_PAGES)
+            self.assertEqual(victim.count("pages_detected"), 0)
+        for victim in victims:
+            self.note(f"node {victim.id} loses its controller's cache")
+            victim.fault("rates", rates={"drop": patches_lost}, files=["pages"])
+            victim.fault("lose-cache")
+            victim.fault("drop-page-cache")
+        for user in users:
+            self.load.spawn(self.load.read_mailbox, user, self.third)
+            self.load.spawn(self.load.client(user, self.third).deliver)
+
+    def ride_out(self, *victims):
+        self.await_clean_ledger(*victims)
+        for victim in victims:
+            self.assertGreater(victim.count("pages_detected"), LEAST_STORM_PAGES)
+            self.await_count(victim, "pages_repaired", LEAST_STORM_PAGES)
+            self.assertTrue(all(copy["pages_repaired"] for copy in victim.copies().values()))
+        self.check_history()
+
+    def begin_long_storm(self, victim):
+        """Most patches are lost too, so that the storm is sure to outlast the next step."""
+        self.lose_cache(victim, patches_lost=0.8)
+        self.cluster.checkpoint()
+        self.await_count(victim, "pages_repaired")
+
+    def test_storm_on_an_active(self):
+        self.lose_cache(self.active)
+        self.ride_out(self.active)
+
+    def test_storm_on_a_passive(self):
+        self.lose_cache(self.passive)
+        self.ride_out(self.passive)
+
+    def test_storm_on_two_copies_with_replica_patches_only(self):
+        self.use_only("exact_patches", "newer_patches")
+        self.lose_cache(self.active, self.passive)
+        self.ride_out(self.active, self.passive)
+
+    def test_storm_on_all_three_copies(self):
+        self.lose_cache(*self.cluster.nodes)
+        self.ride_out(*self.cluster.nodes)
+
+    def test_active_is_killed_in_a_passive_s_storm(self):
+        self.begin_long_storm(self.passive)
+        leader = self.busiest_node()
+        self.load.excuse(leader)
+        leader.kill()
+        self.assertGreater(self.passive.ledger()["damaged_pages"], 0)
+        self.run_load(1)
+        self.passive.fault("clear")
+        leader.start()
+        self.await_scrub()
+        self.ride_out(self.passive)
+
+    def test_damaged_active_crashes_in_its_storm_and_restarts(self):
+        victim = self.active
+        self.begin_long_storm(victim)
+        damaged = victim.ledger()["damaged"]
+        self.load.excuse(victim)
+        victim.kill()
+        self.run_load(1)
+        self.cluster.checkpoint()
+        blank = 0
+        for database in self.load.users:
+            numbers = [entry["page"] for entry in damaged if entry["database"] == database]
+            blank += sum(not any(page) for page in Pages(victim, database).get(numbers).values())
+        print(f"the node crashed with at least {blank} pages lost")
+        self.assertGreater(blank, 0)
+        victim.start()
+        self.recover()
+        self.await_scrub()
+        self.assertGreater(victim.count("pages_repaired"), 0)
+        self.check_history()
