@@ -146,6 +146,9 @@ impl HostedCopy {
                     }
                     Output::Action(Action::Notice(notice)) => {
                         open.log(self.id, &notice, now);
+                        if let Notice::Finding(finding) = notice {
+                            host.0.recorder.finding(finding);
+                        }
                         continue;
                     }
                     Output::Action(action) => {
@@ -201,7 +204,8 @@ impl HostedCopy {
                 tracing::error!("database {}: this copy has stopped: {error}", self.id);
                 self.stirred.notify_one();
             }
-            Action::Ready(_) | Action::Incident(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
+            Action::Incident(incident) => host.0.recorder.incident(incident),
+            Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
         }
     }
 }

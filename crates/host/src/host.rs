@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant, SystemTime};
@@ -17,12 +18,14 @@ use tokio::sync::watch;
 
 use crate::copy::{HostedCopy, Work};
 use crate::disk_pool::DiskPool;
+use crate::incidents::{IncidentExtract, Recorder};
 use crate::peers::OpenQuestions;
 use crate::router::Route;
 use crate::wire::{Frame, Question, Response};
 use crate::{background, lifecycle};
 
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+const INCIDENTS_PATIENCE: Duration = Duration::from_secs(5);
 /// A copy gives up a chore that is stuck. This only bounds the wait for a response that got lost.
 const CHORE_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
@@ -33,6 +36,8 @@ pub struct HostSettings {
     pub secret: Secret,
     pub cache_bytes: usize,
     pub repair: RepairSettings,
+    /// Where the record of faults is kept.
+    pub data_folder: PathBuf,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +66,7 @@ pub(crate) struct Shared {
     pub disk: DiskPool,
     pub cache: Arc<PageCache>,
     pub pacer: Pacer,
+    pub recorder: Recorder,
     pub links: Links,
     pub coordinator: Coordinator,
     pub copies: BTreeMap<DatabaseId, Arc<HostedCopy>>,
@@ -98,6 +104,7 @@ impl Host {
             disk: DiskPool::new(disk, copies.len()),
             cache: PageCache::new(settings.cache_bytes),
             pacer: Pacer::default(),
+            recorder: Recorder::start(me, &settings.data_folder),
             links: Links::new(LinkSettings {
                 me,
                 peers,
@@ -187,6 +194,19 @@ impl Host {
             Ok(Response::Report(report)) => Some(report),
             _ => None,
         }
+    }
+
+    pub async fn incidents(&self, node: NodeId, limit: usize) -> Option<IncidentExtract> {
+        let asking = self.ask(node, Question::Incidents { limit });
+        match tokio::time::timeout(INCIDENTS_PATIENCE, asking).await {
+            Ok(Response::Incidents(extract)) => Some(extract),
+            _ => None,
+        }
+    }
+
+    /// The faults that this node could not record since it started.
+    pub fn incidents_dropped(&self) -> u64 {
+        self.0.recorder.dropped()
     }
 
     pub async fn chore(

@@ -5,12 +5,14 @@ mod background;
 mod copy;
 mod disk_pool;
 mod host;
+mod incidents;
 mod lifecycle;
 mod peers;
 mod router;
 mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, NodeReport};
+pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
 
 fn random() -> u64 {
     getrandom::u64().expect("the operating system supplies random numbers")

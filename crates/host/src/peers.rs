@@ -90,6 +90,15 @@ impl Host {
                 return Some((database, Work::Question(question, asker)));
             }
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
+            Question::Incidents { limit } => {
+                let host = self.clone();
+                self.0.recorder.read(limit, move |extract| {
+                    host.respond(
+                        asker,
+                        extract.map_or(Response::Nothing, Response::Incidents),
+                    );
+                });
+            }
             _ => self.respond(asker, Response::Nothing),
         }
         None

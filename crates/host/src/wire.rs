@@ -7,7 +7,7 @@ use candor_mail::{Call, Refusal, Reply};
 use candor_replica::{Chore, ChoreReport, Message, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeReport;
+use crate::{IncidentExtract, NodeReport};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
@@ -23,6 +23,7 @@ pub(crate) enum Question {
     Call(DatabaseId, Box<Call>),
     Chore(DatabaseId, Chore),
     Report,
+    Incidents { limit: usize },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +31,7 @@ pub(crate) enum Response {
     Call(Box<Result<Reply, Refusal>>),
     Chore(ChoreReport),
     Report(NodeReport),
+    Incidents(IncidentExtract),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,
 }

@@ -22,7 +22,10 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             process::complain(format_args!("candor: {error:#}"));
-            ExitCode::FAILURE
+            match error.is::<cli::verify::DamageRemains>() {
+                true => ExitCode::from(3),
+                false => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_replica::{Chore, ChoreReport, NodeId};
 use futures_util::future::join_all;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::status::Survey;
 use super::{ApiError, Shared};
@@ -23,19 +23,19 @@ pub struct Checkpointed {
 }
 
 /// The figures are sums over the copies.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Verified {
-    pages: u64,
-    bad: u64,
-    repaired: u64,
-    unrepairable: u64,
+    pub pages: u64,
+    pub bad: u64,
+    pub repaired: u64,
+    pub unrepairable: u64,
     /// No pages are compared between copies. Each copy was checked, page by page, against a flush
     /// map whose digest matches the shared log, and a page and version name exactly one content.
-    copies_identical: bool,
+    pub copies_identical: bool,
     /// The copies that were out of reach, or did not finish.
-    unverified: Vec<NodeId>,
+    pub unverified: Vec<NodeId>,
     /// Damage to logs, maps and roots.
-    findings: Vec<String>,
+    pub findings: Vec<String>,
 }
 
 pub async fn checkpoint(

@@ -22,7 +22,7 @@ type Gauges = Family<Labels, Gauge<f64, AtomicU64>>;
 /// A name, its help, and how to read it.
 type CopyFigure = (&'static str, &'static str, fn(&CopyStatus) -> u64);
 
-const COPY_GAUGES: [CopyFigure; 8] = [
+const COPY_GAUGES: &[CopyFigure] = &[
     (
         "copy_active",
         "Whether the copy is the active one",
@@ -59,20 +59,75 @@ const COPY_GAUGES: [CopyFigure; 8] = [
     ("pages_pending", "Pages that await a good image", |copy| {
         copy.pages_pending
     }),
+    (
+        "pages_unrepairable",
+        "Pending pages that no source can supply",
+        |copy| copy.pages_unrepairable,
+    ),
+    ("pages", "Pages that the copy has", |copy| {
+        copy.scrubbed.1.into()
+    }),
+    (
+        "pages_scrubbed",
+        "How far the scrubber is in its pass",
+        |copy| copy.scrubbed.0.into(),
+    ),
+    (
+        "copy_sweeping",
+        "Whether recent writes are being read back",
+        |copy| copy.sweeping.into(),
+    ),
+    ("copy_disk_lies", "Whether the disk keeps lying", |copy| {
+        copy.disk_lies.into()
+    }),
 ];
 
-const COPY_COUNTERS: [CopyFigure; 2] = [
+const COPY_COUNTERS: &[CopyFigure] = &[
     ("pages_detected", "Bad pages found", |copy| {
         copy.counts.pages_detected
     }),
     ("pages_repaired", "Bad pages repaired", |copy| {
         copy.counts.pages_repaired
     }),
+    ("pages_from_patches", "Repairs from a peer's page", |copy| {
+        copy.counts.from_patches
+    }),
+    (
+        "pages_from_newer_patches",
+        "Repairs from a peer's newer page",
+        |copy| copy.counts.from_newer_patches,
+    ),
+    ("pages_from_log", "Repairs from the log", |copy| {
+        copy.counts.from_log
+    }),
+    (
+        "sources_refused",
+        "Peers whose page failed the check too",
+        |copy| copy.counts.sources_refused,
+    ),
+    ("log_holes_found", "Damaged stretches of log", |copy| {
+        copy.counts.log_holes_found
+    }),
+    (
+        "log_holes_filled",
+        "Stretches of log that were mended",
+        |copy| copy.counts.log_holes_filled,
+    ),
+    ("scrub_passes", "Whole passes of the scrubber", |copy| {
+        copy.counts.scrub_passes
+    }),
 ];
 
 pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("candor");
     add_links(&mut registry, &admin);
+    let dropped: Counter = Counter::default();
+    dropped.inc_by(admin.host().incidents_dropped());
+    registry.register(
+        "incidents_dropped",
+        "Faults left out of the record",
+        dropped,
+    );
     if let Some(report) = admin.host().report(admin.host().me()).await {
         add_copies(&mut registry, &report);
     }
@@ -127,11 +182,11 @@ fn add_copies(registry: &mut Registry, report: &NodeReport) {
             open.push((labels, copy));
         }
     }
-    for (name, help, read) in COPY_GAUGES {
+    for &(name, help, read) in COPY_GAUGES {
         let set = gauges(registry, name, help);
         (open.iter()).for_each(|(labels, copy)| set(labels, read(copy) as f64));
     }
-    for (name, help, read) in COPY_COUNTERS {
+    for &(name, help, read) in COPY_COUNTERS {
         let set = counters(registry, name, help);
         (open.iter()).for_each(|(labels, copy)| set(labels, read(copy)));
     }

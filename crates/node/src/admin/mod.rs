@@ -1,8 +1,9 @@
 //! The admin API, over HTTP. Any node answers for the whole cluster.
 
-mod chores;
+pub mod chores;
 mod error;
 pub mod faults;
+pub mod incidents;
 mod metrics;
 mod repair;
 pub mod status;
@@ -58,6 +59,7 @@ impl Admin {
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))
             .route("/v1/faults", get(faults::show).post(faults::act))
+            .route("/v1/incidents", get(incidents::list))
             .route("/v1/repair", get(repair::show).put(repair::change))
             .route("/v1/users", get(users::list).post(users::add))
             .route(

@@ -4,11 +4,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use candor_replica::NodeId;
+use futures_util::StreamExt;
 use futures_util::future::select_ok;
+use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::admin::status::ClusterStatus;
 use crate::config::Config;
 use crate::dev::{DEFAULT_DIR, Manifest};
 
@@ -17,6 +21,8 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Verifying terabytes takes hours. The node itself gives up on a chore that is stuck.
+const CHORE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Which cluster")]
@@ -96,6 +102,37 @@ impl Client {
         })
     }
 
+    /// For requests that concern only the node that is asked.
+    pub async fn only(&self, node: NodeId) -> anyhow::Result<Self> {
+        let candidates = self.nodes.iter().map(|url| {
+            let alone = Self {
+                http: self.http.clone(),
+                nodes: vec![url.clone()],
+                token: self.token.clone(),
+            };
+            async move {
+                let status: ClusterStatus = alone.read(&["status"], &()).await?;
+                anyhow::Ok((alone, status))
+            }
+        });
+        let mut answers: FuturesUnordered<_> = candidates.collect();
+        let (mut is_heard, mut failure) = (false, None);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok((alone, status)) if status.answered_by == node => return Ok(alone),
+                Ok((_, status)) if status.nodes.iter().all(|it| it.id != node) => {
+                    bail!("the cluster has no node {node}")
+                }
+                Ok(_) => is_heard = true,
+                Err(error) => failure = Some(error),
+            }
+        }
+        Err(match failure {
+            Some(error) if !is_heard => error,
+            _ => anyhow!("node {node} is down, or its admin address is not among those given"),
+        })
+    }
+
     /// `path` is what follows `/v1`.
     pub async fn read<T: DeserializeOwned>(
         &self,
@@ -123,6 +160,12 @@ impl Client {
         let request = self.request(method, path).await?.json(body);
         let answer = request.timeout(CHANGE_TIMEOUT).send().await;
         accept(answer.context("no answer, so the change may or may not have been made")?).await
+    }
+
+    pub async fn run_chore<T: DeserializeOwned>(&self, path: &[&str]) -> anyhow::Result<T> {
+        let request = self.request(Method::POST, path).await?;
+        let answer = request.timeout(CHORE_TIMEOUT).send().await?;
+        Ok(accept(answer).await?.json().await?)
     }
 
     async fn request(&self, method: Method, path: &[&str]) -> anyhow::Result<RequestBuilder> {

@@ -1,16 +1,24 @@
 //! The command line.
 
 pub mod client;
+mod disks;
+mod fault;
+mod incidents;
 mod init;
 pub mod status;
 mod user;
+pub mod verify;
+pub mod words;
 
 use std::path::PathBuf;
 
+use candor_host::MAX_INCIDENTS;
 use candor_replica::NodeId;
+use clap::builder::RangedU64ValueParser;
 use clap::{Parser, Subcommand};
 use reqwest::Method;
 
+use crate::admin::incidents::DEFAULT_LIMIT;
 use crate::admin::status::DatabaseStatus;
 use crate::admin::switchover::Switchover;
 use crate::process::say;
@@ -23,7 +31,7 @@ use client::Target;
     name = "candor",
     version,
     after_help = "Start with `candor dev`.\n\n\
-                  Exit codes: 0 done, 1 failed, 2 bad usage.\n\
+                  Exit codes: 0 done, 1 failed, 2 bad usage, 3 `verify` found damage that remains.\n\
                   CANDOR_LOG sets what a node logs, for example to `debug`."
 )]
 pub struct Arguments {
@@ -51,6 +59,33 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// List the faults that the disks were caught in, and how each was repaired
+    #[command(after_help = incidents::KINDS)]
+    Incidents {
+        /// How many, from the newest back
+        #[arg(long, value_name = "N", default_value_t = DEFAULT_LIMIT)]
+        #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_INCIDENTS as u64))]
+        limit: usize,
+        /// Print the admin API's answer instead of a table
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Read every page of every copy from its disk, and repair what is bad
+    #[command(after_help = verify::EXIT_CODES)]
+    Verify {
+        /// The databases' numbers [default: all]
+        #[arg(value_name = "DATABASE")]
+        databases: Vec<u32>,
+        /// Print the results as JSON, at the end
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Make a node's disk lie. Only for a node that was started with faulty disks
+    Fault(fault::Options),
     /// Manage accounts
     User {
         #[command(subcommand)]
@@ -91,6 +126,17 @@ impl Command {
             Self::Init(options) => init::run(options),
             Self::Node { config } => server::run(&config).await,
             Self::Status { json, target } => status::run(&target.client()?, json).await,
+            Self::Incidents {
+                limit,
+                json,
+                target,
+            } => incidents::run(&target.client()?, limit, json).await,
+            Self::Verify {
+                databases,
+                json,
+                target,
+            } => verify::run(&target.client()?, &databases, json).await,
+            Self::Fault(options) => fault::run(options).await,
             Self::User { command, target } => command.run(&target.client()?).await,
             Self::Switchover {
                 database,
@@ -106,7 +152,7 @@ async fn switchover(target: &Target, database: u32, to: Option<NodeId>) -> anyho
     let client = target.client()?;
     let answer = (client.change(Method::POST, &path, &Switchover { to })).await?;
     let DatabaseStatus { active, epoch, .. } = answer.json().await?;
-    let active = status::name_nodes(active.as_slice());
+    let active = words::name_nodes(active.as_slice());
     say(format_args!(
         "database {database} is online on {active}, in epoch {epoch}"
     ));

@@ -1,10 +1,10 @@
 //! `candor status`.
 
 use bytesize::ByteSize;
-use candor_replica::NodeId;
-use comfy_table::Table;
 
 use super::client::Client;
+use super::disks;
+use super::words::{name_nodes, table};
 use crate::admin::status::{ClusterStatus, CopyState, CopySummary, DatabaseStatus};
 use crate::process::say;
 
@@ -25,9 +25,7 @@ pub fn render(status: &ClusterStatus) -> String {
         true => "up",
         false => "DOWN (online databases carry on, but nothing can fail over)",
     };
-    let mut table = Table::new();
-    table.load_preset(comfy_table::presets::NOTHING);
-    table.set_header([
+    let header = [
         "DATABASE",
         "STATE",
         "EPOCH",
@@ -35,19 +33,15 @@ pub fn render(status: &ClusterStatus) -> String {
         "COPIES",
         "BAD PAGES",
         "REPAIRED",
-    ]);
-    table.add_rows(status.databases.iter().map(row));
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 1));
-    }
+    ];
     let mut text = format!(
         "Nodes: {} (as node {} sees them)\nCoordinator: {coordinator}\n",
         nodes.join(", "),
         status.answered_by
     );
-    // The table's invisible left border is of no use.
-    text.extend(table.lines().map(|line| format!("\n{}", line.trim())));
-    let notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
+    text += &format!("\n{}", table(header, status.databases.iter().map(row)));
+    let mut notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
+    notes.extend(disks::notes(status));
     if !notes.is_empty() {
         text += &format!("\n\n{}", notes.join("\n"));
     }
@@ -77,6 +71,7 @@ fn describe(copy: &CopySummary) -> String {
         CopyState::Seeding | CopyState::Repairing => {
             format!(" ({} pages left)", copy.pages_pending)
         }
+        CopyState::Healthy if copy.sweeping => " (sweeping)".to_owned(),
         _ => String::new(),
     };
     format!("{} {}{detail}", copy.node, copy.state)
@@ -92,9 +87,4 @@ fn notes(database: &DatabaseStatus) -> impl Iterator<Item = String> {
         let (node, problem) = (copy.node, copy.problem.as_ref()?);
         Some(format!("Database {id}, on node {node}: {problem}"))
     }))
-}
-
-pub fn name_nodes(nodes: &[NodeId]) -> String {
-    let names: Vec<_> = nodes.iter().map(|node| format!("node {node}")).collect();
-    names.join(", ")
 }

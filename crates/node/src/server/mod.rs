@@ -86,6 +86,7 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
         secret: config.cluster.secret(),
         cache_bytes: config.cache_bytes(),
         repair: config.repair,
+        data_folder: config.data_dir.clone(),
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone());
     doors.open(&config, HostService(host.clone()), coordinator, injector)?;

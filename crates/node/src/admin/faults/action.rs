@@ -1,4 +1,4 @@
-//! The body of `POST /v1/faults`. The command line parses into the same type.
+//! The body of `POST /v1/faults`.
 
 use std::collections::BTreeMap;
 

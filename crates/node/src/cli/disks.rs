@@ -1,0 +1,65 @@
+//! The part of `candor status` that says what each node's disk has been up to.
+
+use candor_replica::NodeId;
+
+use super::words::count;
+use crate::admin::status::{ClusterStatus, CopySummary};
+
+pub fn notes(status: &ClusterStatus) -> Vec<String> {
+    let of_node = |node: NodeId| {
+        let copies = status.databases.iter().flat_map(|it| &it.copies);
+        let copies: Vec<_> = copies.filter(|copy| copy.node == node).collect();
+        let sentences = sentences(&copies);
+        (!sentences.is_empty())
+            .then(|| format!("The disk of node {node}:\n  {}", sentences.join("\n  ")))
+    };
+    status
+        .nodes
+        .iter()
+        .filter_map(|it| of_node(it.id))
+        .collect()
+}
+
+fn sentences(copies: &[&CopySummary]) -> Vec<String> {
+    let sum = |figure: fn(&CopySummary) -> u64| copies.iter().map(|it| figure(it)).sum::<u64>();
+    let mut sentences = Vec::new();
+    if copies.iter().any(|copy| copy.disk_lies) {
+        sentences.push(
+            "It KEEPS LYING, so its databases are served from other nodes where possible. \
+             Have it checked or replaced."
+                .to_owned(),
+        );
+    }
+    let detected = sum(|it| it.counts.pages_detected);
+    if detected > 0 {
+        let (bad, repaired) = (
+            count(detected, "bad page"),
+            sum(|it| it.counts.pages_repaired),
+        );
+        let repaired = match repaired < detected {
+            true => format!("{repaired} repaired so far"),
+            false => "all repaired".to_owned(),
+        };
+        sentences.push(format!("{bad} caught, {repaired}. See `candor incidents`."));
+    }
+    let unrepairable = sum(|it| it.pages_unrepairable);
+    if unrepairable > 0 {
+        sentences.push(format!(
+            "NO VERIFIED SOURCE for {}. Nothing is discarded; bring back any node that is down.",
+            count(unrepairable, "page")
+        ));
+    }
+    let holes = sum(|it| it.counts.log_holes_found);
+    if holes > 0 {
+        let (holes, filled) = (count(holes, "hole"), sum(|it| it.counts.log_holes_filled));
+        sentences.push(format!("{holes} found in its logs, {filled} filled."));
+    }
+    let sweeping = sum(|it| it.sweeping.into());
+    if sweeping > 0 {
+        sentences.push(format!(
+            "Its recent writes are being read back in {}, since faults come in clusters.",
+            count(sweeping, "database")
+        ));
+    }
+    sentences
+}
