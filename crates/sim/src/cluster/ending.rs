@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use candor_disk::{Buffer, Disk, FileKind};
 use candor_mail::PIECE_BYTES;
-use candor_replica::{NodeId, RoleName};
-use candor_store::{PAGE_BYTES, PageId};
+use candor_replica::{NodeId, RepairSettings, RoleName};
+use candor_store::PageId;
 
 use super::account::ACCOUNTS;
 use super::mailbox::{Deed, Place, Told};
@@ -69,6 +68,7 @@ impl Cluster {
         // While hints can still be lost: no copy may depend on one.
         self.reconnect_coordinator();
         self.swarm.noise = Noise::default();
+        self.set_repair(RepairSettings::default());
         for node in NODES {
             self.end_lies(node);
             self.free_disk(node);
@@ -77,7 +77,7 @@ impl Cluster {
         }
     }
 
-    fn expect(&mut self, problem: &str, is_done: impl Fn(&Self) -> bool) {
+    pub(super) fn expect(&mut self, problem: &str, is_done: impl Fn(&Self) -> bool) {
         let deadline = self.now + PATIENCE;
         while !is_done(self) {
             assert!(self.now < deadline, "hang: {problem} {}", self.describe());
@@ -142,6 +142,8 @@ impl Cluster {
             "lost pages: {lost:?} {}",
             self.describe()
         );
+        lost.iter()
+            .for_each(|page| self.assert_lost_everywhere(PageId(page)));
         false
     }
 
@@ -153,7 +155,7 @@ impl Cluster {
             .verification
     }
 
-    fn has_no_chores(&self) -> bool {
+    pub(super) fn has_no_chores(&self) -> bool {
         NODES
             .iter()
             .all(|&node| !matches!(self.verification(node), Verification::Running))
@@ -176,7 +178,7 @@ impl Cluster {
         }
     }
 
-    fn read_folder(&mut self, account: usize, place: Place) -> Option<()> {
+    pub(super) fn read_folder(&mut self, account: usize, place: Place) -> Option<()> {
         let node = NODES[account % NODES.len()];
         if self.ask(node, account, place, Deed::Open)? == Told::NoSuchFolder {
             return Some(());
@@ -197,6 +199,11 @@ impl Cluster {
     }
 
     fn await_quiet(&mut self) {
+        // The scrubber ends its pass, and starts no other. The patrols go on.
+        self.set_repair(RepairSettings {
+            scrub_every: Duration::MAX,
+            ..RepairSettings::default()
+        });
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
         self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
@@ -212,18 +219,9 @@ impl Cluster {
             "hang: quiet, but not written out {}",
             self.describe()
         );
-        let file = self.swarm.config.file(FileKind::Pages);
         for page in (0..stores[0].page_count()).map(PageId) {
-            let images = NODES.map(|node| {
-                let mut image = [Buffer::zeroed(PAGE_BYTES)];
-                let read = self.nodes[node]
-                    .device
-                    .disk
-                    .read(file, page.offset(), &mut image);
-                read.expect("the faults have ended");
-                image
-            });
-            let is_same = images.iter().all(|image| image[0][..] == images[0][0][..]);
+            let images = NODES.map(|node| self.page_on_disk(node, page));
+            let is_same = images.iter().all(|image| image[..] == images[0][..]);
             assert!(is_same, "different copies: page {page}");
         }
     }

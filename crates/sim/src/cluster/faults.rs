@@ -37,11 +37,12 @@ pub(super) enum Harm {
     LostDisk,
     Ambush,
     LogHoles,
+    SameWritesLost,
 }
 
 impl Harm {
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Kill,
         Self::PowerCut,
         Self::PowerCutOfAll,
@@ -64,6 +65,7 @@ impl Harm {
         Self::LostDisk,
         Self::Ambush,
         Self::LogHoles,
+        Self::SameWritesLost,
     ];
 }
 
@@ -222,6 +224,7 @@ impl Cluster {
             Harm::DiskLies => return self.start_lies(node),
             Harm::LostDisk => return self.lose_disk(node, peer),
             Harm::LogHoles => return self.lie_with_log_holes(),
+            Harm::SameWritesLost => return self.lose_same_writes(node, peer),
             Harm::Ambush => {
                 self.isolate(peer);
                 let delay = millis(&mut self.random, 200, 4_000);

@@ -3,6 +3,7 @@
 //! One copy at a time may have lost log. It stays a suspect until it has caught up, and has written
 //! out and read back everything. A restored coordinator takes the same turn. Beyond that, all disks
 //! may have holes in different records, and in some runs all may lie about pages at once.
+//! Any two may lose the same page writes, and so may all three if the log can rebuild them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,7 +52,7 @@ impl Liars {
 }
 
 impl Cluster {
-    /// Holes in log that has been written out stay until the ring comes round, and harm no one.
+    /// A hole in log that has been written out stays if no peer has the records, and harms no one.
     pub(super) fn is_clean(&self, report: &ChoreReport) -> bool {
         let log = self.swarm.config.file(FileKind::Log).to_string();
         report.bad == 0
@@ -103,6 +104,29 @@ impl Cluster {
         }
         self.liars.suspects.insert(node, Suspect::Lying);
         self.relieve_later(Relief::EndLies(node));
+    }
+
+    pub(super) fn lose_same_writes(&mut self, node: NodeId, peer: NodeId) {
+        if !(self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node))) {
+            return;
+        }
+        // A cache that outlasts the read-back answers that too, and then the log is recycled.
+        let (nodes, path, longest) = match self.swarm.repair.log_rebuilds && self.random.random() {
+            true => (&NODES[..], Path::SameWritesLostThrice, 300),
+            false => (
+                &[node, peer][..],
+                Path::SameWritesLostTwice,
+                self.swarm.fault_ms,
+            ),
+        };
+        self.totals.hit(path);
+        let lasts = millis(&mut self.random, longest / 4, longest);
+        for &node in nodes {
+            self.disk(node)
+                .start_cache_fault(Filter::kinds([FileKind::Pages]));
+            self.liars.suspects.insert(node, Suspect::Lying);
+            self.after(lasts, Event::Relief(Relief::EndLies(node)));
+        }
     }
 
     pub(super) fn end_lies(&mut self, node: NodeId) {

@@ -9,8 +9,8 @@
 //! The copies are the product's own code. Everything around them is simulated, on one agenda of
 //! timed events (`world.rs`). `faults.rs` does the harm, and `liars.rs` keeps it within what the
 //! product promises to survive. The promises are held in `history.rs` (what clients were told),
-//! `logs.rs` (one log, on two disks) and `ending.rs` (it recovers, and goes quiet). The first words
-//! of a failure say which was broken.
+//! `logs.rs` (one log, on two disks), `repairs.rs` (pages come from the sources allowed) and
+//! `ending.rs` (it recovers, and goes quiet). The first words of a failure say which was broken.
 //!
 //! [`SIMULATION`] draws its faults from the seed. A test can also script a [`Cluster`].
 
@@ -28,6 +28,7 @@ mod network;
 mod node;
 mod paths;
 mod process;
+mod repairs;
 mod router;
 mod swarm;
 mod workload;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_replica::{NodeId, Replica};
+use candor_replica::{NodeId, PATROL, Replica};
 use rand::RngExt;
 
 use super::Path;
@@ -70,6 +70,7 @@ impl Cluster {
         self.nodes[node].process = Some(Process::new(run, &self.swarm));
         self.break_links(node);
         self.tell(node, Duration::ZERO, Local::Open);
+        self.tell(node, PATROL, Local::Patrol);
         for client in 0..self.swarm.clients_per_node {
             self.rest_client(node, client);
         }
@@ -101,6 +102,9 @@ impl Cluster {
         let Some(process) = self.nodes[node].process.take() else {
             return false;
         };
+        if let Some(replica) = process.replica() {
+            self.count_repairs(replica.status().counts);
+        }
         for errand in process.router.into_errands() {
             self.give_up(errand);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, Refusal, Reply, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
-use candor_replica::{NodeId, Notice, Pacer, Replica, TICK};
+use candor_replica::{NodeId, Notice, PATROL, Pacer, Replica, TICK};
 use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
 use rand::RngExt;
 
@@ -22,6 +22,7 @@ const REOPEN_AFTER: Duration = Duration::from_millis(300);
 pub(super) enum Local {
     Open,
     Tick,
+    Patrol,
     Input(Input),
     Io(Option<IoId>, Result<Outcome, DiskError>),
     /// For the copy as it was opened that time.
@@ -54,6 +55,7 @@ pub(super) struct Process {
     pub verification: Verification,
     /// How often the copy has been opened.
     pub openings: u64,
+    pub pacer: Pacer,
     copy: Copy,
     cache: Arc<PageCache>,
     io_in_flight: usize,
@@ -64,8 +66,11 @@ pub(super) struct Process {
 
 impl Process {
     pub fn new(run: Run, swarm: &Swarm) -> Self {
+        let pacer = Pacer::default();
+        pacer.set(swarm.repair);
         Self {
             run,
+            pacer,
             router: Router::default(),
             paused: None,
             verification: Verification::NotAsked,
@@ -128,6 +133,11 @@ impl Cluster {
                     self.input(node, Input::Tick);
                 }
             }
+            Local::Patrol => {
+                self.input(node, Input::Patrol);
+                let delay = PATROL.div_f64(self.nodes[node].clock_rate);
+                self.tell(node, delay, Local::Patrol);
+            }
             Local::Input(input) => self.input(node, input),
             Local::Coordinator(opening, reply) if opening == process.openings => {
                 self.input(node, Input::Coordinator(reply));
@@ -157,7 +167,8 @@ impl Cluster {
                 self.story(format_args!(
                     "{node}: opened at {last}..{end}, commit {known}, {islands:?}"
                 ));
-                let replica = Replica::new(node, store, Pacer::default(), self.random.random());
+                let pacer = self.process(node).pacer.clone();
+                let replica = Replica::new(node, store, pacer, self.random.random());
                 self.process(node).copy = Copy::Open(Box::new(Database::new(replica)));
                 self.drive(node);
                 for peer in others(node) {
@@ -192,13 +203,14 @@ impl Cluster {
 
     /// Has the copy write out its whole log, and then read everything back.
     pub(super) fn start_verification(&mut self, node: NodeId) {
+        self.start_chore(node, true);
+    }
+
+    pub(super) fn start_chore(&mut self, node: NodeId, verify: bool) {
         let process = self.process(node);
         if let Some(through) = process.replica().map(|copy| copy.store().end().position) {
             process.verification = Verification::Running;
-            let chore = Chore {
-                through,
-                verify: true,
-            };
+            let chore = Chore { through, verify };
             self.input(node, Input::Chore(ChoreId(0), chore));
         }
     }
@@ -243,7 +255,7 @@ impl Cluster {
         let process = self.process(node);
         let run = process.run;
         match action {
-            Action::Incident(_) => {}
+            Action::Incident(incident) => self.incident(node, *incident),
             Action::Io(id, request) => {
                 process.io_in_flight += 1;
                 self.submit_io(run, Some(id), request);
@@ -268,6 +280,9 @@ impl Cluster {
             Notice::Ackers(_) => Path::AckersChanged,
             Notice::Cut { .. } => Path::TailCut,
             Notice::Seeding(_) => Path::Seeding,
+            Notice::HandingOver(_) if self.status(node).is_some_and(|it| it.disk_lies) => {
+                Path::HandedOverLyingDisk
+            }
             Notice::HandingOver(_) => Path::HandedOverBadDisk,
             Notice::CoordinatorWentBack { .. } => {
                 assert!(

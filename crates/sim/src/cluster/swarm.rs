@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
+use candor_replica::RepairSettings;
 use candor_store::{Config, Identity, MIN_LOG_BYTES, PAGE_BYTES};
 use rand::RngExt;
 
@@ -14,6 +15,7 @@ const RING_FOR_PIECES: u64 = 4 * MIN_LOG_BYTES;
 
 pub(super) struct Swarm {
     pub config: Config,
+    pub repair: RepairSettings,
     pub cache_bytes: usize,
     pub clients_per_node: usize,
     /// How many accounts the clients share at a time.
@@ -59,8 +61,10 @@ impl Swarm {
             config: Config {
                 log_bytes: MIN_LOG_BYTES,
                 checkpoint_interval: Duration::from_secs(10),
+                reads_back: true,
                 ..Config::new(DatabaseId(1), Identity(random.random()))
             },
+            repair: RepairSettings::default(),
             cache_bytes: 32 * PAGE_BYTES,
             clients_per_node: 2,
             busy_accounts: 4,
@@ -106,7 +110,16 @@ impl Swarm {
                 },
                 backlog_bytes: spread(random, 128 << 10, 4 << 20) as usize,
                 checkpoint_interval: millis(random, 1_000, 20_000),
+                reads_back: true,
                 ..Config::new(DatabaseId(1), Identity(random.random()))
+            },
+            repair: RepairSettings {
+                exact_patches: random.random_bool(0.9),
+                newer_patches: random.random_bool(0.9),
+                log_rebuilds: random.random_bool(0.85),
+                paced: random.random_bool(0.9),
+                scrub_bytes_a_second: spread(random, 128 << 10, 16 << 20).into(),
+                scrub_every: millis(random, 8_000, 120_000),
             },
             cache_bytes: spread(random, 8, 256) as usize * PAGE_BYTES,
             clients_per_node: random.random_range(1..=3),

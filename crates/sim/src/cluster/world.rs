@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use candor_disk::Request;
-use candor_replica::{CoordinatorRequest, CopyStatus, NodeId};
+use candor_replica::{CoordinatorRequest, CopyStatus, Incident, NodeId};
 use candor_store::IoId;
 use rand::SeedableRng;
 
@@ -79,6 +79,7 @@ pub struct Cluster {
     pub(super) workload: Workload,
     pub(super) logs: Logs,
     pub(super) liars: Liars,
+    pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
     /// When a copy last took a tick, used its disk, or spoke.
     pub(super) stirred_at: Duration,
@@ -116,6 +117,7 @@ impl Cluster {
             workload: Workload::new(),
             logs: Logs::new(),
             liars: Liars::default(),
+            incidents: Vec::new(),
             totals: Totals::default(),
             stirred_at: Duration::ZERO,
             agenda: BTreeMap::new(),
