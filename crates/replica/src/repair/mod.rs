@@ -70,6 +70,7 @@ impl Repair {
 
     pub fn page_repaired(&mut self, cx: &mut Context, page: PageId) {
         self.fetcher.repaired(page);
+        self.patrol.repaired(page);
         cx.actions.extend(cx.cases.close(page, cx.now));
     }
 

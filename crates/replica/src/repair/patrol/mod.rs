@@ -42,6 +42,10 @@ impl Patrol {
         self.sweep.around(cx, fault);
     }
 
+    pub fn repaired(&mut self, page: PageId) {
+        self.read_back.repaired(page);
+    }
+
     /// The node's regular call.
     pub fn patrol(&mut self, cx: &mut Context, log: &mut LogPatrol) {
         self.sweep.heed_other_databases(cx);

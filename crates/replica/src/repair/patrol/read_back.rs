@@ -1,9 +1,11 @@
 //! Reads pages back before their log is recycled, and holds that up until the bad ones are repaired.
 //! It is not paced: it reads what was written, and writers wait if it falls behind.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_store::{PageId, ReadId};
+use roaring::RoaringBitmap;
 
 use super::READ_PAGES;
 use crate::context::Context;
@@ -11,15 +13,20 @@ use crate::repair::fetcher::Fetcher;
 
 /// After this the log is recycled anyway. One page must not stop a whole database.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(10);
+/// A disk that loses one page's repair this often will not take it at all.
+const MAX_REREADS: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct ReadBack(Option<Batch>);
 
 struct Batch {
+    pages: RoaringBitmap,
+    /// How often each has been repaired since the batch began.
+    repairs: BTreeMap<PageId, u8>,
     /// Highest first, so that they come off the end in order.
     unread: Vec<PageId>,
-    /// Pages that were being written when their turn came.
-    busy: Vec<PageId>,
+    /// Pages that were being written when their turn came, or have been repaired since.
+    busy: BTreeSet<PageId>,
     reading: Option<(ReadId, Vec<PageId>)>,
     bad: Vec<PageId>,
     last_read: Duration,
@@ -46,11 +53,24 @@ impl ReadBack {
         }
     }
 
+    /// The repair is a write like any other, so the page has still to be seen right.
+    pub fn repaired(&mut self, page: PageId) {
+        if let Some(batch) = self.0.as_mut().filter(|batch| batch.pages.contains(page.0)) {
+            let repairs = batch.repairs.entry(page).or_default();
+            if *repairs < MAX_REREADS {
+                *repairs += 1;
+                batch.busy.insert(page);
+            }
+        }
+    }
+
     pub fn advance(&mut self, cx: &mut Context, fetcher: &Fetcher) {
         if self.0.is_none() {
             self.0 = cx.store.begin_read_back().map(|pages| Batch {
                 unread: pages.iter().rev().map(PageId).collect(),
-                busy: Vec::new(),
+                pages,
+                repairs: BTreeMap::new(),
+                busy: BTreeSet::new(),
                 reading: None,
                 bad: Vec::new(),
                 last_read: cx.now,
@@ -60,7 +80,9 @@ impl ReadBack {
             return;
         };
         if batch.unread.is_empty() && cx.since(batch.last_read) >= crate::TICK / 10 {
-            batch.unread.extend(batch.busy.drain(..).rev());
+            batch
+                .unread
+                .extend(std::mem::take(&mut batch.busy).into_iter().rev());
         }
         if !batch.unread.is_empty() {
             let rest = batch.unread.len().saturating_sub(READ_PAGES);
