@@ -48,7 +48,7 @@ impl Patrol {
 
     /// The node's regular call.
     pub fn patrol(&mut self, cx: &mut Context, log: &mut LogPatrol) {
-        self.sweep.heed_other_databases(cx);
+        self.sweep.patrol(cx);
         self.scrub.patrol(cx, log);
     }
 

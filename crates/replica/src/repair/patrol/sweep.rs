@@ -27,6 +27,8 @@ const MAX_PENDING_PAGES: u64 = 1 << 16;
 #[derive(Default)]
 pub(super) struct Sweep {
     wanted: BTreeSet<u64>,
+    /// Wanted again too soon. The last pass may have come before this damage, or a lost repair.
+    put_off: BTreeSet<u64>,
     /// When each stretch was last taken up.
     taken: BTreeMap<u64, Duration>,
     /// The stretches of the present pass over the map, and its place.
@@ -57,7 +59,11 @@ impl Sweep {
         self.want_around(cx, fault.expected.position);
     }
 
-    pub fn heed_other_databases(&mut self, cx: &Context) {
+    /// Takes up what was put off, and what the disk's other databases have found.
+    pub fn patrol(&mut self, cx: &Context) {
+        for stretch in std::mem::take(&mut self.put_off) {
+            self.want(cx, stretch);
+        }
         let faults = cx.pacer.faults();
         if std::mem::replace(&mut self.faults_heeded, faults) != faults {
             self.want_around(cx, cx.store.applied().position);
@@ -65,12 +71,20 @@ impl Sweep {
     }
 
     fn want_around(&mut self, cx: &Context, position: Position) {
-        let stretch = position.0 / STRETCH_BYTES;
-        let around = stretch.saturating_sub(1)..=stretch + 1;
-        let is_due = |stretch: &u64| {
-            (self.taken.get(stretch)).is_none_or(|&at| cx.since(at) > SWEEP_AGAIN_AFTER)
+        let middle = position.0 / STRETCH_BYTES;
+        for stretch in middle.saturating_sub(1)..=middle + 1 {
+            self.want(cx, stretch);
+        }
+    }
+
+    fn want(&mut self, cx: &Context, stretch: u64) {
+        let is_under_way = (self.pass.as_ref()).is_some_and(|(pass, _)| pass.contains(&stretch));
+        let is_recent =
+            (self.taken.get(&stretch)).is_some_and(|&at| cx.since(at) <= SWEEP_AGAIN_AFTER);
+        match is_under_way || is_recent {
+            true => self.put_off.insert(stretch),
+            false => self.wanted.insert(stretch),
         };
-        self.wanted.extend(around.filter(is_due));
     }
 
     pub fn inspected(&mut self, cx: &Context, id: ReadId) {
@@ -129,10 +143,9 @@ impl Sweep {
             .get(READ_PAGES - 1)
             .map_or(until, |last| last.0 + 1);
         if *from >= cx.store.page_count() {
-            // Counted from the end of a long pass, so that its own finds don't start it again.
+            // Counted from the end of a long pass, so that its own finds don't start it again at once.
             self.taken
                 .extend(stretches.iter().map(|&stretch| (stretch, cx.now)));
-            self.wanted.retain(|stretch| !stretches.contains(stretch));
             self.pass = None;
         }
     }
