@@ -129,7 +129,13 @@ impl Fetcher {
                 }
                 cx.cases.refuse(page, from, SourceFailure::Refused(damage));
             }
-            None => self.attempts.failed(page, Supplier::Peer(from), true),
+            None => {
+                self.attempts.failed(page, Supplier::Peer(from), true);
+                if claimed < cx.store.version(page) {
+                    let stale = Damage::Stale { found: claimed };
+                    cx.cases.refuse(page, from, SourceFailure::Refused(stale));
+                }
+            }
         }
     }
 
