@@ -55,10 +55,9 @@ impl LogPatrol {
         self.wanted = Some(self.wanted.map_or(position, |wanted| wanted.min(position)));
     }
 
+    /// Call it when no walk is under way.
     pub fn scrub(&mut self) {
-        if self.is_done() {
-            (self.wanted, self.allowance) = (Some(Position(0)), Some(0));
-        }
+        (self.wanted, self.allowance) = (Some(Position(0)), Some(0));
     }
 
     pub fn allow(&mut self, bytes: u64) {

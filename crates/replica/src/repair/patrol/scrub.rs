@@ -65,6 +65,8 @@ impl Scrub {
         let (from, count) = (cx.store.bookmark().0, cx.store.page_count());
         match self.stage {
             Stage::Pages if self.reading.is_some() => {}
+            // Another walk of the log may cover only its end.
+            Stage::Pages if from >= count && !log.is_done() => {}
             Stage::Pages if from >= count => {
                 cx.store.set_bookmark(PageId(0));
                 log.scrub();
