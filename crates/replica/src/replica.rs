@@ -55,6 +55,7 @@ impl Replica {
             }
             Input::Patrol => {
                 cx.disk_lies = cx.pacer.disk_keeps_lying(now);
+                self.repair.fetcher.patrol(cx);
                 self.repair.patrol.patrol(cx, &mut self.repair.log_patrol);
             }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.

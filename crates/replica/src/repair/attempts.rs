@@ -108,6 +108,15 @@ impl Attempts {
         self.changes += u64::from(self.unrepairable.remove(&page));
     }
 
+    /// A page that is overwritten before it was read stops being pending without a word.
+    pub fn forget_settled(&mut self, cx: &Context) {
+        let is_settled = |page: &&PageId| !cx.store.pending().contains(page.0);
+        let known = self.pages.keys().chain(&self.unrepairable);
+        for page in known.filter(is_settled).copied().collect::<Vec<_>>() {
+            self.forget(page);
+        }
+    }
+
     /// Gives every source a new chance at every page. Unrepairable pages stay so until it succeeds.
     pub fn start_afresh(&mut self) {
         self.pages.clear();

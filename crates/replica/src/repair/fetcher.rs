@@ -60,6 +60,10 @@ impl Fetcher {
         self.attempts.start_afresh();
     }
 
+    pub fn patrol(&mut self, cx: &Context) {
+        self.attempts.forget_settled(cx);
+    }
+
     pub fn repaired(&mut self, page: PageId) {
         self.attempts.forget(page);
     }
