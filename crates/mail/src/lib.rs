@@ -6,10 +6,12 @@
 mod api;
 mod database;
 mod model;
+mod quarantine;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
 
 pub use api::*;
 pub use database::{Clock, Database, Output, Ticket};
+pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(any(test, feature = "testing"))]
 pub use testing::LocalMail;

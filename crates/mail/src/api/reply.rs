@@ -51,6 +51,7 @@ pub enum Answer {
         source: UidSet,
         first: Uid,
     },
+    Quarantined(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

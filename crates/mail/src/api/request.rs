@@ -64,6 +64,8 @@ pub enum Query {
         offset: u64,
         length: u64,
     },
+    /// `Quarantined`: whether the mailbox is read-only because it needs a page that is lost.
+    Quarantined,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Result, Stop, records};
 use crate::{Account, Address, FolderId, Refusal};
 
-const TREE: Tree = Tree::fixed(0);
+pub(super) const TREE: Tree = Tree::fixed(0);
 const MAX_LISTED: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
@@ -40,11 +40,16 @@ pub(super) fn list(pages: &mut dyn ReadPages, after: Option<&Address>) -> Result
     let start = after.map_or(Bound::Unbounded, |after| Bound::Excluded(key(after)));
     let range = KeyRange::new((start, Bound::Unbounded));
     let keys = records::keys(pages, TREE, range, MAX_LISTED)?;
-    let addresses = keys
-        .iter()
-        .map(|key| str::from_utf8(key).ok()?.parse().ok());
-    let addresses: Option<_> = addresses.collect();
-    addresses.ok_or_else(|| Stop::broken("the directory lists something that is no address"))
+    keys.iter().map(|key| parse_key(key)).collect()
+}
+
+pub(super) fn parse(key: &[u8], value: &[u8]) -> Result<(Address, Listing)> {
+    Ok((parse_key(key)?, records::decode(key, value)?))
+}
+
+fn parse_key(key: &[u8]) -> Result<Address> {
+    let address = str::from_utf8(key).ok().and_then(|text| text.parse().ok());
+    address.ok_or_else(|| Stop::broken("the directory lists something that is no address"))
 }
 
 fn key(address: &Address) -> &[u8] {

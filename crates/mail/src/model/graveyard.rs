@@ -14,7 +14,7 @@ use super::meter::WriteMeter;
 use super::{Result, Stop, keys, records};
 use crate::FolderId;
 
-const TREE: Tree = Tree::fixed(2);
+pub(super) const TREE: Tree = Tree::fixed(2);
 const HIGHEST_FOLDER: &[u8] = &[0];
 const GRAVE: u8 = 1;
 const MAX_GRAVES_AT_ONCE: usize = 256;
@@ -34,19 +34,30 @@ pub(super) fn bury(
         records::put(pages, TREE, HIGHEST_FOLDER, &last_folder)?;
     }
     if let Some(tree) = tree {
-        let key = [&[GRAVE][..], &tree.root().0.to_be_bytes()].concat();
-        TREE.put(pages, &key, &[])?;
+        TREE.put(pages, &grave_key(tree), &[])?;
     }
     Ok(())
+}
+
+pub(super) fn holds(pages: &mut dyn ReadPages, tree: Tree) -> Result<bool> {
+    Ok(TREE.get(pages, &grave_key(tree))?.is_some())
+}
+
+fn grave_key(tree: Tree) -> Vec<u8> {
+    [&[GRAVE][..], &tree.root().0.to_be_bytes()].concat()
+}
+
+/// The tree that the key buries, if it is a grave's.
+pub(super) fn parse(key: &[u8]) -> Option<Tree> {
+    let root = key.strip_prefix(&[GRAVE])?.try_into().ok()?;
+    Some(Tree::at(PageId(u32::from_be_bytes(root))))
 }
 
 /// Frees some of the trees. One that has a damaged page in the way is left for a later call.
 pub(super) fn clear(pages: &mut WriteMeter) -> Result<Progress> {
     let graves = records::keys(pages, TREE, KeyRange::prefix(&[GRAVE]), MAX_GRAVES_AT_ONCE)?;
     for grave in &graves {
-        let root = grave[1..].try_into();
-        let root = root.map_err(|_| Stop::broken("a deleted account has no root"))?;
-        let tree = Tree::at(PageId(u32::from_be_bytes(root)));
+        let tree = parse(grave).ok_or_else(|| Stop::broken("a deleted account has no root"))?;
         while !pages.is_spent() {
             // Freeing needs no page of the tree but those that this reads. So damage shows here,
             // before anything is half changed.

@@ -1,8 +1,8 @@
 //! Requests, answered as jobs over pages.
 //!
-//! Three trees serve the whole database: the `directory` of accounts, the `receipts` of changes,
-//! and the `graveyard` of deleted accounts. Each account's mail is in a tree of its own, which is
-//! laid out in `keys`.
+//! Four trees serve the whole database: the `directory` of accounts, the `receipts` of changes,
+//! the `graveyard` of deleted accounts, and the `ledger` of lost pages. Each account's mail is in a
+//! tree of its own, which is laid out in `keys`.
 
 mod accounts;
 mod append;
@@ -15,12 +15,14 @@ mod folder_edit;
 mod folders;
 mod graveyard;
 mod keys;
+pub(crate) mod ledger;
 mod long_change;
 mod mailbox;
 mod marks;
 mod meter;
 mod misses;
 mod news;
+mod owners;
 mod receipts;
 mod records;
 mod stop;
@@ -29,18 +31,24 @@ mod stored;
 mod tests;
 mod uploads;
 
-use candor_store::{ReadPages, WritePages};
+use candor_store::{PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request};
 use bulk::Plan;
 use mailbox::Mailbox;
 use marks::Mark;
+pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
 use stop::Result;
 pub(crate) use stop::Stop;
 
-pub(crate) fn query(pages: &mut dyn ReadPages, request: &Request, query: &Query) -> Result<Reply> {
+pub(crate) fn query(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+    query: &Query,
+    is_quarantined: bool,
+) -> Result<Reply> {
     let address = &request.account;
     let mut opened = None;
     let mut open = |pages: &mut dyn ReadPages| {
@@ -49,6 +57,7 @@ pub(crate) fn query(pages: &mut dyn ReadPages, request: &Request, query: &Query)
     let answer = match query {
         Query::Account => Answer::Account(directory::require(pages, address)?.account),
         Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
+        Query::Quarantined => Answer::Quarantined(is_quarantined),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
         Query::Usage => {
             let mailbox::Header {
@@ -94,12 +103,14 @@ pub(crate) fn query(pages: &mut dyn ReadPages, request: &Request, query: &Query)
 }
 
 /// Applies the change, or repeats its first answer. `None` means that a long change has only been
-/// begun: call again, and get `Unfinished`, or in the end its answer.
+/// begun: call again, and get `Unfinished`, or in the end its answer. A quarantined mailbox only
+/// repeats answers.
 pub(crate) fn change(
     pages: &mut dyn WritePages,
     call: &Call,
     change: &Change,
     unix_seconds: u64,
+    is_quarantined: bool,
 ) -> Result<Option<Reply>> {
     let answer = match receipts::find(pages, call.id)? {
         Some(Receipt::Answered(answer)) => answer,
@@ -107,6 +118,10 @@ pub(crate) fn change(
         Some(Receipt::Begun) => {
             Mailbox::open(pages, &call.request.account)?;
             return Err(Stop::broken("a long change has ended with no answer"));
+        }
+        // New accounts have nothing to do with the address that brought them here.
+        None if is_quarantined && !matches!(change, Change::CreateAccounts(_)) => {
+            return Err(Refusal::Unavailable.into());
         }
         None => {
             let Some(answer) = apply(pages, call, change, unix_seconds)? else {
@@ -138,8 +153,14 @@ pub(crate) fn resume(pages: &mut dyn WritePages, address: &Address) -> Result<Pr
     }
 }
 
-/// Frees some of the space of expunged mail, deleted accounts and forgotten uploads.
-pub(crate) fn tidy(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<Progress> {
+/// Frees some of the space of expunged mail, deleted accounts and forgotten uploads. It leaves
+/// alone the trees whose root `is_fenced`.
+pub(crate) fn tidy(
+    pages: &mut dyn WritePages,
+    unix_seconds: u64,
+    is_fenced: &dyn Fn(PageId) -> bool,
+) -> Result<Progress> {
+    let pages: &mut dyn WritePages = &mut ledger::Fenced { pages, is_fenced };
     let pages = &mut meter::Meter::new(pages);
     match uploads::reclaim(pages, unix_seconds)? {
         Progress::More => Ok(Progress::More),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Result, records};
 use crate::{Answer, CallId, Refusal};
 
-const TREE: Tree = Tree::fixed(1);
+pub(super) const TREE: Tree = Tree::fixed(1);
 const RUNS: u8 = 0;
 const RECEIPT: u8 = 1;
 /// An origin has one live run. The others are kept for calls that outlive their process.

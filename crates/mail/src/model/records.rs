@@ -88,7 +88,7 @@ fn spill_key(key: &[u8]) -> Vec<u8> {
     [&[SPILLED], key].concat()
 }
 
-fn decode<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Result<T> {
+pub(super) fn decode<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes)
         .map_err(|error| Stop::Broken(format!("record {key:02x?} is malformed: {error}")))
 }

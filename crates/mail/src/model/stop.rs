@@ -55,6 +55,14 @@ impl From<TreeError> for Stop {
     }
 }
 
+/// For a read that the work can do without.
+pub(super) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Stop::Interrupted(Interrupt::Damaged(_))) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 /// For a counter that the pages say is smaller than what they take from it.
 pub(super) fn reduce(count: u64, by: u64) -> Result<u64> {
     (count.checked_sub(by)).ok_or_else(|| Stop::broken("a count has fallen below zero"))

@@ -62,10 +62,10 @@ impl Lone {
         let now = self.unix_seconds;
         match &call.request.operation {
             Operation::Query(query) => {
-                self.read(|pages| model::query(pages, &call.request, query).map(Some))
+                self.read(|pages| model::query(pages, &call.request, query, false).map(Some))
             }
             Operation::Change(change) => {
-                self.write(|pages| model::change(pages, call, change, now))
+                self.write(|pages| model::change(pages, call, change, now, false))
             }
         }
     }
@@ -92,7 +92,7 @@ impl Lone {
     pub fn tidy(&mut self) {
         let now = self.unix_seconds;
         while self
-            .write(|pages| model::tidy(pages, now))
+            .write(|pages| model::tidy(pages, now, &|_| false))
             .expect("tidying")
             == Progress::More
         {}

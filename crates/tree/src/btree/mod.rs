@@ -15,6 +15,7 @@ mod node_mut;
 mod path;
 mod range;
 mod remove;
+mod survey;
 
 use candor_store::{PAYLOAD_BYTES, PageId, ReadPages, WritePages};
 
@@ -25,6 +26,7 @@ pub use node::Entry;
 use path::{Path, Target};
 pub use range::KeyRange;
 pub use remove::Deleted;
+pub use survey::Stretch;
 
 pub const MAX_KEY_BYTES: usize = 1200;
 pub const MAX_VALUE_BYTES: usize = PAYLOAD_BYTES / 4;

@@ -11,8 +11,8 @@ use candor_store::{PageId, ReadPages, WritePages};
 use crate::error::{Result, TreeError, malformed, unless_damaged};
 use bitmap::Bitmap;
 pub(crate) use summary::{DRAFTS_ROOT, FIXED_ROOTS};
-use summary::{FIRST_ALLOCATABLE, Group, SUMMARY_PAGE, Summary};
-pub use summary::{GROUP_PAGES, MAX_PAGES};
+use summary::{FIRST_ALLOCATABLE, Group, Summary};
+pub use summary::{GROUP_PAGES, MAX_PAGES, SUMMARY_PAGE};
 
 /// Once one page in this many is free, a broken-up body is better than a longer file.
 const FRAGMENT_SHARE: u32 = 16;
@@ -66,7 +66,11 @@ pub fn usage(pages: &mut (impl ReadPages + ?Sized)) -> Result<Usage> {
 
 /// Whether the page has a fixed purpose, and so is never allocated or freed.
 pub fn is_reserved(page: PageId) -> bool {
-    page.0 < FIRST_ALLOCATABLE || Group::of(page.0).0.bitmap_page() == page
+    page.0 < FIRST_ALLOCATABLE || is_bitmap(page)
+}
+
+pub fn is_bitmap(page: PageId) -> bool {
+    page != SUMMARY_PAGE && Group::of(page.0).0.bitmap_page() == page
 }
 
 pub fn is_allocated(pages: &mut (impl ReadPages + ?Sized), page: PageId) -> Result<bool> {

@@ -23,7 +23,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use super::bitmap;
 use crate::error::{Result, malformed};
 
-pub(super) const SUMMARY_PAGE: PageId = PageId(0);
+pub const SUMMARY_PAGE: PageId = PageId(0);
 pub(crate) const DRAFTS_ROOT: PageId = PageId(2);
 pub(crate) const FIXED_ROOTS: [PageId; 4] = [PageId(3), PageId(4), PageId(5), PageId(6)];
 pub(super) const FIRST_ALLOCATABLE: u32 = FIXED_ROOTS[FIXED_ROOTS.len() - 1].0 + 1;

@@ -81,6 +81,11 @@ impl Chunk {
 }
 
 impl Value<'_> {
+    /// The body pages that an entry names, if it is one of this value's chunks.
+    pub fn pages_of_chunk(self, entry: Entry) -> Vec<PageId> {
+        Chunk::decode(self.key, entry).map_or_else(Vec::new, |chunk| chunk.pages().collect())
+    }
+
     fn chunk_key(self, offset: u64) -> Vec<u8> {
         [self.key, &offset.to_be_bytes()].concat()
     }

@@ -113,6 +113,11 @@ impl Value<'_> {
         [prefix, &self.tree.root().0.to_be_bytes(), self.key].concat()
     }
 
+    /// Whether the value only waits to be freed.
+    pub fn is_discarded(self, pages: &mut (impl ReadPages + ?Sized)) -> Result<bool> {
+        Ok(self.stamp(pages)? == Some(Stamp::DOOMED))
+    }
+
     /// `None` if the value is not a draft.
     pub(super) fn stamp(self, pages: &mut (impl ReadPages + ?Sized)) -> Result<Option<Stamp>> {
         let Some(stored) = Tree::DRAFTS.get(pages, &self.entry_key(&[BY_OWNER]))? else {

@@ -1,15 +1,19 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
+mod upkeep;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use candor_replica::{Action, Input, Proof, Replica};
-use candor_store::{Epoch, Interrupt, JobId, Position};
+use candor_store::{Epoch, Interrupt, JobId, PageId, Position};
 use candor_tree::Progress;
 
 use crate::model::{self, Stop};
+use crate::quarantine::Quarantine;
 use crate::{Answer, Call, Change, Operation, Refusal, Reply};
+use upkeep::Upkeep;
 
 const MAX_CALLS: usize = 8192;
 /// Changes beyond this are told to try again.
@@ -18,7 +22,6 @@ const MAX_CHANGE_BYTES: usize = 256 << 20;
 const MAX_REPLY_BYTES: usize = 32 << 20;
 /// A call that gets no further for this long is told to try again.
 const PATIENCE: Duration = Duration::from_secs(10);
-const TIDY_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -47,6 +50,7 @@ struct Job {
     stage: Stage,
     proof: Option<Proof>,
     progressed: Duration,
+    awaited_repair: Option<PageId>,
     change_bytes: usize,
     reply_bytes: usize,
 }
@@ -71,15 +75,11 @@ pub struct Database {
     awaiting_memory: BTreeSet<JobId>,
     awaiting_commit: VecDeque<(Position, JobId)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
-    tidy: Tidy,
+    /// Changes wait until a new active knows which mailboxes are quarantined.
+    awaiting_quarantine: BTreeSet<JobId>,
+    quarantine: Quarantine,
+    upkeep: Upkeep,
     outputs: VecDeque<Output>,
-}
-
-#[derive(Default)]
-struct Tidy {
-    wanted: bool,
-    job: Option<JobId>,
-    started: Duration,
 }
 
 impl Database {
@@ -94,7 +94,9 @@ impl Database {
             awaiting_memory: BTreeSet::new(),
             awaiting_commit: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
-            tidy: Tidy::default(),
+            awaiting_quarantine: BTreeSet::new(),
+            quarantine: Quarantine::default(),
+            upkeep: Upkeep::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -104,7 +106,10 @@ impl Database {
     }
 
     pub fn wants_ticks(&self) -> bool {
-        self.replica.wants_ticks() || !self.jobs.is_empty() || self.tidy.wanted
+        self.replica.wants_ticks()
+            || !self.jobs.is_empty()
+            || self.upkeep.wants_tidying
+            || !self.quarantine.is_idle()
     }
 
     pub fn handle(&mut self, now: Clock, input: Input) {
@@ -139,6 +144,7 @@ impl Database {
             stage: Stage::Run,
             proof,
             progressed: now.monotonic,
+            awaited_repair: None,
             change_bytes: bytes,
             reply_bytes: 0,
         };
@@ -188,11 +194,16 @@ impl Database {
         self.ready.clear();
         self.awaiting_commit.clear();
         self.awaiting_proof.clear();
-        self.end_tidy();
-        self.tidy.wanted = serving.is_some();
+        self.restart_upkeep();
     }
 
     fn tick(&mut self, now: Duration) {
+        let hopeless = self.jobs.iter().filter_map(|(&id, job)| {
+            Some((id, job.awaited_repair.filter(|&page| self.is_lost(page))?))
+        });
+        for (id, page) in hopeless.collect::<Vec<_>>() {
+            self.turn_away(id, page);
+        }
         let stuck = self
             .jobs
             .iter()
@@ -205,18 +216,10 @@ impl Database {
                 .retain(|_, ids| ids.iter().any(|id| self.jobs.contains_key(id)));
         }
         if self.awaiting_commit.len() > 2 * MAX_CALLS {
-            let is_live = |id: &JobId| self.jobs.contains_key(id) || self.tidy.job == Some(*id);
+            let is_live = |id: &JobId| self.jobs.contains_key(id) || self.upkeep.has_job(*id);
             self.awaiting_commit.retain(|(_, id)| is_live(id));
         }
-        if self.tidy.wanted && self.tidy.job.is_none() && now >= self.tidy.started + TIDY_EVERY {
-            let id = self.replica.new_job();
-            self.tidy = Tidy {
-                wanted: false,
-                job: Some(id),
-                started: now,
-            };
-            self.ready.push_back(id);
-        }
+        self.tick_upkeep(now);
     }
 
     fn finish(&mut self, id: JobId, result: Result<Reply, Refusal>) {
@@ -224,6 +227,7 @@ impl Database {
             self.change_bytes -= job.change_bytes;
             self.reply_bytes -= job.reply_bytes;
             self.awaiting_memory.remove(&id);
+            self.awaiting_quarantine.remove(&id);
             self.replica.abandon(id);
             self.outputs.push_back(Output::Reply(job.ticket, result));
         }
@@ -252,14 +256,16 @@ impl Database {
     }
 
     fn run(&mut self, id: JobId, now: Clock) {
-        if self.tidy.job == Some(id) {
-            return self.run_tidy(id, now);
+        if self.upkeep.has_job(id) {
+            return self.run_upkeep(id, now);
         }
         let end = self.log_end();
         let Some(job) = self.jobs.get_mut(&id) else {
             return;
         };
+        job.awaited_repair = None;
         let (call, replica) = (&job.call, &mut self.replica);
+        let is_quarantined = self.quarantine.holds(&call.request.account);
         let mut wrote = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => return self.answer(id),
@@ -270,16 +276,23 @@ impl Database {
             }
             (Stage::Run, Operation::Query(query)) => {
                 wrote = false;
-                let reply = replica.read(id, |pages| model::query(pages, &call.request, query));
+                let reply = replica.read(id, |pages| {
+                    model::query(pages, &call.request, query, is_quarantined)
+                });
                 reply.map(|reply| Stage::Answered(Ok(reply).into()))
+            }
+            _ if !self.quarantine.is_loaded() => {
+                self.awaiting_quarantine.insert(id);
+                return;
             }
             (Stage::Run, Operation::Change(change)) => replica
                 .write(id, |pages| {
-                    model::change(pages, call, change, now.unix_seconds)
+                    model::change(pages, call, change, now.unix_seconds, is_quarantined)
                 })
                 .map(|reply| {
                     reply.map_or(Stage::Resume, |reply| Stage::Answered(Ok(reply).into()))
                 }),
+            (Stage::Resume, _) if is_quarantined => Err(Refusal::Unavailable.into()),
             (Stage::Resume, _) => replica
                 .write(id, |pages| model::resume(pages, &call.request.account))
                 .map(|progress| match progress {
@@ -294,7 +307,14 @@ impl Database {
         let must_record = wrote && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
         job.stage = match next {
             Ok(stage) => stage,
-            Err(Stop::Interrupted(Interrupt::Wait | Interrupt::Damaged(_))) => return,
+            Err(Stop::Interrupted(Interrupt::Wait)) => return,
+            Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
+                job.awaited_repair = Some(page);
+                if self.is_lost(page) {
+                    self.turn_away(id, page);
+                }
+                return;
+            }
             Err(Stop::Unfinished) => Stage::Resume,
             Err(Stop::Refused(refusal)) if must_record && !refusal.is_temporary() => {
                 job.call.id.is_retry = false;
@@ -312,7 +332,7 @@ impl Database {
         };
         job.progressed = now.monotonic;
         let new_end = self.replica.store().end().position;
-        self.tidy.wanted |= new_end > end;
+        self.upkeep.wants_tidying |= new_end > end;
         if let Stage::Answered(result) = &job.stage {
             job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
             self.reply_bytes += job.reply_bytes;
@@ -337,28 +357,6 @@ impl Database {
         }
         if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
             self.finish(id, *result);
-        }
-    }
-
-    fn run_tidy(&mut self, id: JobId, now: Clock) {
-        match self
-            .replica
-            .write(id, |pages| model::tidy(pages, now.unix_seconds))
-        {
-            Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
-            Err(Stop::Interrupted(Interrupt::Wait | Interrupt::Damaged(_))) => {}
-            Ok(Progress::Done) | Err(Stop::Interrupted(Interrupt::Unavailable)) => self.end_tidy(),
-            Err(stop) => {
-                self.outputs
-                    .push_back(Output::Broken(format!("freeing space: {stop}")));
-                self.end_tidy();
-            }
-        }
-    }
-
-    fn end_tidy(&mut self) {
-        if let Some(id) = self.tidy.job.take() {
-            self.replica.abandon(id);
         }
     }
 }

@@ -1,0 +1,156 @@
+//! The active's own two jobs: freeing space, and quarantine.
+
+use std::time::Duration;
+
+use candor_store::{Interrupt, JobId, PageId};
+use candor_tree::Progress;
+
+use super::{Clock, Database, Output};
+use crate::model::{self, Stop};
+use crate::quarantine::{Outcome, Quarantine};
+use crate::{QuarantineReport, Refusal};
+
+const TIDY_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    pub wants_tidying: bool,
+    tidied: Duration,
+    tidy: Option<OwnJob>,
+    quarantine: Option<OwnJob>,
+}
+
+#[derive(Clone, Copy)]
+struct OwnJob {
+    id: JobId,
+    awaited_repair: Option<PageId>,
+}
+
+impl Upkeep {
+    pub fn has_job(&self, id: JobId) -> bool {
+        self.jobs().any(|job| job.id == id)
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = OwnJob> + use<> {
+        self.tidy.into_iter().chain(self.quarantine)
+    }
+}
+
+impl Database {
+    /// Empty unless this copy is the serving active.
+    pub fn quarantine(&self) -> QuarantineReport {
+        self.quarantine.report(self.replica.store())
+    }
+
+    pub(super) fn restart_upkeep(&mut self) {
+        for job in std::mem::take(&mut self.upkeep).jobs() {
+            self.replica.abandon(job.id);
+        }
+        self.awaiting_quarantine.clear();
+        self.quarantine = Quarantine::default();
+        if self.epoch.is_some() {
+            self.upkeep.wants_tidying = true;
+            self.quarantine = Quarantine::of_new_active();
+            self.wake_quarantine();
+        }
+    }
+
+    pub(super) fn tick_upkeep(&mut self, now: Duration) {
+        if self.epoch.is_none() {
+            return;
+        }
+        self.quarantine.tick(&self.replica, now);
+        self.wake_quarantine();
+        for job in self.upkeep.jobs() {
+            if job.awaited_repair.is_some_and(|page| self.is_lost(page)) {
+                self.ready.push_back(job.id);
+            }
+        }
+        let upkeep = &self.upkeep;
+        let is_due = upkeep.wants_tidying && now >= upkeep.tidied + TIDY_EVERY;
+        if is_due && upkeep.tidy.is_none() && self.quarantine.is_loaded() {
+            (self.upkeep.wants_tidying, self.upkeep.tidied) = (false, now);
+            self.upkeep.tidy = Some(self.start_own_job());
+        }
+    }
+
+    pub(super) fn is_lost(&self, page: PageId) -> bool {
+        self.quarantine.is_lost(&self.replica, page)
+    }
+
+    /// Ends a call that needs a lost page.
+    pub(super) fn turn_away(&mut self, id: JobId, page: PageId) {
+        if let Some(job) = self.jobs.get(&id) {
+            self.quarantine.blame(&job.call.request.account, page);
+            self.wake_quarantine();
+            self.finish(id, Err(Refusal::Unavailable));
+        }
+    }
+
+    fn wake_quarantine(&mut self) {
+        if self.upkeep.quarantine.is_none() && !self.quarantine.is_idle() {
+            self.upkeep.quarantine = Some(self.start_own_job());
+        }
+    }
+
+    fn start_own_job(&mut self) -> OwnJob {
+        let id = self.replica.new_job();
+        self.ready.push_back(id);
+        let awaited_repair = None;
+        OwnJob { id, awaited_repair }
+    }
+
+    pub(super) fn run_upkeep(&mut self, id: JobId, now: Clock) {
+        let next = |awaited_repair| OwnJob { id, awaited_repair };
+        let job = if self.upkeep.tidy.is_some_and(|job| job.id == id) {
+            self.upkeep.tidy = self.run_tidy(id, now).map(next);
+            self.upkeep.tidy
+        } else {
+            self.upkeep.quarantine = self.run_quarantine(id, now).map(next);
+            self.upkeep.quarantine
+        };
+        if job.is_none() {
+            self.replica.abandon(id);
+        }
+    }
+
+    /// `None` if the job has ended. Otherwise, the page whose repair it awaits, if any.
+    fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<Option<PageId>> {
+        let is_held = |root| self.quarantine.holds_tree(root);
+        let tidied =
+            (self.replica).write(id, |pages| model::tidy(pages, now.unix_seconds, &is_held));
+        match tidied {
+            Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
+            Err(Stop::Interrupted(Interrupt::Wait)) => {}
+            Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
+                return (!self.is_lost(page) && !is_held(page)).then_some(Some(page));
+            }
+            Ok(Progress::Done) | Err(Stop::Interrupted(Interrupt::Unavailable)) => return None,
+            Err(stop) => {
+                let problem = format!("freeing space: {stop}");
+                self.outputs.push_back(Output::Broken(problem));
+                return None;
+            }
+        }
+        Some(None)
+    }
+
+    /// Answers as [`Self::run_tidy`] does.
+    fn run_quarantine(&mut self, id: JobId, now: Clock) -> Option<Option<PageId>> {
+        let end = self.log_end();
+        let outcome = self.quarantine.work(&mut self.replica, id, now.monotonic);
+        self.upkeep.wants_tidying |= self.log_end() > end;
+        if self.quarantine.is_loaded() {
+            self.ready
+                .extend(std::mem::take(&mut self.awaiting_quarantine));
+        }
+        match outcome {
+            Outcome::Progressed => {}
+            Outcome::Broken(problem) => self.outputs.push_back(Output::Broken(problem)),
+            Outcome::Waiting(page) => return Some(page),
+            Outcome::Resting => return None,
+        }
+        self.ready.push_back(id);
+        Some(None)
+    }
+}

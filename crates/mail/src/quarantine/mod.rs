@@ -1,0 +1,164 @@
+//! Sets aside the mailboxes that need a page which no source can supply (I8).
+//!
+//! A page is *lost* from when repair calls it unrepairable until this copy can read it again. The
+//! serving active finds each lost page's owner, and keeps both in the database's ledger. A mailbox
+//! that owns one is read-only. Repair goes on trying all the while, so quarantine ends by itself.
+
+mod register;
+mod report;
+mod tasks;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use candor_replica::Replica;
+use candor_store::{PageId, Store};
+
+use crate::Address;
+use crate::model::{self, Walk};
+use register::Register;
+pub use report::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
+pub(crate) use tasks::Outcome;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// A review looks at every lost page, so with very many it is done less often.
+const REVIEW_REST_A_PAGE: Duration = Duration::from_micros(10);
+/// Any more are left to the walk of the whole database.
+const MAX_SUSPECTS: usize = 1024;
+
+/// What one active knows in one epoch.
+#[derive(Default)]
+pub(crate) struct Quarantine {
+    register: Register,
+    /// Where to go on in the ledger. Nothing may be changed until all of it is read.
+    loading: Option<Vec<u8>>,
+    /// The pages about which the ledger is out of date.
+    unsaved: BTreeSet<PageId>,
+    /// The pages that may have become sound or free.
+    to_recheck: Vec<PageId>,
+    /// Mailboxes that probably own a lost page. They are searched first, and are read-only meanwhile.
+    suspects: BTreeMap<Address, Walk>,
+    search: Option<Search>,
+    next_review: Duration,
+    /// When to look again for the owners that were hidden.
+    next_search: Duration,
+    /// In leaves, since the last tick.
+    work: usize,
+}
+
+/// One walk of the whole database.
+struct Search {
+    walk: Walk,
+    /// The pages that were lost when it began. It may have passed the owner of a later one.
+    sought: Vec<PageId>,
+    /// It could not look under a node that will probably be repaired.
+    is_worth_repeating: bool,
+}
+
+impl Quarantine {
+    pub fn of_new_active() -> Self {
+        Self {
+            loading: Some(Vec::new()),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.loading.is_none()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_loaded()
+            && self.register.len() == 0
+            && self.unsaved.is_empty()
+            && self.suspects.is_empty()
+    }
+
+    pub fn holds(&self, address: &Address) -> bool {
+        self.register.has_mailbox(address) || self.suspects.contains_key(address)
+    }
+
+    pub fn holds_tree(&self, root: PageId) -> bool {
+        self.register.has_root(root)
+    }
+
+    /// Whether it is no use waiting for a damaged page.
+    pub fn is_lost(&self, replica: &Replica, page: PageId) -> bool {
+        (self.register.contains(page) || replica.unrepairable().0.contains(&page))
+            && replica.store().damage(page).is_some()
+    }
+
+    /// A request of this account needed the lost page. It may yet be a page that all share.
+    pub fn blame(&mut self, address: &Address, page: PageId) {
+        self.admit(page);
+        if self.register.is_sought(page) {
+            self.suspect(address.clone());
+        }
+    }
+
+    fn suspect(&mut self, address: Address) {
+        if self.suspects.len() < MAX_SUSPECTS {
+            let entry = self.suspects.entry(address);
+            entry.or_insert_with_key(|address| Walk::of_account(address.clone()));
+        }
+    }
+
+    pub fn tick(&mut self, replica: &Replica, now: Duration) {
+        self.work = 0;
+        let unrepairable = replica.unrepairable().0;
+        if now < self.next_review || !self.is_loaded() || !self.to_recheck.is_empty() {
+            return;
+        }
+        let store = replica.store();
+        for &page in unrepairable {
+            if store.damage(page).is_some() {
+                self.admit(page);
+            }
+        }
+        // A new active has found no damage yet, so it reads every page that the ledger lists.
+        let may_have_changed = self.register.iter().filter(|&(page, owner)| {
+            !matches!(owner, Some(Owner::Mailbox { .. })) || store.damage(page).is_none()
+        });
+        self.to_recheck = may_have_changed.map(|(page, _)| page).collect();
+        self.next_review = now + REVIEW_EVERY + REVIEW_REST_A_PAGE * self.register.len() as u32;
+    }
+
+    fn admit(&mut self, page: PageId) {
+        if !self.register.contains(page) {
+            match model::fixed_owner(page) {
+                Some(owner) => self.assign(page, owner),
+                None => drop(self.register.unowned.insert(page)),
+            }
+        }
+    }
+
+    fn assign(&mut self, page: PageId, owner: Owner) {
+        self.register.assign(page, owner);
+        self.unsaved.insert(page);
+    }
+
+    fn lift(&mut self, page: PageId) {
+        if page == model::ledger::TREE.root() {
+            (self.unsaved).extend(self.register.iter().map(|(page, _)| page));
+        }
+        let Some(owner) = self.register.remove(page) else {
+            return;
+        };
+        self.unsaved.insert(page);
+        // The page may have been hiding others.
+        self.next_search = Duration::ZERO;
+        if let Some(search) = &mut self.search {
+            search.is_worth_repeating = true;
+        }
+        if let Owner::Mailbox { address, .. } = owner
+            && !self.register.has_mailbox(&address)
+            && self.register.seeks_any()
+        {
+            self.suspect(address);
+        }
+    }
+
+    pub fn report(&self, store: &Store) -> QuarantineReport {
+        self.register.report(store)
+    }
+}
