@@ -6,7 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use candor_cluster::{Coordinator, Layout, LinkSettings, Links, Secret};
 use candor_disk::{DatabaseId, Disk};
-use candor_mail::{Address, Answer, Clock, Operation, Query, Refusal, Reply, Request};
+use candor_mail::{
+    Address, Answer, Clock, Operation, QuarantineReport, Query, Refusal, Reply, Request,
+};
 use candor_replica::{
     Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId, Pacer, RepairSettings,
 };
@@ -43,6 +45,8 @@ pub struct HostSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub copies: BTreeMap<DatabaseId, CopyReport>,
+    /// Of the databases that are active here, and have lost pages.
+    pub quarantines: BTreeMap<DatabaseId, QuarantineReport>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -245,7 +249,12 @@ impl Host {
 
     pub(crate) fn own_report(&self) -> NodeReport {
         let copies = self.0.copies.iter().map(|(&id, copy)| (id, copy.report()));
+        let quarantines = self.0.copies.iter().filter_map(|(&id, copy)| {
+            let report = copy.inspect(candor_mail::Database::quarantine).ok()?;
+            (report.page_count > 0).then_some((id, report))
+        });
         NodeReport {
+            quarantines: quarantines.collect(),
             copies: copies.collect(),
         }
     }

@@ -28,7 +28,7 @@ mod records;
 mod stop;
 mod stored;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod uploads;
 
 use candor_store::{PageId, ReadPages, WritePages};

@@ -63,7 +63,7 @@ pub enum Owner {
 /// What the page holds, and what its loss means for mail.
 impl fmt::Display for Owner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
+        let meaning = match self {
             Self::Mailbox { address, .. } => {
                 return write!(
                     f,
@@ -108,6 +108,7 @@ impl fmt::Display for Owner {
             Self::Hidden => {
                 "Only another damaged page can say whose it is. It affects no more than that one."
             }
-        })
+        };
+        f.write_str(meaning)
     }
 }

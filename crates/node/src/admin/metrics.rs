@@ -130,6 +130,7 @@ pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     );
     if let Some(report) = admin.host().report(admin.host().me()).await {
         add_copies(&mut registry, &report);
+        add_quarantine(&mut registry, &report);
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
@@ -170,6 +171,25 @@ fn add_links(registry: &mut Registry, admin: &Admin) {
         "Whether the coordinator answers",
         coordinator,
     );
+}
+
+fn add_quarantine(registry: &mut Registry, report: &NodeReport) {
+    let mailboxes = gauges(
+        registry,
+        "quarantined_mailboxes",
+        "Mailboxes that need a lost page",
+    );
+    let pages = gauges(
+        registry,
+        "pages_lost",
+        "Pages that the active can get from no source",
+    );
+    for database in report.copies.keys() {
+        let labels = vec![("database", database.to_string())];
+        let quarantine = report.quarantines.get(database);
+        mailboxes(&labels, quarantine.map_or(0, |it| it.mailbox_count) as f64);
+        pages(&labels, quarantine.map_or(0, |it| it.page_count) as f64);
+    }
 }
 
 fn add_copies(registry: &mut Registry, report: &NodeReport) {

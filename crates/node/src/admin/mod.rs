@@ -5,6 +5,7 @@ mod error;
 pub mod faults;
 pub mod incidents;
 mod metrics;
+pub mod quarantine;
 mod repair;
 pub mod status;
 pub mod switchover;
@@ -60,6 +61,7 @@ impl Admin {
             .route("/v1/databases/{id}/switchover", post(switchover::run))
             .route("/v1/faults", get(faults::show).post(faults::act))
             .route("/v1/incidents", get(incidents::list))
+            .route("/v1/quarantine", get(quarantine::show))
             .route("/v1/repair", get(repair::show).put(repair::change))
             .route("/v1/users", get(users::list).post(users::add))
             .route(

@@ -5,6 +5,7 @@ mod disks;
 mod fault;
 mod incidents;
 mod init;
+mod quarantine;
 pub mod status;
 mod user;
 pub mod verify;

@@ -12,7 +12,11 @@ pub async fn run(client: &Client, json: bool) -> anyhow::Result<()> {
     let answer: serde_json::Value = client.read(&["status"], &()).await?;
     match json {
         true => say(format_args!("{answer:#}")),
-        false => say(render(&serde_json::from_value(answer)?)),
+        false => {
+            let status = serde_json::from_value(answer)?;
+            say(render(&status));
+            super::quarantine::tell(client, &status).await?;
+        }
     }
     Ok(())
 }

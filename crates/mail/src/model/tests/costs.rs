@@ -23,9 +23,9 @@ fn cost(lone: &mut Lone, operation: Operation, watch: Option<Watch>) -> Cost {
         let meter = &mut Meter::new(pages);
         match &call.request.operation {
             Operation::Query(query) => {
-                model::query(meter as &mut dyn ReadPages, &call.request, query)?
+                model::query(meter as &mut dyn ReadPages, &call.request, query, false)?
             }
-            Operation::Change(change) => model::change(meter, &call, change, 0)?.unwrap(),
+            Operation::Change(change) => model::change(meter, &call, change, 0, false)?.unwrap(),
         };
         Ok(meter.touched_and_written())
     });

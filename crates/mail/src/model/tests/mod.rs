@@ -4,6 +4,7 @@ mod costs;
 mod exactly_once;
 mod long_changes;
 mod messages;
+mod owners;
 mod plain;
 mod space;
-mod support;
+pub(crate) mod support;

@@ -64,7 +64,7 @@ fn tidying_with_nothing_to_do_reads_two_pages() {
     let now = lone.unix_seconds;
     let counts = lone.write(|pages| {
         let meter = &mut Meter::new(pages);
-        model::tidy(meter, now).map(|_| meter.touched_and_written())
+        model::tidy(meter, now, &|_| false).map(|_| meter.touched_and_written())
     });
     assert_eq!(counts.unwrap(), (2, 0));
 }

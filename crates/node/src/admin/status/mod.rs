@@ -41,7 +41,7 @@ pub struct DatabaseStatus {
     pub reason: Option<String>,
     /// In order of preference for being active.
     pub copies: Vec<CopySummary>,
-    /// A request that needs a bad page waits or is told to try again. No mailbox is set aside.
+    /// As the active counts them. `GET /v1/quarantine` names them.
     pub quarantined_mailboxes: u64,
 }
 

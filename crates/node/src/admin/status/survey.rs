@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_host::{CopyReport, Host, NodeReport};
+use candor_mail::QuarantineReport;
 use candor_replica::{CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName};
 use candor_store::Epoch;
 use futures_util::future::join_all;
@@ -57,6 +58,11 @@ impl Survey {
             .find(|(_, copy)| copy.role == RoleName::Active && copy.epoch == epoch)
     }
 
+    pub fn quarantine(&self, database: DatabaseId) -> Option<&QuarantineReport> {
+        let (leader, _) = self.leader(database)?;
+        self.0.get(&leader)?.quarantines.get(&database)
+    }
+
     pub fn describe(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {
         let recorded = host.assignment(database).map(|record| record.epoch);
         let nodes = host.layout().copies(database);
@@ -104,7 +110,7 @@ impl Survey {
             waiting_for,
             reason,
             copies: nodes.iter().map(summarize).collect(),
-            quarantined_mailboxes: 0,
+            quarantined_mailboxes: self.quarantine(id).map_or(0, |it| it.mailbox_count),
         }
     }
 }

@@ -57,7 +57,14 @@ fn waiting(mut copy: CopyStatus, reason: WaitReason, nodes: &[u32]) -> CopyStatu
 fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
     let reports = NODES.into_iter().zip(reports).filter_map(|(node, report)| {
         let copies = [(DatabaseId(0), report?)].into();
-        Some((node, NodeReport { copies }))
+        let quarantines = Default::default();
+        Some((
+            node,
+            NodeReport {
+                copies,
+                quarantines,
+            },
+        ))
     });
     Survey(reports.collect()).conclude(DatabaseId(0), &NODES, Epoch(77))
 }

@@ -1,7 +1,7 @@
 mod excerpt;
 mod structure;
 
-use candor_mail::{Change, FlagEdit, Flags, Message, Refusal, UidSet};
+use candor_mail::{Answer, Change, FlagEdit, Flags, Message, Query, Refusal, UidSet};
 use candor_mime::Structure;
 
 use crate::MailService;
@@ -89,7 +89,14 @@ async fn mark_seen(
             },
             unchanged_since: None,
         };
-        selection.change(change).await?;
+        let stored = selection.change(change).await;
+        // A read-only mailbox still gives out its intact mail, which then stays unseen.
+        if let Err(Failure::Refused(Refusal::Unavailable)) = stored
+            && selection.query(Query::Quarantined).await? == Answer::Quarantined(true)
+        {
+            return Ok(UidSet::new());
+        }
+        stored?;
     }
     Ok(uids)
 }

@@ -1,0 +1,282 @@
+//! Three copies on disks in memory, with a perfect network and a clock that only tests move.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_disk::{Buffer, DatabaseId, Disk, FileKind, MemoryDisk};
+use candor_replica::{Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest};
+use candor_replica::{Input, NodeId, Pacer, RepairSettings, Replica, TICK};
+use candor_store::{Config, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Position, Store};
+
+use crate::model::tests::support::address;
+use crate::*;
+
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Trio {
+    pub now: Duration,
+    pub scrubs: bool,
+    config: Config,
+    disks: [MemoryDisk; 3],
+    copies: BTreeMap<NodeId, Database>,
+    assignment: Assignment,
+    inputs: VecDeque<(NodeId, Input)>,
+    replies: BTreeMap<Ticket, Result<Reply, Refusal>>,
+    numbers: u64,
+    /// It is submitted the moment that a copy starts to serve.
+    ambush: Option<Call>,
+}
+
+impl Trio {
+    pub fn new() -> Self {
+        let mut trio = Self {
+            now: Duration::ZERO,
+            scrubs: false,
+            config: Config {
+                log_bytes: 32 << 20,
+                ..Config::new(DatabaseId(0), Identity([1; 16]))
+            },
+            disks: Default::default(),
+            copies: BTreeMap::new(),
+            assignment: Assignment::new(NODES.into()),
+            inputs: VecDeque::new(),
+            replies: BTreeMap::new(),
+            numbers: 0,
+            ambush: None,
+        };
+        trio.start_all(OpenMode::Create);
+        trio
+    }
+
+    fn start_all(&mut self, mode: OpenMode) {
+        for node in NODES {
+            let opening = Store::open(self.config, PageCache::new(8 << 20), mode);
+            let store = opening.finish(&self.disks[node.0 as usize]).unwrap();
+            // As if the log had long been recycled.
+            let pacer = Pacer::default();
+            pacer.set(RepairSettings {
+                log_rebuilds: false,
+                scrub_every: Duration::from_secs(1),
+                ..RepairSettings::default()
+            });
+            self.numbers += 1;
+            let replica = Replica::new(node, store, pacer, self.numbers);
+            self.copies.insert(node, Database::new(replica));
+            let peers = NODES.into_iter().filter(|&peer| peer != node);
+            self.inputs
+                .extend(peers.map(|peer| (node, Input::PeerUp(peer))));
+        }
+        self.run_until(|trio| {
+            trio.copies
+                .values()
+                .all(|it| it.replica().status().caught_up)
+        });
+    }
+
+    /// Leaves every page on the disks, and none in memory.
+    pub fn restart(&mut self) {
+        self.stop_all();
+        self.start_all(OpenMode::Existing);
+    }
+
+    fn stop_all(&mut self) {
+        let through = self.active().replica().store().end().position;
+        for node in NODES {
+            let chore = Chore {
+                through,
+                verify: false,
+            };
+            self.inputs
+                .push_back((node, Input::Chore(ChoreId(0), chore)));
+        }
+        self.run_for(Duration::from_secs(1));
+        self.copies.clear();
+    }
+
+    pub fn read_page(&self, page: PageId) -> Arc<Buffer> {
+        let (file, mut image) = (
+            self.config.file(FileKind::Pages),
+            [Buffer::zeroed(PAGE_BYTES)],
+        );
+        self.disks[0].read(file, offset(page), &mut image).unwrap();
+        let [image] = image;
+        image.into()
+    }
+
+    pub fn write_page(&self, node: NodeId, page: PageId, image: &Arc<Buffer>) {
+        let (file, disk) = (
+            self.config.file(FileKind::Pages),
+            &self.disks[node.0 as usize],
+        );
+        disk.write(file, offset(page), std::slice::from_ref(image))
+            .unwrap();
+    }
+
+    /// Garbles the pages on every disk, and returns what they held.
+    pub fn lose(&mut self, pages: &[PageId]) -> Vec<Arc<Buffer>> {
+        self.restart_with(pages, &Buffer::padded(&[0x5a; PAGE_BYTES]).into())
+    }
+
+    /// Puts the image in place of the pages on every disk, and returns what they held.
+    pub fn restart_with(&mut self, pages: &[PageId], image: &Arc<Buffer>) -> Vec<Arc<Buffer>> {
+        self.stop_all();
+        let images = pages.iter().map(|&page| self.read_page(page)).collect();
+        for node in NODES {
+            (pages.iter()).for_each(|&page| self.write_page(node, page, image));
+        }
+        self.start_all(OpenMode::Existing);
+        images
+    }
+
+    pub fn kill(&mut self, node: NodeId) {
+        self.copies.remove(&node);
+        self.inputs
+            .extend(NODES.map(|peer| (peer, Input::PeerDown(node))));
+    }
+
+    fn serving(&self) -> Option<NodeId> {
+        let mut copies = self.copies.iter();
+        copies.find_map(|(&node, copy)| copy.replica().serving().map(|_| node))
+    }
+
+    pub fn active_node(&self) -> NodeId {
+        self.serving().expect("no copy serves")
+    }
+
+    pub fn active(&self) -> &Database {
+        &self.copies[&self.active_node()]
+    }
+
+    pub fn pending_pages(&self) -> u64 {
+        (self.copies.values())
+            .map(|copy| copy.replica().store().pending().len())
+            .sum()
+    }
+
+    pub fn new_call(&mut self, who: &str, operation: Operation) -> Call {
+        self.numbers += 1;
+        let id = CallId {
+            origin: NodeId(0),
+            run: 0,
+            number: self.numbers,
+            settled_below: 0,
+            is_retry: false,
+        };
+        let (account, watch) = (address(who), None);
+        let request = Request {
+            account,
+            operation,
+            watch,
+        };
+        Call { id, request }
+    }
+
+    /// The call reaches the active, or the next one, before that has done anything else.
+    pub fn call(&mut self, call: Call) -> Result<Answer, Refusal> {
+        let ticket = Ticket(call.id.number);
+        self.ambush = Some(call);
+        self.settle();
+        self.run_until(|trio| trio.replies.contains_key(&ticket));
+        self.replies
+            .remove(&ticket)
+            .unwrap()
+            .map(|reply| reply.answer)
+    }
+
+    pub fn ask(&mut self, who: &str, query: Query) -> Result<Answer, Refusal> {
+        let call = self.new_call(who, Operation::Query(query));
+        self.call(call)
+    }
+
+    pub fn change(&mut self, who: &str, change: Change) -> Result<Answer, Refusal> {
+        let call = self.new_call(who, Operation::Change(change));
+        self.call(call)
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.tick();
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let end = self.now + PATIENCE;
+        while !is_done(self) {
+            assert!(self.now < end, "it never happened");
+            self.tick();
+        }
+    }
+
+    fn tick(&mut self) {
+        self.now += TICK;
+        for (&node, copy) in &self.copies {
+            self.inputs
+                .extend(copy.wants_ticks().then_some((node, Input::Tick)));
+            self.inputs
+                .extend(self.scrubs.then_some((node, Input::Patrol)));
+        }
+        self.settle();
+    }
+
+    fn settle(&mut self) {
+        let clock = Clock {
+            monotonic: self.now,
+            unix_seconds: 1_700_000_000 + self.now.as_secs(),
+        };
+        loop {
+            for node in NODES {
+                while let Some(copy) = self.copies.get_mut(&node) {
+                    if let Some(call) = self.ambush.take_if(|_| copy.replica().serving().is_some())
+                    {
+                        copy.submit(clock, Ticket(call.id.number), call);
+                    }
+                    match copy.poll(clock) {
+                        Some(output) => self.carry_out(node, output),
+                        None => break,
+                    }
+                }
+            }
+            let Some((node, input)) = self.inputs.pop_front() else {
+                return;
+            };
+            if let Some(copy) = self.copies.get_mut(&node) {
+                copy.handle(clock, input);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, node: NodeId, output: Output) {
+        let input = match output {
+            Output::Reply(ticket, result) => return drop(self.replies.insert(ticket, result)),
+            Output::Broken(problem) => panic!("{problem}"),
+            Output::Action(Action::Failed(error)) => panic!("{error}"),
+            Output::Action(Action::Io(id, request)) => (
+                node,
+                Input::Io(id, request.run(&self.disks[node.0 as usize])),
+            ),
+            Output::Action(Action::Send(to, message)) => (to, Input::Message(node, message)),
+            Output::Action(Action::Coordinator(request)) => {
+                if let CoordinatorRequest::Swap { expected, new } = request
+                    && expected == self.assignment
+                {
+                    self.assignment = new;
+                }
+                let reply = CoordinatorReply {
+                    assignment: self.assignment.clone(),
+                    noted_commit: Position(0),
+                };
+                (node, Input::Coordinator(Some(reply)))
+            }
+            Output::Action(_) => return,
+        };
+        self.inputs.push_back(input);
+    }
+}
+
+fn offset(page: PageId) -> u64 {
+    u64::from(page.0) * PAGE_BYTES as u64
+}
