@@ -4,6 +4,7 @@ mod admin;
 mod cli;
 mod config;
 mod dev;
+mod drill;
 mod files;
 mod login;
 mod process;

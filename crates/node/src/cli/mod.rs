@@ -23,7 +23,7 @@ use crate::admin::incidents::DEFAULT_LIMIT;
 use crate::admin::status::DatabaseStatus;
 use crate::admin::switchover::Switchover;
 use crate::process::say;
-use crate::{dev, server};
+use crate::{dev, drill, server};
 use client::Target;
 
 /// A replicated mail store that stays correct when disks lie
@@ -31,7 +31,7 @@ use client::Target;
 #[command(
     name = "candor",
     version,
-    after_help = "Start with `candor dev`.\n\n\
+    after_help = "Start with `candor drill` or `candor dev`.\n\n\
                   Exit codes: 0 done, 1 failed, 2 bad usage, 3 `verify` found damage that remains.\n\
                   CANDOR_LOG sets what a node logs, for example to `debug`."
 )]
@@ -44,6 +44,8 @@ pub struct Arguments {
 enum Command {
     /// Run a whole cluster on this machine, to try it or to test against it
     Dev(dev::Options),
+    /// Watch disks lie and mail survive, in a throwaway cluster. Takes about a minute
+    Drill(drill::Options),
     /// Write the configuration files for a new cluster, one for each host
     Init(init::Options),
     /// Run one node
@@ -109,7 +111,7 @@ enum Command {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let mut builder = match self.command {
-            Command::Node { .. } => tokio::runtime::Builder::new_multi_thread(),
+            Command::Node { .. } | Command::Drill(_) => tokio::runtime::Builder::new_multi_thread(),
             _ => tokio::runtime::Builder::new_current_thread(),
         };
         let runtime = builder.enable_all().build()?;
@@ -124,6 +126,7 @@ impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Dev(options) => dev::run(options).await,
+            Self::Drill(options) => drill::run(options).await,
             Self::Init(options) => init::run(options),
             Self::Node { config } => server::run(&config).await,
             Self::Status { json, target } => status::run(&target.client()?, json).await,

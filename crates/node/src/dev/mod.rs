@@ -36,43 +36,67 @@ const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 pub struct Options {
     /// Where the cluster lives. Run again on the same folder, it resumes with the same mail
     #[arg(long, default_value = DEFAULT_DIR)]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// Fixed by the first run [default: 3]
     #[arg(long)]
-    nodes: Option<u16>,
+    pub nodes: Option<u16>,
     /// Fixed by the first run [default: 6]
     #[arg(long)]
-    databases: Option<u32>,
+    pub databases: Option<u32>,
     /// Each node takes four ports from here up (IMAP, LMTP, admin, peer), then the coordinator one
     #[arg(long, value_name = "PORT", default_value_t = 11000)]
-    base_port: u16,
+    pub base_port: u16,
     /// Make sure that user0@example.test up to user<N-1>@example.test exist [default: alice, bob
     /// and carol instead]
     #[arg(long, value_name = "N")]
-    users: Option<u32>,
+    pub users: Option<u32>,
     /// The password of those users
     #[arg(long, value_name = "PW", default_value = "candor")]
-    password: String,
+    pub password: String,
     /// Each node's whole page cache
     #[arg(long, value_name = "M", default_value_t = 256)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_CACHE_MIB))]
-    cache_mib: u64,
+    pub cache_mib: u64,
     /// Use etcd in place of the built-in coordinator
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = check_etcd_url)]
-    etcd: Vec<String>,
+    pub etcd: Vec<String>,
     /// Put the fault injector between each node and its disk. It starts out honest
     #[arg(long)]
-    faulty_disks: bool,
+    pub faulty_disks: bool,
+}
+
+pub enum Ending {
+    Finished,
+    Interrupted,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
+    let stay = async |nodes: &mut Nodes, plan: &Plan, manifest: &Manifest| {
+        announce(plan, manifest, &options);
+        loop {
+            let exit = nodes.next_exit().await;
+            complain(format_args!(
+                "{exit}. Its `command` in cluster.json starts it again."
+            ));
+        }
+    };
+    run_during(&options, StopSignals::catch()?, stay)
+        .await
+        .map(drop)
+}
+
+/// Starts the work once the cluster is ready, and stops the nodes however it ends.
+pub async fn run_during(
+    options: &Options,
+    mut signals: StopSignals,
+    work: impl AsyncFnOnce(&mut Nodes, &Plan, &Manifest) -> anyhow::Result<()>,
+) -> anyhow::Result<Ending> {
     process::log_to_stderr("warn");
-    let mut signals = StopSignals::catch()?;
     let dir = std::path::absolute(&options.dir)?;
     let _lock = FolderLock::take(&dir)
         .with_context(|| format!("cannot use {}", dir.display()))?
         .with_context(|| format!("another `candor dev` is using {}", dir.display()))?;
-    let plan = Plan::new(&options, &dir)?;
+    let plan = Plan::new(options, &dir)?;
     plan.check_that_no_node_runs()?;
     let listener = match plan.built_in_coordinator {
         Some(address) => Some(server::bind(address, "the coordinator").await?),
@@ -81,12 +105,16 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     plan.write()?;
 
     let mut nodes = Nodes::default();
+    let supervise = async {
+        let manifest = start(&mut nodes, &plan, options).await?;
+        work(&mut nodes, &plan, &manifest).await
+    };
     let outcome = tokio::select! {
         // At a terminal the nodes get the interrupt too, and their exit is then no failure.
         biased;
-        () = signals.received() => Ok(()),
-        outcome = coordinate(listener, &plan) => outcome,
-        outcome = supervise(&mut nodes, &plan, &options) => outcome,
+        () = signals.received() => Ok(Ending::Interrupted),
+        outcome = coordinate(listener, &plan) => outcome.map(|()| Ending::Finished),
+        outcome = supervise => outcome.map(|()| Ending::Finished),
     };
     nodes.stop().await;
     outcome
@@ -101,8 +129,7 @@ async fn coordinate(listener: Option<TcpListener>, plan: &Plan) -> anyhow::Resul
     Err(error).context("the built-in coordinator failed")
 }
 
-/// Returns only if the cluster cannot be started.
-async fn supervise(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Result<()> {
+async fn start(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Result<Manifest> {
     let manifest = nodes.start(plan)?;
     manifest.save(&plan.dir)?;
     let client = manifest.client()?;
@@ -119,13 +146,7 @@ async fn supervise(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow:
         }
         prepared = prepare => prepared?,
     }
-    announce(plan, &manifest, options);
-    loop {
-        let exit = nodes.next_exit().await;
-        complain(format_args!(
-            "{exit}. Its `command` in cluster.json starts it again."
-        ));
-    }
+    Ok(manifest)
 }
 
 /// Seeding a large copy takes as long as it takes, so this explains itself instead of giving up.
