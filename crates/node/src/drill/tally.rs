@@ -172,7 +172,7 @@ mod tests {
         let cases: [(Edit, &[&str]); 6] = [
             (|_, _| {}, &[]),
             (
-                |it, _| drop(it.effective.insert(Fault::Drop, 3)),
+                |it, _| _ = it.effective.insert(Fault::Drop, 3),
                 &["the fault took no effect"],
             ),
             (|it, _| it.caught = 5, &["no bad page was caught"]),

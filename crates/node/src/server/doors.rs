@@ -57,7 +57,7 @@ impl Doors {
         config: &Config,
         service: HostService,
         coordinator: Coordinator,
-        injector: Option<Arc<Injector>>,
+        injector: Option<Injector>,
     ) -> anyhow::Result<()> {
         let passwords = Passwords::start()?;
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
@@ -66,7 +66,7 @@ impl Doors {
         let admin = Admin {
             service: service.clone(),
             coordinator,
-            injector,
+            injector: injector.map(Arc::new),
             passwords: passwords.clone(),
             token_hash: blake3::hash(config.cluster.keys.admin_token.as_bytes()),
             connections: vec![

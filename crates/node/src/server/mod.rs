@@ -105,7 +105,7 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
     }
 }
 
-fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Arc<Injector>>)> {
+fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Injector>)> {
     let folder = &config.data_dir;
     let disk =
         FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
@@ -124,7 +124,7 @@ fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Arc<Injec
     let layout = config.cluster.layout();
     let hosted = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
     let injector = Injector::new(disk.clone(), hosted.collect());
-    Ok((disk, Some(Arc::new(injector))))
+    Ok((disk, Some(injector)))
 }
 
 /// Asks until the coordinator has said whether it has the same layout.
