@@ -54,10 +54,11 @@ pub(crate) struct Patchwork {
     has_read_disk: bool,
     /// The newest of the bases that is whole and older than the wanted version.
     newest_base: Position,
+    changes_left: usize,
 }
 
 impl Patchwork {
-    pub fn new(wanted: Stamp, older: Option<Bytes>) -> Self {
+    pub fn new(wanted: Stamp, older: Option<Bytes>, max_changes: usize) -> Self {
         let mut patchwork = Self {
             wanted,
             checksum: None,
@@ -66,6 +67,7 @@ impl Patchwork {
             bases: Vec::new(),
             has_read_disk: false,
             newest_base: Lsn::NEVER.position,
+            changes_left: max_changes,
         };
         if let Some(image) = older.filter(|image| image.len() == PAGE_BYTES) {
             patchwork.add_base(Buffer::padded(&image));
@@ -150,7 +152,8 @@ pub(crate) async fn rebuild(
                 Some(change) => {
                     page.add_earlier(change);
                     page.read_disk(io, config).await;
-                    if change.previous > page.newest_base {
+                    page.changes_left = page.changes_left.saturating_sub(1);
+                    if change.previous > page.newest_base && page.changes_left > 0 {
                         waiting.entry(change.previous).or_default().push(page);
                         continue;
                     }

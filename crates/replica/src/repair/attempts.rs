@@ -25,6 +25,8 @@ struct Attempt {
     tried: Vec<Supplier>,
     /// A source was too busy or too slow in this round, so the round proves nothing.
     is_unsure: bool,
+    /// A short walk of the log has failed. A long one comes after the peers.
+    needs_long_walk: bool,
     failed_rounds: u32,
     rests_until: Duration,
 }
@@ -66,11 +68,26 @@ impl Attempts {
         attempt.is_unsure |= !is_sure;
     }
 
+    pub fn needs_long_walk(&self, page: PageId) -> bool {
+        self.pages
+            .get(&page)
+            .is_some_and(|attempt| attempt.needs_long_walk)
+    }
+
+    /// Only a long walk's failure is the log's last word.
+    pub fn log_failed(&mut self, page: PageId) {
+        let attempt = self.pages.entry(page).or_default();
+        if std::mem::replace(&mut attempt.needs_long_walk, true) {
+            attempt.tried.push(Supplier::Log);
+        }
+    }
+
     pub fn keep_older(&mut self, page: PageId, image: Bytes) {
         if self.older_images.len() < MAX_OLDER_IMAGES {
             self.older_images.insert(page, image);
-            let tried = &mut self.pages.entry(page).or_default().tried;
-            tried.retain(|&supplier| supplier != Supplier::Log);
+            let attempt = self.pages.entry(page).or_default();
+            attempt.needs_long_walk = true;
+            attempt.tried.retain(|&supplier| supplier != Supplier::Log);
         }
     }
 

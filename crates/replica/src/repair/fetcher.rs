@@ -22,6 +22,8 @@ const MAX_REQUESTS: usize = 48;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 /// How many pending pages are looked over at a time for some that are due.
 const SCAN_PAGES: usize = 512;
+/// A busy index page has a long history, which must not hold up its readers or the rest of a batch.
+const SHORT_WALK_CHANGES: usize = 8;
 
 struct Request {
     supplier: Supplier,
@@ -154,7 +156,7 @@ impl Fetcher {
             .into_iter()
             .filter(|page| cx.store.pending().contains(page.0))
         {
-            self.attempts.failed(page, Supplier::Log, true);
+            self.attempts.log_failed(page);
         }
     }
 
@@ -298,8 +300,16 @@ impl Fetcher {
         }
         let log_start = cx.store.log_start();
         let can_try = |attempts: &Attempts, cx: &Context, page, supplier| {
-            attempts.may_try(page, supplier)
-                && (supplier != Supplier::Log || cx.store.version(page).position >= log_start)
+            let has_peer = || {
+                suppliers
+                    .iter()
+                    .any(|&it| it != Supplier::Log && attempts.may_try(page, it))
+            };
+            let suits_the_log = || {
+                cx.store.version(page).position >= log_start
+                    && !(attempts.needs_long_walk(page) && has_peer())
+            };
+            attempts.may_try(page, supplier) && (supplier != Supplier::Log || suits_the_log())
         };
 
         let has_none = |page: &mut PageId| {
@@ -361,10 +371,17 @@ impl Fetcher {
                 }
             }
             Supplier::Log => {
+                let max_changes = match pages
+                    .iter()
+                    .any(|&page| self.attempts.needs_long_walk(page))
+                {
+                    true => usize::MAX,
+                    false => SHORT_WALK_CHANGES,
+                };
                 let with_older = pages
                     .iter()
                     .map(|&page| (page, self.attempts.take_older(page)));
-                cx.store.rebuild(id, with_older.collect());
+                cx.store.rebuild(id, with_older.collect(), max_changes);
             }
             Supplier::Peer(node) => {
                 let newest = pages

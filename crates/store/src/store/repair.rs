@@ -80,7 +80,8 @@ impl Store {
 
     /// Tries to make patches for the pages from the retained log, starting from what the disk holds
     /// or from the older image given. `Event::Rebuilt` has those that it could.
-    pub fn rebuild(&mut self, id: ReadId, pages: Vec<(PageId, Option<Bytes>)>) {
+    /// Each change costs a read, and no page is followed back through more than `max_changes`.
+    pub fn rebuild(&mut self, id: ReadId, pages: Vec<(PageId, Option<Bytes>)>, max_changes: usize) {
         let identity = self.config.identity;
         let patchwork = |(page, older)| {
             let version = self.version(page);
@@ -91,6 +92,7 @@ impl Store {
                     version,
                 },
                 older,
+                max_changes,
             )
         };
         let pages = pages.into_iter().map(patchwork).collect();
