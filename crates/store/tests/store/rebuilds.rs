@@ -1,0 +1,98 @@
+//! A page comes back from an older image and the retained log, with no peer at its version.
+
+use candor_disk::FileKind;
+use candor_store::{Event, MIN_LOG_BYTES, PageId, Patched, ReadId};
+
+use crate::harness::{Node, bytes_of, file};
+
+const ANY_LENGTH: usize = usize::MAX;
+
+/// Returns whether that repaired the page.
+fn rebuild(node: &mut Node, page: u32, older: Option<Vec<u8>>, max_changes: usize) -> bool {
+    node.cache.clear();
+    assert!(node.get(page).is_err());
+    node.store.rebuild(
+        ReadId(7),
+        vec![(PageId(page), older.map(Into::into))],
+        max_changes,
+    );
+    node.settle();
+    let Some(Event::Rebuilt(ReadId(7), images)) = node.events.pop() else {
+        panic!("a rebuild ends in its event");
+    };
+    for (page, image) in &images {
+        assert_eq!(node.patch(*page, image), Patched::Repaired);
+    }
+    !images.is_empty()
+}
+
+/// The record that began page 3 is gone, and ten changes to it are lost. Returns its old image.
+fn with_a_lost_chain() -> (Node, Vec<u8>) {
+    let mut node = Node::leader();
+    node.lap_the_ring(0);
+    node.lap_the_ring(0);
+    let older = node.image(3);
+    for value in 1..=10 {
+        node.make_stale(3, value);
+    }
+    node.restart();
+    (node, older)
+}
+
+#[test]
+fn a_lost_body_is_rebuilt_from_its_one_record() {
+    let mut node = Node::leader();
+    node.lose_next_write_of(3);
+    node.fill(3, 1);
+    node.save();
+    node.restart();
+    assert!(rebuild(&mut node, 3, None, 1));
+    node.assert_sound();
+    assert_eq!(node.harmed_pages(), []);
+}
+
+#[test]
+fn a_chain_of_lost_changes_is_laid_over_the_stale_page() {
+    let (mut node, _) = with_a_lost_chain();
+    assert!(!rebuild(&mut node, 3, None, 9));
+    assert!(rebuild(&mut node, 3, None, 10));
+    node.assert_sound();
+}
+
+#[test]
+fn a_peers_older_image_takes_the_place_of_a_spoiled_one() {
+    let (mut node, older) = with_a_lost_chain();
+    let last_byte = bytes_of(3).end - 1;
+    node.faulty()
+        .flip_bit_at(file(FileKind::Pages), last_byte)
+        .unwrap();
+    let other_page = node.image(4);
+    assert!(!rebuild(&mut node, 3, None, ANY_LENGTH));
+    assert!(!rebuild(&mut node, 3, Some(other_page), ANY_LENGTH));
+    assert!(!rebuild(
+        &mut node,
+        3,
+        Some(older[..100].to_vec()),
+        ANY_LENGTH
+    ));
+    assert!(rebuild(&mut node, 3, Some(older), ANY_LENGTH));
+    node.assert_sound();
+}
+
+#[test]
+fn a_hole_in_the_chain_gives_no_page_rather_than_a_wrong_one() {
+    let (mut node, _) = with_a_lost_chain();
+    let link = node.history[node.history.len() - 5].position();
+    node.faulty()
+        .flip_bit_at(file(FileKind::Log), link.0 % MIN_LOG_BYTES)
+        .unwrap();
+    assert!(!rebuild(&mut node, 3, None, ANY_LENGTH));
+}
+
+#[test]
+fn nothing_is_rebuilt_from_log_that_has_been_recycled() {
+    let mut node = Node::leader();
+    node.make_stale(3, 1);
+    node.lap_the_ring(0);
+    assert!(!rebuild(&mut node, 3, None, ANY_LENGTH));
+}
