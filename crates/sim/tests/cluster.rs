@@ -30,7 +30,7 @@ fn the_cluster_keeps_its_promises_under_every_fault() {
         assert!(totals.path(path) >= 20, "too little of {path:?}");
     }
     // Such a run is excused from recovering, so it has to stay the exception.
-    assert!(totals.path(Path::PageLostEverywhere) < totals.path(Path::RunWithSeveralLiars) / 2);
+    assert!(totals.path(Path::PageLostEverywhere) < totals.path(Path::RunWithSeveralLiars) / 50);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use candor_mail::PIECE_BYTES;
 use candor_replica::{NodeId, RepairSettings, RoleName};
 use candor_store::PageId;
+use rand::RngExt;
 
 use super::account::ACCOUNTS;
 use super::mailbox::{Deed, Place, Told};
@@ -24,10 +25,16 @@ impl Cluster {
     /// Ends every fault, and checks every promise.
     pub fn finish(mut self) -> Totals {
         // Without clients to stir it, a copy that has missed a message or wants no tick stays stuck.
-        self.set_load(false);
+        // With them, one that can never catch up does.
+        let heals_under_load = self.random.random();
+        self.set_load(heals_under_load);
         let lull = millis(&mut self.random, 1, 4_000);
         self.run_for(lull);
         self.end_faults();
+        if heals_under_load {
+            self.expect("not healthy under load", Self::is_healthy);
+            self.set_load(false);
+        }
         self.run_for(STRAGGLERS);
         self.expect("no active copy", |it| it.active().is_some());
         if self.mend() {
@@ -63,7 +70,6 @@ impl Cluster {
     fn end_faults(&mut self) {
         self.story(format_args!("the faults end"));
         self.swarm.harms.clear();
-        self.set_load(false);
         self.heal_network();
         // While hints can still be lost: no copy may depend on one.
         self.reconnect_coordinator();
@@ -120,7 +126,13 @@ impl Cluster {
                 .for_each(|node| self.start_verification(node));
             self.expect("a chore is stuck", Self::has_no_chores);
             let is_clean = |node| match self.verification(node) {
-                Verification::Done(Some(report)) => self.is_clean(report),
+                Verification::Done(Some(report)) => {
+                    self.is_clean(report)
+                        && report
+                            .findings
+                            .iter()
+                            .all(|hole| self.is_past_filling(node, hole))
+                }
                 _ => panic!("hang: node {node} cannot verify {}", self.describe()),
             };
             if NODES.into_iter().all(is_clean) {
@@ -136,7 +148,12 @@ impl Cluster {
                 .pending()
         };
         let lost = pending(NODES[0]) & pending(NODES[1]) & pending(NODES[2]);
-        assert!(!lost.is_empty(), "hang: damage stays {}", self.describe());
+        let reports = NODES.map(|node| self.verification(node));
+        assert!(
+            !lost.is_empty(),
+            "hang: damage stays: {reports:?} {}",
+            self.describe()
+        );
         assert!(
             self.swarm.has_several_liars,
             "lost pages: {lost:?} {}",
@@ -167,7 +184,8 @@ impl Cluster {
             if !self.workload.accounts[account].history.is_empty() {
                 for place in Place::BOTH {
                     let is_excused = self.count(Path::PageLostEverywhere) > 0;
-                    let is_read = self.read_folder(account, place).is_some();
+                    let node = NODES[account % NODES.len()];
+                    let is_read = self.read_folder(node, account, place).is_some();
                     assert!(
                         is_read || is_excused,
                         "hang: a read fails {}",
@@ -178,8 +196,14 @@ impl Cluster {
         }
     }
 
-    pub(super) fn read_folder(&mut self, account: usize, place: Place) -> Option<()> {
-        let node = NODES[account % NODES.len()];
+    /// Reads and checks every message. Returns how long that took, unless it was given up.
+    pub fn read_inbox(&mut self, through: NodeId, account: usize) -> Option<Duration> {
+        let began = self.now;
+        self.read_folder(through, account, Place::Inbox)?;
+        Some(self.now - began)
+    }
+
+    fn read_folder(&mut self, node: NodeId, account: usize, place: Place) -> Option<()> {
         if self.ask(node, account, place, Deed::Open)? == Told::NoSuchFolder {
             return Some(());
         }

@@ -41,6 +41,7 @@ enum Copy {
     Open(Box<Database>),
 }
 
+#[derive(Debug)]
 pub(super) enum Verification {
     NotAsked,
     Running,
@@ -202,7 +203,7 @@ impl Cluster {
     }
 
     /// Has the copy write out its whole log, and then read everything back.
-    pub(super) fn start_verification(&mut self, node: NodeId) {
+    pub fn start_verification(&mut self, node: NodeId) {
         self.start_chore(node, true);
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use candor_disk::{Buffer, Disk, FaultyDisk, FileId, FileKind, MemoryDisk};
+use candor_disk::{BLOCK_BYTES, Buffer, Disk, FaultyDisk, FileId, FileKind, MemoryDisk};
+use candor_replica::SourceFailure;
 use candor_replica::{Incident, NodeId, RepairCounts, RepairSettings, RepairSource, Replica};
-use candor_store::{PAGE_BYTES, PageId, claimed_version};
+use candor_store::{Damage, PAGE_BYTES, PageId, claimed_version};
 
 use super::Path;
-use super::world::{Cluster, NODES};
+use super::world::{Cluster, NODES, others};
 
 impl Cluster {
     pub fn disk(&self, node: NodeId) -> &FaultyDisk<MemoryDisk> {
@@ -56,9 +57,16 @@ impl Cluster {
         self.expect("a chore is stuck", Self::has_no_chores);
     }
 
+    /// Waits until the copy has read everything back, and repaired what it can.
+    pub fn verify(&mut self, node: NodeId) {
+        self.start_verification(node);
+        self.expect("a chore is stuck", Self::has_no_chores);
+    }
+
     pub(super) fn incident(&mut self, node: NodeId, incident: Incident) {
         self.story(format_args!("{node}: {incident:?}"));
         let allowed = self.swarm.repair;
+        let is_stale = |why: &_| matches!(why, SourceFailure::Refused(Damage::Stale { .. }));
         let (path, is_allowed) = match incident.source {
             None => (Path::NoSourceForNow, true),
             Some(RepairSource::Local) => (Path::RepairedLocally, true),
@@ -67,6 +75,10 @@ impl Cluster {
                 (Path::RepairedByNewerPatch, allowed.newer_patches)
             }
             Some(RepairSource::OlderPatch(_)) => (Path::RepairedByOlderPatch, allowed.log_rebuilds),
+            // The peer's page failed the check as it was, and the log then started from it.
+            Some(RepairSource::Log) if incident.refused.values().any(is_stale) => {
+                (Path::RepairedByOlderPatch, allowed.log_rebuilds)
+            }
             Some(RepairSource::Log) => (Path::RepairedFromLog, allowed.log_rebuilds),
         };
         assert!(is_allowed, "forbidden source: node {node}: {incident:?}");
@@ -82,6 +94,29 @@ impl Cluster {
         ] {
             self.totals.add(path, times as usize);
         }
+    }
+
+    /// No peer has the record of a hole in the log: it has recycled it, or has a hole there too.
+    pub(super) fn is_past_filling(&self, node: NodeId, finding: &str) -> bool {
+        let offset_of = |finding: &str| {
+            let (offset, _) = finding.split_once("at byte ")?.1.split_once(':')?;
+            offset.parse::<u64>().ok()
+        };
+        let (ring, end) = (
+            self.swarm.config.log_bytes,
+            self.replica(node).store().end().position.0,
+        );
+        let offset = offset_of(finding).expect("a finding names its place");
+        let hole = end - (end - offset) % ring;
+        let record = offset..offset + self.swarm.config.max_record_bytes();
+        others(node).into_iter().all(|peer| {
+            let harmed = self.disk(peer).ledger().damaged(self.file(FileKind::Log));
+            let is_near = |at| record.contains(&at) || record.contains(&(at + ring));
+            self.replica(peer).store().log_start().0 > hole
+                || harmed
+                    .iter()
+                    .any(|block| is_near(block.offset + BLOCK_BYTES as u64 - 1))
+        })
     }
 
     pub(super) fn page_on_disk(&self, node: NodeId, page: PageId) -> Buffer {

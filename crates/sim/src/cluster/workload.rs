@@ -69,12 +69,17 @@ impl Cluster {
 
     /// Sends one small message through a node. Returns how long that took, unless it was given up.
     pub fn deliver(&mut self, through: NodeId) -> Option<Duration> {
-        let (began, mail) = (self.now, self.new_mail(1_000));
+        self.deliver_to(through, ACCOUNTS - 1, 1_000)
+    }
+
+    /// The clients of a calm cluster leave all but the first few of the 64 accounts alone.
+    pub fn deliver_to(&mut self, through: NodeId, account: usize, bytes: u64) -> Option<Duration> {
+        let (began, mail) = (self.now, self.new_mail(bytes));
         let deed = Deed::Append {
             mail,
             marks: Marks(0),
         };
-        self.ask(through, ACCOUNTS - 1, Place::Inbox, deed)?;
+        self.ask(through, account, Place::Inbox, deed)?;
         Some(self.now - began)
     }
 

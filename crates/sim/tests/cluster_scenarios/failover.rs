@@ -1,49 +1,10 @@
-//! Named faults, each with what must happen next. Times are simulated, so they are exact.
-
-use std::panic;
-use std::time::Duration;
+//! Copies that die, hang, forget or are cut off, and a coordinator that does the same.
 
 use candor_replica::{NodeId, RoleName, WaitReason};
 use candor_sim::cluster::{Cluster, NODES, Path};
+use candor_store::Position;
 
-const SEEDS: u64 = 8;
-const SECOND: Duration = Duration::from_secs(1);
-/// No commit on a calm cluster takes this long, and every timeout is longer.
-const PROMPT: Duration = Duration::from_millis(50);
-
-/// Runs a script on clusters under load, given the active and then the passives. Each run ends
-/// with all the checks of the simulation.
-fn scenario(script: fn(&mut Cluster, [NodeId; 3])) {
-    for seed in 0..SEEDS {
-        let run = panic::catch_unwind(|| {
-            let mut cluster = Cluster::calm(seed);
-            let mut nodes = NODES;
-            nodes.rotate_left(cluster.active().unwrap().0 as usize);
-            nodes[1..].rotate_left(seed as usize % 2);
-            script(&mut cluster, nodes);
-            cluster.finish();
-        });
-        assert!(run.is_ok(), "seed {seed} failed");
-    }
-}
-
-#[track_caller]
-fn assert_delivers_within(cluster: &mut Cluster, through: NodeId, limit: Duration) {
-    let took = cluster.deliver(through);
-    assert!(
-        took.is_some_and(|took| took <= limit),
-        "a delivery took {took:?}"
-    );
-}
-
-#[track_caller]
-fn assert_mail_flows(cluster: &mut Cluster, through: NodeId, time: Duration) {
-    let until = cluster.now() + time;
-    while cluster.now() < until {
-        assert_delivers_within(cluster, through, PROMPT);
-        cluster.run_for(PROMPT);
-    }
-}
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
 
 #[track_caller]
 fn assert_nothing_is_answered(cluster: &mut Cluster, through: NodeId) {
@@ -172,6 +133,27 @@ fn a_diverged_tail_is_cut() {
     });
 }
 
+#[test]
+fn a_diverged_tail_is_cut_under_load() {
+    scenario(|cluster, [active, passive, _]| {
+        let has_tail = |it: &Cluster| it.status(active).is_some_and(|it| it.log_end > it.applied);
+        cluster.isolate(active);
+        // Every client may be waiting for a read. Then a short cut leaves no tail, and no trace.
+        while !cluster.run_until(4 * PROMPT, has_tail) {
+            cluster.heal_network();
+            cluster.run_for(4 * SECOND);
+            cluster.isolate(active);
+        }
+        assert_delivers_within(cluster, passive, 3 * SECOND);
+        cluster.heal_network();
+        cluster.await_health();
+        assert_eq!(
+            (cluster.count(Path::TailCut), cluster.count(Path::Seeding)),
+            (1, 0)
+        );
+    });
+}
+
 fn assert_is_seeded_while_mail_flows(cluster: &mut Cluster, active: NodeId, behind: NodeId) {
     let lap = cluster.status(active).unwrap().log_end + candor_store::MIN_LOG_BYTES;
     assert!(cluster.run_until(60 * SECOND, |it| it.status(active).unwrap().log_end > lap));
@@ -213,10 +195,19 @@ fn a_copy_that_is_cut_off_from_the_active_alone_does_not_depose_it() {
 #[test]
 fn logs_with_different_holes_are_joined() {
     scenario(|cluster, [active, ..]| {
+        let committed = cluster.replica(active).store().committed();
         assert_eq!(cluster.punch_log_holes(), 6);
         NODES.into_iter().for_each(|node| cluster.start(node));
         assert_delivers_within(cluster, active, 3 * SECOND);
+        // One fetch is enough if a peer's unbroken log covers both of the candidate's holes.
         assert!(cluster.count(Path::LogFetched) > 0);
+        cluster.await_health();
+        for node in NODES {
+            let runs = cluster.replica(node).store().runs_from(Position::START);
+            assert!(runs[0].end >= committed);
+            assert_eq!(cluster.disk(node).ledger().damaged_files(), []);
+        }
+        assert_eq!(cluster.count(Path::Seeding), 0);
     });
 }
 

@@ -1,0 +1,52 @@
+//! Named faults, each with what must happen next. Times are simulated, so they are exact.
+
+mod damage;
+mod failover;
+mod patrols;
+mod sources;
+mod storms;
+
+use std::panic;
+use std::time::Duration;
+
+use candor_replica::NodeId;
+use candor_sim::cluster::{Cluster, NODES};
+
+const SEEDS: u64 = 8;
+const SECOND: Duration = Duration::from_secs(1);
+/// No commit on a calm cluster takes this long, and every timeout is longer.
+const PROMPT: Duration = Duration::from_millis(50);
+
+/// Runs a script on clusters under load, given the active and then the passives. Each run ends
+/// with all the checks of the simulation.
+fn scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
+    for seed in 0..SEEDS {
+        let run = panic::catch_unwind(|| {
+            let mut cluster = Cluster::calm(seed);
+            let mut nodes = NODES;
+            nodes.rotate_left(cluster.active().unwrap().0 as usize);
+            nodes[1..].rotate_left(seed as usize % 2);
+            script(&mut cluster, nodes);
+            cluster.finish();
+        });
+        assert!(run.is_ok(), "seed {seed} failed");
+    }
+}
+
+#[track_caller]
+fn assert_delivers_within(cluster: &mut Cluster, through: NodeId, limit: Duration) {
+    let took = cluster.deliver(through);
+    assert!(
+        took.is_some_and(|took| took <= limit),
+        "a delivery took {took:?}"
+    );
+}
+
+#[track_caller]
+fn assert_mail_flows(cluster: &mut Cluster, through: NodeId, time: Duration) {
+    let until = cluster.now() + time;
+    while cluster.now() < until {
+        assert_delivers_within(cluster, through, PROMPT);
+        cluster.run_for(PROMPT);
+    }
+}

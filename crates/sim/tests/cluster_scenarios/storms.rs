@@ -1,0 +1,237 @@
+//! A cache fault loses a great many pages at once, under load.
+
+use std::collections::BTreeMap;
+
+use candor_disk::{Fault, FaultRates, FileKind, Filter, Rule};
+use candor_replica::{NodeId, RepairSettings};
+use candor_sim::cluster::{Cluster, NODES, Path};
+use candor_store::PageId;
+
+use crate::damage::*;
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
+
+/// The last account that the storm takes mail from. Its pages come last in a sweep.
+const LAST: usize = 60;
+
+/// More than the ring holds, so the log alone cannot repair it.
+fn storm(cluster: &mut Cluster, node: NodeId) -> usize {
+    let lost = lose_writes(cluster, &[node], |it| {
+        for account in COLD..=LAST {
+            (0..2).for_each(|_| deliver_long(it, account..account + 1));
+        }
+    });
+    assert!(lost.len() > 1_000);
+    lost.len()
+}
+
+#[test]
+fn one_find_gets_a_whole_storm_repaired_while_mail_flows() {
+    for settings in [unscrubbed(), replicas_only()] {
+        scenario(|cluster, [active, ..]| {
+            cluster.set_repair(settings);
+            let lost = storm(cluster, active);
+            assert!(cluster.read_inbox(active, COLD).unwrap() < 2 * PROMPT);
+            let deadline = cluster.now() + 5 * SECOND;
+            while !cluster.harmed_pages(active).is_empty() {
+                assert!(cluster.now() < deadline);
+                assert_delivers_within(cluster, active, PROMPT);
+                let passives = cluster.status(active).unwrap().passives;
+                assert!(passives.iter().all(|it| it.is_acker && it.lag < PROMPT));
+            }
+            // The clients overwrite a few before they are found.
+            let counts = counts(cluster, active);
+            assert!(counts.pages_repaired as usize > lost * 9 / 10);
+            assert!(counts.from_patches > 500);
+            assert_eq!(counts.from_log > 100, settings.log_rebuilds);
+            assert_eq!(cluster.active(), Some(active), "one fault is forgiven");
+        });
+    }
+}
+
+#[test]
+fn a_waiting_reader_passes_the_queue_of_bad_pages() {
+    scenario(|cluster, [active, one, other]| {
+        cluster.set_repair(replicas_only());
+        storm(cluster, active);
+        cluster.slow_disk(one, 2 * PROMPT);
+        cluster.slow_disk(other, 2 * PROMPT);
+        cluster.read_inbox(active, COLD).unwrap();
+        let pending = |it: &Cluster| it.status(active).unwrap().pages_pending;
+        assert!(cluster.run_until(5 * SECOND, |it| pending(it) > 800));
+        let before = cluster.incidents(active).count();
+        cluster.read_inbox(active, LAST - 4).unwrap();
+        let repaired = cluster.incidents(active).count() - before;
+        assert!(
+            repaired >= 30 && pending(cluster) > 200,
+            "{repaired} went first"
+        );
+    });
+}
+
+#[test]
+fn a_second_cache_fault_soon_after_a_sweep_is_swept_too() {
+    scenario(|cluster, [active, ..]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        for first in [COLD, COLD + 12] {
+            lose_writes(cluster, &[active], |it| deliver_long(it, first..first + 12));
+            cluster.read_inbox(active, first).unwrap();
+            assert_mended_within(cluster, &[active], 12 * SECOND);
+        }
+    });
+}
+
+#[test]
+fn a_crash_or_failover_in_the_middle_of_a_storm_ends_right() {
+    let upsets: [fn(&mut Cluster, [NodeId; 3]); 4] = [
+        |cluster, [active, ..]| cluster.kill(active),
+        |cluster, [_, source, _]| cluster.cut_power(source),
+        |cluster, [_, source, _]| make_active(cluster, source),
+        |cluster, nodes| nodes.into_iter().for_each(|node| cluster.cut_power(node)),
+    ];
+    for upset in upsets {
+        scenario(|cluster, nodes @ [active, _, other]| {
+            storm(cluster, active);
+            cluster.read_inbox(active, COLD).unwrap();
+            assert!(cluster.run_until(SECOND, |it| counts(it, active).pages_repaired > 200));
+            upset(cluster, nodes);
+            assert!(cluster.harmed_pages(active).len() > 200);
+            cluster.run_for(SECOND / 2);
+            nodes.into_iter().for_each(|node| cluster.start(node));
+            assert_delivers_within(cluster, other, 3 * SECOND);
+            cluster.read_inbox(other, LAST).unwrap();
+            assert_mended_within(cluster, &nodes, 60 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn a_patch_that_is_itself_lost_is_found_and_fetched_again() {
+    scenario(|cluster, [active, ..]| {
+        cluster.set_repair(replicas_only());
+        stop_clients(cluster);
+        let page = new_body_page(cluster, COLD);
+        lap_the_ring(cluster);
+        rot_page(cluster, active, page);
+        let lost = Rule::new(Fault::Drop, cluster.file(FileKind::Pages));
+        cluster.disk(active).script(lost.touching(bytes_of(page)));
+        cluster.read_inbox(active, COLD).unwrap();
+        assert_mended_within(cluster, &[active], 12 * SECOND);
+        assert_eq!(cluster.disk(active).ledger().count(Fault::Drop).injected, 1);
+        let pages: Vec<_> = cluster.incidents(active).map(|it| it.fault.page).collect();
+        assert_eq!(pages, [page, page]);
+    });
+}
+
+/// Has the passive's pages repaired under load. Returns whether one changed while it was pending.
+fn race(cluster: &mut Cluster, passive: NodeId) -> bool {
+    lose_writes(cluster, &[passive], |it| it.run_for(2 * SECOND));
+    cluster.kill(passive);
+    cluster.start(passive);
+    for node in NODES {
+        cluster.slow_disk(node, PROMPT / 2);
+    }
+    cluster.run_for(SECOND);
+    cluster.start_verification(passive);
+    let mut first_seen = BTreeMap::new();
+    let has_raced = cluster.run_until(20 * SECOND, |it| {
+        let store = it.replica(passive).store();
+        store.pending().iter().map(PageId).any(|page| {
+            *first_seen.entry(page).or_insert(store.version(page)) != store.version(page)
+        })
+    });
+    assert_mended_within(cluster, &[passive], 10 * SECOND);
+    NODES.into_iter().for_each(|node| cluster.free_disk(node));
+    has_raced
+}
+
+#[test]
+fn a_patch_that_races_new_writes_ends_at_the_newest_version() {
+    for settings in [unscrubbed(), replicas_only()] {
+        scenario(|cluster, [_, passive, _]| {
+            cluster.set_repair(settings);
+            assert!((0..8).any(|_| race(cluster, passive)), "there was no race");
+        });
+    }
+}
+
+#[test]
+fn a_patch_that_waits_for_the_log_does_not_make_the_log_wait_for_it() {
+    scenario(|cluster, [active, passive, _]| {
+        cluster.set_repair(replicas_only());
+        stop_clients(cluster);
+        cluster.deliver(active).unwrap();
+        lap_the_ring(cluster);
+        // With a long message after every short one, each stretch of log changes the same pages.
+        let add_mail = |cluster: &mut Cluster, times| {
+            for _ in 0..times {
+                cluster.deliver(active).unwrap();
+                add_log(cluster, 1);
+            }
+        };
+        add_mail(cluster, 16);
+        let changed = changed_by(cluster, |it| _ = it.deliver(active).unwrap());
+        cluster.save(&[passive]);
+        cluster.kill(passive);
+        changed
+            .iter()
+            .for_each(|&(page, _)| rot_page(cluster, passive, page));
+        add_mail(cluster, 16);
+        cluster.run_for(SECOND);
+        cluster.slow_disk(passive, PROMPT / 5);
+        cluster.start(passive);
+        assert!(cluster.run_until(3 * SECOND, Cluster::is_healthy));
+        assert_mended_within(cluster, &[passive], 3 * SECOND);
+        assert_eq!(cluster.count(Path::Seeding), 0);
+    });
+}
+
+fn keep_lying(cluster: &mut Cluster, nodes: &[NodeId]) {
+    cluster.set_repair(RepairSettings {
+        scrub_every: 5 * SECOND,
+        ..RepairSettings::default()
+    });
+    let rates = FaultRates::default()
+        .with(Fault::Drop, 0.05)
+        .only(Filter::kinds([FileKind::Pages]));
+    for &node in nodes {
+        cluster.disk(node).set_rates(rates.clone()).unwrap();
+    }
+}
+
+#[test]
+fn a_disk_that_keeps_lying_loses_its_active_copy_for_good() {
+    scenario(|cluster, [active, passive, other]| {
+        keep_lying(cluster, &[active]);
+        assert!(cluster.run_until(30 * SECOND, |it| it.active().is_some_and(|it| it != active)));
+        assert!(cluster.count(Path::HandedOverLyingDisk) > 0);
+        cluster.await_health();
+        assert_mail_flows(cluster, passive, 10 * SECOND);
+        // Nor does it win the next failover, although it may be the preferred copy.
+        let successor = cluster.active().unwrap();
+        cluster.kill(successor);
+        let last = if successor == passive { other } else { passive };
+        assert_delivers_within(cluster, last, 3 * SECOND);
+        assert_eq!(
+            (cluster.active(), cluster.count(Path::Activation)),
+            (Some(last), 3)
+        );
+    });
+}
+
+#[test]
+fn the_active_settles_down_when_every_disk_keeps_lying() {
+    scenario(|cluster, _| {
+        keep_lying(cluster, &NODES);
+        cluster.run_for(40 * SECOND);
+        assert!(
+            NODES
+                .iter()
+                .all(|&node| cluster.status(node).unwrap().disk_lies)
+        );
+        let activations = cluster.count(Path::Activation);
+        assert!(activations <= 3, "no copy is tried twice");
+        cluster.run_for(40 * SECOND);
+        assert_eq!(cluster.count(Path::Activation), activations);
+    });
+}
