@@ -1,6 +1,7 @@
 """Disks lie through the faulty block layer: at random, and in storms."""
 
 import time
+from collections import Counter
 
 from harness.disk import Pages
 from harness.lying import LyingCase
@@ -11,7 +12,7 @@ LEAST_STORM_PAGES = 1000
 
 
 class RandomLies(LyingCase):
-    def lie(self, nodes, rate):
+    def lie(self, nodes, rate, seconds=8):
         """In every way and to every file, until each way was tried and each node met damage."""
         for node in nodes:
             node.fault("rates", rates=dict.fromkeys(LIES, rate))
@@ -25,7 +26,7 @@ class RandomLies(LyingCase):
             self.run_load(1)
             ledgers = [node.ledger() for node in nodes]
             return (
-                time.monotonic() - began > 10
+                time.monotonic() - began > seconds
                 and all(any(ledger["injected"].get(lie) for ledger in ledgers) for lie in LIES)
                 and all(sum(ledger["effective"].values()) >= 10 for ledger in ledgers)
                 and all(node.count("pages_detected") for node in nodes)
@@ -35,10 +36,17 @@ class RandomLies(LyingCase):
 
     def stop_lying(self, nodes):
         for node in nodes:
-            print(f"node {node.id}: {node.ledger()['effective']}")
+            print(f"node {node.id}: {+Counter(node.ledger()['effective'])}")
             node.fault("clear")
         self.await_scrub()
         self.await_clean_ledger(*nodes)
+        # The ledger also lists unused parts of map and root. A restart reads the parts that count.
+        for node in nodes:
+            self.load.excuse(node)
+            node.kill()
+            node.start()
+            self.recover()
+            self.assertNotIn("is damaged", node.log.read_text())
 
     def test_one_disk_lies_in_every_way_and_loses_its_actives(self):
         liar = self.cluster.nodes[0]
@@ -49,6 +57,19 @@ class RandomLies(LyingCase):
         for honest in self.cluster.others(liar):
             self.assertEqual([honest.count("disk_lies"), honest.count("pages_detected")], [0, 0])
         self.stop_lying([liar])
+        self.check_history()
+
+    def test_one_disk_lies_in_every_way_and_its_node_keeps_crashing(self):
+        """Recovery is what reads the log, the map and the root."""
+        liar = self.cluster.nodes[0]
+        for _ in range(3):
+            self.lie([liar], 0.05, seconds=0)
+            self.load.excuse(liar)
+            liar.kill()
+            liar.start()
+            self.recover()
+        self.assertRegex(liar.log.read_text(), r"db\d/log is damaged")
+        self.await_scrub()
         self.check_history()
 
     def test_all_three_disks_lie_at_a_low_rate(self):
@@ -64,13 +85,13 @@ class Storms(LyingCase):
         super().setUp()
         self.active, self.passive, self.third = self.cluster.nodes
         self.make_active(self.active, self.load.users)
+        self.stormy = [self.load.new_user(id) for id in self.load.users for _ in range(4)]
 
     def lose_cache(self, *victims, patches_lost=0):
         """Loses new mail in every database, and has its users ask for it at once."""
-        users = [self.load.new_user(id) for id in self.load.users for _ in range(4)]
         for victim in victims:
             victim.fault("start-cache-fault", files=["pages"])
-        self.load.fill(users, 10, 200_000)
+        self.load.fill(self.stormy, 10, 200_000)
         self.cluster.checkpoint()
         for victim in victims:
             self.assertGreater(victim.ledger()["pages_at_stake"], LEAST_STORM_PAGES)
@@ -80,7 +101,7 @@ class Storms(LyingCase):
             victim.fault("rates", rates={"drop": patches_lost}, files=["pages"])
             victim.fault("lose-cache")
             victim.fault("drop-page-cache")
-        for user in users:
+        for user in self.stormy:
             self.load.spawn(self.load.read_mailbox, user, self.third)
             self.load.spawn(self.load.client(user, self.third).deliver)
 
@@ -92,11 +113,12 @@ class Storms(LyingCase):
             self.assertTrue(all(copy["pages_repaired"] for copy in victim.copies().values()))
         self.check_history()
 
-    def begin_long_storm(self, victim):
+    def begin_long_storm(self, *victims):
         """Most patches are lost too, so that the storm is sure to outlast the next step."""
-        self.lose_cache(victim, patches_lost=0.8)
+        self.lose_cache(*victims, patches_lost=0.8)
         self.cluster.checkpoint()
-        self.await_count(victim, "pages_repaired")
+        for victim in victims:
+            self.await_count(victim, "pages_repaired")
 
     def test_storm_on_an_active(self):
         self.lose_cache(self.active)
@@ -126,6 +148,21 @@ class Storms(LyingCase):
         leader.start()
         self.await_scrub()
         self.ride_out(self.passive)
+
+    def test_only_healthy_copy_is_killed_in_a_storm_and_a_damaged_one_takes_over(self):
+        victims = (self.passive, self.third)
+        self.begin_long_storm(*victims)
+        self.load.excuse(self.active)
+        self.active.kill()
+        for victim in victims:
+            self.assertGreater(victim.ledger()["damaged_pages"], 0)
+        self.run_load(0)
+        self.read(*self.stormy)
+        for victim in victims:
+            victim.fault("clear")
+        self.active.start()
+        self.await_scrub()
+        self.ride_out(*victims)
 
     def test_damaged_active_crashes_in_its_storm_and_restarts(self):
         victim = self.active
