@@ -185,3 +185,39 @@ impl Progress {
         self.bar.set_position(read.sum());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn outcome(unrepairable: u64, copies_identical: bool) -> Outcome {
+        let verified = Verified {
+            pages: 9,
+            bad: 2,
+            repaired: 2 - unrepairable,
+            unrepairable,
+            copies_identical,
+            unverified: Vec::new(),
+            findings: Vec::new(),
+        };
+        Outcome {
+            database: DatabaseId(0),
+            verified: Some(verified),
+            error: None,
+        }
+    }
+
+    #[test]
+    fn repaired_damage_passes_and_lasting_damage_outranks_a_failed_check() {
+        let failed = || Outcome {
+            verified: None,
+            ..outcome(0, true)
+        };
+        let remains =
+            |outcomes: &[Outcome]| conclude(outcomes).map_err(|it| it.is::<DamageRemains>());
+        assert_eq!(remains(&[outcome(0, true)]), Ok(()));
+        assert_eq!(remains(&[outcome(0, true), outcome(0, false)]), Err(false));
+        assert_eq!(remains(&[outcome(0, true), failed()]), Err(false));
+        assert_eq!(remains(&[failed(), outcome(1, false)]), Err(true));
+    }
+}
