@@ -39,6 +39,12 @@ impl Pager {
         self.damaged.get(&page).map(|damaged| &damaged.fault)
     }
 
+    pub fn holds_back(&self, page: PageId) -> bool {
+        self.damaged
+            .get(&page)
+            .is_some_and(|damaged| damaged.held_back.is_some())
+    }
+
     pub(super) fn redo_of(&self, page: PageId) -> Option<&Redo> {
         (self.backlog.get(page)).or_else(|| Some(&self.damaged.get(&page)?.recent))
     }

@@ -23,6 +23,11 @@ impl Store {
         self.pager.damage(page)
     }
 
+    /// A patch for the page is at hand, and only more log can confirm it.
+    pub fn holds_back(&self, page: PageId) -> bool {
+        self.pager.holds_back(page)
+    }
+
     /// The damaged pages that jobs are waiting for, the oldest job's first.
     pub fn awaited_repairs(&self) -> impl Iterator<Item = PageId> {
         self.waiting.awaited_repairs()

@@ -94,8 +94,12 @@ impl ReadBack {
             (batch.reading, batch.last_read) = (Some((id, pages)), cx.now);
             return;
         }
-        let is_settled =
-            |page: &mut PageId| cx.store.damage(*page).is_none() || fetcher.is_exhausted(*page);
+        // A held-back patch waits for the log, so the log must not wait for it.
+        let is_settled = |page: &mut PageId| {
+            cx.store.damage(*page).is_none()
+                || cx.store.holds_back(*page)
+                || fetcher.is_exhausted(*page)
+        };
         while batch.bad.pop_if(is_settled).is_some() {}
         if batch.busy.is_empty()
             && (batch.bad.is_empty() || cx.since(batch.last_read) > REPAIR_PATIENCE)
