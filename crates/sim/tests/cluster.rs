@@ -23,14 +23,17 @@ fn the_cluster_keeps_its_promises_under_every_fault() {
     for fault in Fault::ALL {
         assert!(totals.fault(fault).effective >= 20, "too little of {fault}");
     }
-    for &path in Path::ALL
-        .iter()
-        .filter(|&&path| path != Path::PageLostEverywhere)
-    {
-        assert!(totals.path(path) >= 20, "too little of {path:?}");
+    for &path in Path::ALL {
+        let least = match path {
+            Path::PageLostToLies => 0,
+            // These take several faults at once. Each has a scripted scenario as well.
+            Path::RepairedByOlderPatch | Path::PageLostBeyondHelp | Path::OnlyOwnersRefused => 5,
+            _ => 20,
+        };
+        assert!(totals.path(path) >= least, "too little of {path:?}");
     }
     // Such a run is excused from recovering, so it has to stay the exception.
-    assert!(totals.path(Path::PageLostEverywhere) < totals.path(Path::RunWithSeveralLiars) / 50);
+    assert!(totals.path(Path::PageLostToLies) < totals.path(Path::RunWithSeveralLiars) / 50);
 }
 
 #[test]

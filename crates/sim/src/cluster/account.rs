@@ -25,7 +25,7 @@ pub(super) struct Account {
     validities: BTreeMap<Place, UidValidity>,
 }
 
-fn address(number: usize) -> Address {
+pub(super) fn address(number: usize) -> Address {
     format!("user{number}@example.org")
         .parse()
         .expect("it is well formed")

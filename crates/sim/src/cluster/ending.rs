@@ -31,6 +31,7 @@ impl Cluster {
         let lull = millis(&mut self.random, 1, 4_000);
         self.run_for(lull);
         self.end_faults();
+        self.set_load(heals_under_load);
         if heals_under_load {
             self.expect("not healthy under load", Self::is_healthy);
             self.set_load(false);
@@ -43,14 +44,22 @@ impl Cluster {
             });
             let took = self.deliver(NODES[0]);
             assert!(took.is_some(), "hang: no mail is taken {}", self.describe());
-            self.read_everything();
+            self.read_everything(|_| false);
             self.await_quiet();
+            assert_eq!(
+                self.quarantine().page_count,
+                0,
+                "false alarm: quarantine stays"
+            );
             self.await_health();
             self.compare_page_files();
             self.totals.hit(Path::EndedIdenticalAndQuiet);
         } else {
-            self.totals.hit(Path::PageLostEverywhere);
-            self.read_everything();
+            self.totals.hit(match self.liars.is_beyond_help {
+                false => Path::PageLostToLies,
+                true => Path::PageLostBeyondHelp,
+            });
+            self.check_quarantine();
         }
         for node in NODES {
             self.end_process(node);
@@ -155,7 +164,7 @@ impl Cluster {
             self.describe()
         );
         assert!(
-            self.swarm.has_several_liars,
+            self.swarm.has_several_liars || self.liars.is_beyond_help,
             "lost pages: {lost:?} {}",
             self.describe()
         );
@@ -179,15 +188,14 @@ impl Cluster {
     }
 
     /// Puts every byte of every account into the history.
-    fn read_everything(&mut self) {
+    pub(super) fn read_everything(&mut self, is_excused: impl Fn(usize) -> bool) {
         for account in 0..ACCOUNTS {
             if !self.workload.accounts[account].history.is_empty() {
                 for place in Place::BOTH {
-                    let is_excused = self.count(Path::PageLostEverywhere) > 0;
                     let node = NODES[account % NODES.len()];
                     let is_read = self.read_folder(node, account, place).is_some();
                     assert!(
-                        is_read || is_excused,
+                        is_read || is_excused(account),
                         "hang: a read fails {}",
                         self.describe()
                     );

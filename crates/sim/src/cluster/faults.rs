@@ -38,11 +38,12 @@ pub(super) enum Harm {
     Ambush,
     LogHoles,
     SameWritesLost,
+    SamePageRots,
 }
 
 impl Harm {
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Kill,
         Self::PowerCut,
         Self::PowerCutOfAll,
@@ -66,6 +67,7 @@ impl Harm {
         Self::Ambush,
         Self::LogHoles,
         Self::SameWritesLost,
+        Self::SamePageRots,
     ];
 }
 
@@ -225,6 +227,7 @@ impl Cluster {
             Harm::LostDisk => return self.lose_disk(node, peer),
             Harm::LogHoles => return self.lie_with_log_holes(),
             Harm::SameWritesLost => return self.lose_same_writes(node, peer),
+            Harm::SamePageRots => return self.rot_same_page(node),
             Harm::Ambush => {
                 self.isolate(peer);
                 let delay = millis(&mut self.random, 200, 4_000);

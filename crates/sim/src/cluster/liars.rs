@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use candor_disk::{Disk, FaultRates, FileKind, Filter};
 use candor_replica::{ChoreReport, NodeId, WaitReason};
-use candor_store::Position;
+use candor_store::{PageId, Position};
 use rand::RngExt;
 
 use super::Path;
@@ -35,11 +35,19 @@ pub(super) struct Liars {
     suspects: BTreeMap<NodeId, Suspect>,
     /// The version that a restored coordinator has lost, until the copies have got over that.
     lost_version: Option<u64>,
+    /// The copy that has to keep the writes which the two suspects have lost.
+    keeper: Option<NodeId>,
+    /// Some page has rotted on every disk, or was lost on two and never reached the third.
+    pub is_beyond_help: bool,
 }
 
 impl Liars {
     pub fn is_lying(&self, node: NodeId) -> bool {
         self.suspects.get(&node) == Some(&Suspect::Lying)
+    }
+
+    pub fn note_seeding(&mut self, node: NodeId) {
+        self.is_beyond_help |= self.keeper == Some(node);
     }
 
     fn is_turn_of(&self, node: NodeId) -> bool {
@@ -120,12 +128,44 @@ impl Cluster {
             ),
         };
         self.totals.hit(path);
+        self.liars.keeper = NODES.into_iter().find(|node| !nodes.contains(node));
         let lasts = millis(&mut self.random, longest / 4, longest);
         for &node in nodes {
             self.disk(node)
                 .start_cache_fault(Filter::kinds([FileKind::Pages]));
             self.liars.suspects.insert(node, Suspect::Lying);
             self.after(lasts, Event::Relief(Relief::EndLies(node)));
+        }
+    }
+
+    /// Nothing can save a page whose log is gone from this.
+    pub(super) fn rot_same_page(&mut self, node: NodeId) {
+        let pages = self.nodes[node]
+            .replica()
+            .map_or(0, |it| it.store().page_count());
+        if !self.swarm.has_several_liars || pages == 0 {
+            return;
+        }
+        let page = PageId(self.random.random_range(0..pages));
+        self.story(format_args!("page {page} rots on every disk"));
+        self.totals.hit(Path::SamePageRotted);
+        self.liars.is_beyond_help = true;
+        let file = self.file(FileKind::Pages);
+        for node in NODES {
+            let disk = self.disk(node);
+            if disk.inner().length(file).expect("memory does not fail") > page.offset() {
+                disk.flip_bit_at(file, page.offset())
+                    .expect("memory does not fail");
+            }
+            self.liars
+                .suspects
+                .entry(node)
+                .and_modify(|it| {
+                    if *it == Suspect::Verifying {
+                        *it = Suspect::Unverified
+                    }
+                })
+                .or_insert(Suspect::Unverified);
         }
     }
 
@@ -252,6 +292,7 @@ impl Cluster {
                 self.story(format_args!("{node} is no longer a suspect"));
                 self.totals.hit(Path::LiarRedeemed);
                 self.liars.suspects.remove(&node);
+                self.liars.keeper = None;
             }
             _ => {
                 self.liars.suspects.insert(node, Suspect::Verifying);

@@ -28,6 +28,7 @@ mod network;
 mod node;
 mod paths;
 mod process;
+mod quarantine;
 mod repairs;
 mod router;
 mod swarm;

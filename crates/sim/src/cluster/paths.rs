@@ -23,6 +23,7 @@ crate::totals::paths! {
     /// Two copies lose the same writes.
     SameWritesLostTwice,
     SameWritesLostThrice,
+    SamePageRotted,
     FullDisk,
     HungDisk,
     Switchover,
@@ -65,7 +66,10 @@ crate::totals::paths! {
     LiarRedeemed,
 
     RunWithSeveralLiars,
-    /// Several disks lost the same page. Only safety is checked then.
-    PageLostEverywhere,
+    /// Every disk lost the same page, and the log could not save it. Its owner is excused then.
+    PageLostToLies,
+    /// The same, by a fault that nothing could survive.
+    PageLostBeyondHelp,
+    OnlyOwnersRefused,
     EndedIdenticalAndQuiet,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome};
-use candor_mail::{Call, Database, Output, Refusal, Reply, Ticket};
+use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Reply, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{NodeId, Notice, PATROL, Pacer, Replica, TICK};
 use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
@@ -88,6 +88,13 @@ impl Process {
     pub fn replica(&self) -> Option<&Replica> {
         match &self.copy {
             Copy::Open(database) => Some(database.replica()),
+            _ => None,
+        }
+    }
+
+    pub fn quarantine(&self) -> Option<QuarantineReport> {
+        match &self.copy {
+            Copy::Open(database) => Some(database.quarantine()),
             _ => None,
         }
     }
@@ -275,12 +282,15 @@ impl Cluster {
 
     fn notice(&mut self, node: NodeId, notice: &Notice) {
         self.story(format_args!("{node}: {notice}"));
-        self.totals.hit(match notice {
+        let path = match notice {
             Notice::Published(_) => Path::Activation,
             Notice::SteppedDown { .. } => Path::SteppedDown,
             Notice::Ackers(_) => Path::AckersChanged,
             Notice::Cut { .. } => Path::TailCut,
-            Notice::Seeding(_) => Path::Seeding,
+            Notice::Seeding(behind) => {
+                self.liars.note_seeding(*behind);
+                Path::Seeding
+            }
             Notice::HandingOver(_) if self.status(node).is_some_and(|it| it.disk_lies) => {
                 Path::HandedOverLyingDisk
             }
@@ -295,6 +305,7 @@ impl Cluster {
             Notice::Fault(_) => Path::PageFaultFound,
             Notice::Finding(_) => Path::FileDamageFound,
             _ => return,
-        });
+        };
+        self.totals.hit(path);
     }
 }

@@ -253,6 +253,28 @@ fn assert_unrepairable(cluster: &Cluster, nodes: &[NodeId], page: PageId) {
     }
 }
 
+/// The owner's delivery is the first call, so a new active has no time to find the damage again.
+#[track_caller]
+fn assert_only_quarantined(cluster: &mut Cluster, owner: usize) {
+    assert_eq!(
+        cluster.deliver_to(cluster.assignment().candidate, owner, 1_000),
+        None
+    );
+    assert_eq!(cluster.quarantined_accounts(), [owner]);
+    let active = cluster.active().unwrap();
+    for account in (COLD - 8..COLD + 8).filter(|&account| account != owner) {
+        assert!(cluster.deliver_to(active, account, 1_000).unwrap() < PROMPT);
+        cluster.read_inbox(active, account).unwrap();
+    }
+}
+
+#[track_caller]
+fn assert_is_lifted(cluster: &mut Cluster, owner: usize) {
+    assert!(cluster.deliver_to(NODES[0], owner, 1_000).unwrap() < SECOND);
+    assert!(cluster.read_inbox(NODES[0], owner).unwrap() < SECOND);
+    assert_eq!(cluster.quarantined_accounts(), []);
+}
+
 #[test]
 fn without_read_back_such_a_page_has_no_source_until_one_disk_comes_up_with_it() {
     scenario(|cluster, [active, passive, _]| {
@@ -262,12 +284,19 @@ fn without_read_back_such_a_page_has_no_source_until_one_disk_comes_up_with_it()
         assert_eq!(cluster.count(Path::PageFaultFound), 0);
         assert_eq!(cluster.read_inbox(active, account), None);
         assert_unrepairable(cluster, &NODES, page);
-        cluster.read_inbox(active, account + 1).unwrap();
-        assert_delivers_within(cluster, active, PROMPT);
+        assert_only_quarantined(cluster, account);
+
+        make_active(cluster, passive);
+        assert_only_quarantined(cluster, account);
+        for node in NODES {
+            cluster.kill(node);
+            cluster.start(node);
+        }
+        assert_only_quarantined(cluster, account);
 
         cluster.disk(passive).settle().unwrap();
         assert_mended_within(cluster, &NODES, 10 * SECOND);
-        cluster.read_inbox(active, account).unwrap();
+        assert_is_lifted(cluster, account);
     });
 }
 
@@ -284,9 +313,10 @@ fn a_page_that_only_a_dead_copy_has_is_repaired_when_that_returns() {
         rot_page(cluster, passive, page);
         assert_eq!(cluster.read_inbox(active, COLD), None);
         assert_unrepairable(cluster, &[active, passive], page);
+        assert_only_quarantined(cluster, COLD);
 
         cluster.start(dead);
         assert_mended_within(cluster, &NODES, 3 * SECOND);
-        assert!(cluster.read_inbox(active, COLD).unwrap() < SECOND);
+        assert_is_lifted(cluster, COLD);
     });
 }

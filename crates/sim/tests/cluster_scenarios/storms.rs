@@ -157,33 +157,36 @@ fn a_patch_that_races_new_writes_ends_at_the_newest_version() {
 
 #[test]
 fn a_patch_that_waits_for_the_log_does_not_make_the_log_wait_for_it() {
-    scenario(|cluster, [active, passive, _]| {
-        cluster.set_repair(replicas_only());
-        stop_clients(cluster);
-        cluster.deliver(active).unwrap();
-        lap_the_ring(cluster);
-        // With a long message after every short one, each stretch of log changes the same pages.
-        let add_mail = |cluster: &mut Cluster, times| {
-            for _ in 0..times {
-                cluster.deliver(active).unwrap();
-                add_log(cluster, 1);
-            }
-        };
-        add_mail(cluster, 16);
-        let changed = changed_by(cluster, |it| _ = it.deliver(active).unwrap());
-        cluster.save(&[passive]);
-        cluster.kill(passive);
-        changed
-            .iter()
-            .for_each(|&(page, _)| rot_page(cluster, passive, page));
-        add_mail(cluster, 16);
-        cluster.run_for(SECOND);
-        cluster.slow_disk(passive, PROMPT / 5);
-        cluster.start(passive);
-        assert!(cluster.run_until(3 * SECOND, Cluster::is_healthy));
-        assert_mended_within(cluster, &[passive], 3 * SECOND);
-        assert_eq!(cluster.count(Path::Seeding), 0);
-    });
+    // One of these leaves the passive's oldest log due for read-back while it catches up.
+    for earlier in [10, 13, 16, 19] {
+        scenario(|cluster, [active, passive, _]| {
+            cluster.set_repair(replicas_only());
+            stop_clients(cluster);
+            cluster.deliver(active).unwrap();
+            lap_the_ring(cluster);
+            // With a long message after every short one, each stretch of log changes the same pages.
+            let add_mail = |cluster: &mut Cluster, times| {
+                for _ in 0..times {
+                    cluster.deliver(active).unwrap();
+                    add_log(cluster, 1);
+                }
+            };
+            add_mail(cluster, earlier);
+            let changed = changed_by(cluster, |it| _ = it.deliver(active).unwrap());
+            cluster.save(&[passive]);
+            cluster.kill(passive);
+            changed
+                .iter()
+                .for_each(|&(page, _)| rot_page(cluster, passive, page));
+            add_mail(cluster, 17);
+            cluster.run_for(SECOND);
+            cluster.slow_disk(passive, PROMPT / 2);
+            cluster.start(passive);
+            assert!(cluster.run_until(3 * SECOND, Cluster::is_healthy));
+            assert_mended_within(cluster, &[passive], 3 * SECOND);
+            assert_eq!(cluster.count(Path::Seeding), 0);
+        });
+    }
 }
 
 fn keep_lying(cluster: &mut Cluster, nodes: &[NodeId]) {

@@ -1,0 +1,61 @@
+//! A page without a source takes the mailboxes that need it, and no others.
+
+use std::time::Duration;
+
+use candor_mail::{Owner, QuarantineReport};
+
+use super::Path;
+use super::account::{ACCOUNTS, address};
+use super::world::{Cluster, NODES};
+
+/// Long enough for the active to have walked the whole database.
+const SEARCH: Duration = Duration::from_secs(10);
+
+impl Cluster {
+    /// As the active sees it.
+    pub(super) fn quarantine(&self) -> QuarantineReport {
+        let process = self
+            .active()
+            .and_then(|node| self.nodes[node].process.as_ref());
+        process
+            .and_then(|it| it.quarantine())
+            .expect("a copy serves")
+    }
+
+    pub fn quarantined_accounts(&self) -> Vec<usize> {
+        let mailboxes = self.quarantine().mailboxes;
+        let is_listed =
+            |&account: &usize| mailboxes.iter().any(|it| it.address == address(account));
+        (0..ACCOUNTS).filter(is_listed).collect()
+    }
+
+    /// A page that every mailbox shares excuses them all, but none may be answered wrongly.
+    pub(super) fn check_quarantine(&mut self) {
+        self.run_for(SEARCH);
+        let report = self.quarantine();
+        self.story(format_args!("{report:?}"));
+        let active = self.active().expect("a copy serves");
+        for page in self.replica(active).unrepairable().0 {
+            let has_owner = report
+                .pages
+                .iter()
+                .any(|it| it.page == *page && it.owner.is_some());
+            assert!(has_owner, "hang: page {page} has no owner in {report:?}");
+        }
+        let mut owners = report.pages.iter().map(|page| &page.owner);
+        if !owners.all(|owner| matches!(owner, Some(Owner::Mailbox { .. }))) {
+            return self.read_everything(|_| true);
+        }
+        let refused = self.quarantined_accounts();
+        self.read_everything(|account| refused.contains(&account));
+        for account in 0..ACCOUNTS {
+            let is_taken = self.deliver_to(NODES[0], account, 1_000).is_some();
+            assert_eq!(
+                is_taken,
+                !refused.contains(&account),
+                "wrong quarantine: account {account} in {report:?}"
+            );
+        }
+        self.totals.hit(Path::OnlyOwnersRefused);
+    }
+}
