@@ -26,6 +26,12 @@ struct OwnJob {
     awaited_repair: Option<PageId>,
 }
 
+impl OwnJob {
+    fn new(id: JobId, awaited_repair: Option<PageId>) -> Self {
+        Self { id, awaited_repair }
+    }
+}
+
 impl Upkeep {
     pub fn has_job(&self, id: JobId) -> bool {
         self.jobs().any(|job| job.id == id)
@@ -96,17 +102,15 @@ impl Database {
     fn start_own_job(&mut self) -> OwnJob {
         let id = self.replica.new_job();
         self.ready.push_back(id);
-        let awaited_repair = None;
-        OwnJob { id, awaited_repair }
+        OwnJob::new(id, None)
     }
 
     pub(super) fn run_upkeep(&mut self, id: JobId, now: Clock) {
-        let next = |awaited_repair| OwnJob { id, awaited_repair };
         let job = if self.upkeep.tidy.is_some_and(|job| job.id == id) {
-            self.upkeep.tidy = self.run_tidy(id, now).map(next);
+            self.upkeep.tidy = self.run_tidy(id, now);
             self.upkeep.tidy
         } else {
-            self.upkeep.quarantine = self.run_quarantine(id, now).map(next);
+            self.upkeep.quarantine = self.run_quarantine(id, now);
             self.upkeep.quarantine
         };
         if job.is_none() {
@@ -114,8 +118,8 @@ impl Database {
         }
     }
 
-    /// `None` if the job has ended. Otherwise, the page whose repair it awaits, if any.
-    fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<Option<PageId>> {
+    /// `None` if the job has ended.
+    fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
         let is_held = |root| self.quarantine.holds_tree(root);
         let tidied =
             (self.replica).write(id, |pages| model::tidy(pages, now.unix_seconds, &is_held));
@@ -123,7 +127,8 @@ impl Database {
             Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
             Err(Stop::Interrupted(Interrupt::Wait)) => {}
             Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
-                return (!self.is_lost(page) && !is_held(page)).then_some(Some(page));
+                return (!self.is_lost(page) && !is_held(page))
+                    .then(|| OwnJob::new(id, Some(page)));
             }
             Ok(Progress::Done) | Err(Stop::Interrupted(Interrupt::Unavailable)) => return None,
             Err(stop) => {
@@ -132,11 +137,11 @@ impl Database {
                 return None;
             }
         }
-        Some(None)
+        Some(OwnJob::new(id, None))
     }
 
-    /// Answers as [`Self::run_tidy`] does.
-    fn run_quarantine(&mut self, id: JobId, now: Clock) -> Option<Option<PageId>> {
+    /// `None` if the job has ended.
+    fn run_quarantine(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
         let end = self.log_end();
         let outcome = self.quarantine.work(&mut self.replica, id, now.monotonic);
         self.upkeep.wants_tidying |= self.log_end() > end;
@@ -147,10 +152,10 @@ impl Database {
         match outcome {
             Outcome::Progressed => {}
             Outcome::Broken(problem) => self.outputs.push_back(Output::Broken(problem)),
-            Outcome::Waiting(page) => return Some(page),
+            Outcome::Waiting(page) => return Some(OwnJob::new(id, page)),
             Outcome::Resting => return None,
         }
         self.ready.push_back(id);
-        Some(None)
+        Some(OwnJob::new(id, None))
     }
 }

@@ -13,7 +13,7 @@ use super::stop::unless_damaged;
 use super::{Result, Stop, directory, graveyard, keys, ledger, receipts};
 use crate::{Address, Owner};
 
-/// A step that finds them all in memory takes about a third of a millisecond.
+/// Few enough that no request notices the step.
 const STEP_LEAVES: usize = 32;
 /// Most mailboxes are one page, so the next few are loaded together.
 const ROOTS_AHEAD: usize = 16;

@@ -50,7 +50,7 @@ pub async fn show(State(admin): Shared) -> Json<Quarantine> {
 }
 
 impl Quarantine {
-    pub fn add(&mut self, database: DatabaseId, report: &QuarantineReport) {
+    fn add(&mut self, database: DatabaseId, report: &QuarantineReport) {
         self.mailbox_count += report.mailbox_count;
         self.page_count += report.page_count;
         let mailboxes = report.mailboxes.iter().map(|mailbox| Mailbox {

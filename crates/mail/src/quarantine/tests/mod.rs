@@ -314,6 +314,30 @@ fn tidying_leaves_a_quarantined_mailbox_its_uploads() {
 }
 
 #[test]
+fn an_expunge_that_is_half_done_goes_no_further_in_quarantine() {
+    let (mut trio, inbox) = with_mail();
+    for _ in 0..12 {
+        trio.change(ANN, copy(inbox, set(2..=u32::MAX), INBOX, false))
+            .unwrap();
+    }
+    trio.change(ANN, add(inbox, set(2..=u32::MAX), Flags::DELETED))
+        .unwrap();
+    let page = trio.body_page(b'a');
+    let images = trio.lose(&[page]);
+    let expunge = Change::Expunge {
+        folder: inbox,
+        uids: None,
+    };
+    trio.begin_and_crash(ANN, expunge);
+    trio.scrub_until_named(1);
+    assert_eq!(trio.ask(ANN, Query::Usage), TRY_AGAIN);
+
+    trio.restart_with(&[page], &images[0]);
+    trio.run_until(|trio| trio.quarantined().is_empty());
+    assert_eq!(trio.messages(ANN), 1);
+}
+
+#[test]
 fn the_report_is_bounded_and_its_counts_are_whole() {
     let mut trio = Trio::new();
     let names: Vec<_> = (0..400).map(|it| format!("user{it}@example.org")).collect();

@@ -185,6 +185,15 @@ impl Trio {
             .map(|reply| reply.answer)
     }
 
+    /// Kills the active once it has committed the first of the change's transactions.
+    pub fn begin_and_crash(&mut self, who: &str, change: Change) {
+        let (node, end) = (self.active_node(), self.active().replica().store().end());
+        self.ambush = Some(self.new_call(who, Operation::Change(change)));
+        self.settle_until(|trio| trio.active().replica().store().applied().position > end.position);
+        self.kill(node);
+        self.run_until(|trio| trio.serving().is_some());
+    }
+
     pub fn ask(&mut self, who: &str, query: Query) -> Result<Answer, Refusal> {
         let call = self.new_call(who, Operation::Query(query));
         self.call(call)
@@ -223,11 +232,15 @@ impl Trio {
     }
 
     fn settle(&mut self) {
+        self.settle_until(|_| false);
+    }
+
+    fn settle_until(&mut self, is_done: impl Fn(&Self) -> bool) {
         let clock = Clock {
             monotonic: self.now,
             unix_seconds: 1_700_000_000 + self.now.as_secs(),
         };
-        loop {
+        while !is_done(self) {
             for node in NODES {
                 while let Some(copy) = self.copies.get_mut(&node) {
                     if let Some(call) = self.ambush.take_if(|_| copy.replica().serving().is_some())
