@@ -1,6 +1,6 @@
 //! When the store says to try again.
 
-use candor_mail::{Change, Operation, Query, Refusal};
+use candor_mail::{Answer, Change, Operation, Query, Refusal, Reply};
 use candor_protocol::imap::Settings;
 
 use crate::support::{USER, World, change, filler};
@@ -69,6 +69,25 @@ async fn a_saved_change_is_confirmed_even_if_its_report_fails() {
             &[r"* 2 FETCH (UID 2 FLAGS (\Seen))", "a OK"],
         )
         .await;
+}
+
+#[tokio::test]
+async fn only_a_quarantined_mailbox_gives_out_mail_that_it_cannot_mark_seen() {
+    let (world, mut client) = World::with_messages(1).await;
+    for is_quarantined in [false, true] {
+        world.meddle(move |mail, request| match request.operation {
+            Operation::Change(_) => Err(Refusal::Unavailable),
+            Operation::Query(Query::Quarantined) => Ok(Reply {
+                answer: Answer::Quarantined(is_quarantined),
+                ..mail.call(request)?
+            }),
+            _ => mail.call(request),
+        });
+        let text = client.ask("FETCH 1 BODY[]").await;
+        assert_eq!(text.contains("BODY[] {"), is_quarantined, "{text}");
+        assert_eq!(text.contains("a NO [UNAVAILABLE]"), !is_quarantined);
+        assert!(!text.contains("Seen"));
+    }
 }
 
 #[tokio::test]

@@ -83,6 +83,15 @@ impl Trio {
         self.scrubs = false;
     }
 
+    fn add_mailboxes(&mut self, count: usize, mark: u8) {
+        let names: Vec<_> = (0..count).map(|it| format!("{it}@example.org")).collect();
+        self.change(ANN, create_accounts(&names)).unwrap();
+        for name in names {
+            self.change(&name, letter(mark)).unwrap();
+        }
+        self.restart();
+    }
+
     fn messages(&mut self, who: &str) -> u64 {
         match self.ask(who, Query::Usage) {
             Ok(Answer::Usage { messages, .. }) => messages,
@@ -171,6 +180,19 @@ fn quarantine_holds_from_the_first_moment_of_a_restart_or_failover() {
 }
 
 #[test]
+fn changes_wait_for_a_ledger_that_is_slow_to_load() {
+    let (mut trio, inbox) = with_mail();
+    trio.lose(&[trio.body_page(b'a')]);
+    assert_eq!(trio.read(ANN, inbox, 1), TRY_AGAIN);
+    let images = trio.lose(&[LEDGER]);
+    assert_eq!(trio.read(ANN, inbox, 2), body(b'b'));
+    assert!(trio.quarantined().is_empty());
+    trio.write_page(trio.active_node(), LEDGER, &images[0]);
+    assert_eq!(trio.change(ANN, letter(b'd')), TRY_AGAIN);
+    assert_eq!(trio.quarantined(), [ANN]);
+}
+
+#[test]
 fn a_new_active_lifts_quarantine_when_its_own_disk_has_the_page() {
     let (mut trio, inbox) = with_mail();
     let page = trio.body_page(b'a');
@@ -224,6 +246,8 @@ fn a_lost_page_that_is_free_is_healed_and_quarantines_nobody() {
 #[test]
 fn a_mailbox_stays_quarantined_for_a_page_that_its_lost_root_was_hiding() {
     let (mut trio, inbox) = with_mail();
+    // So many come before Ann that a walk of the whole database is slow to reach her.
+    trio.add_mailboxes(400, b'z');
     let (root, page) = (trio.page_with(INBOX.as_bytes()), trio.body_page(b'a'));
     let images = trio.lose(&[root, page]);
     trio.scrub_until_named(2);
@@ -340,12 +364,7 @@ fn an_expunge_that_is_half_done_goes_no_further_in_quarantine() {
 #[test]
 fn the_report_is_bounded_and_its_counts_are_whole() {
     let mut trio = Trio::new();
-    let names: Vec<_> = (0..400).map(|it| format!("user{it}@example.org")).collect();
-    trio.change(ANN, create_accounts(&names)).unwrap();
-    names
-        .iter()
-        .for_each(|name| drop(trio.change(name, letter(b'a'))));
-    trio.restart();
+    trio.add_mailboxes(400, b'a');
     let pages = (0..trio.active().replica().store().page_count()).map(PageId);
     let bodies = pages.filter(|&page| trio.read_page(page)[1000..2000] == [b'a'; 1000]);
     trio.lose(&bodies.collect::<Vec<_>>());
