@@ -162,10 +162,12 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
     let lost: Vec<_> = ledgers.iter().map(|it| it.damaged_pages).collect();
     eprintln!("lost {lost:?} pages");
 
-    let repair_limit = REPAIR_LIMIT.mul_f64((options.pages as f64 / 40_000.0).max(1.0));
+    let scale = (options.pages as f64 / 40_000.0).max(1.0);
+    let repair_limit = REPAIR_LIMIT.mul_f64(scale);
     let mut damage = vec![(lost_at, lost.clone())];
     let (after, is_repaired) = loop {
-        sleep(POLL).await;
+        // Counting the damage holds up the faulty disk, for longer the more there is.
+        sleep(POLL.mul_f64(scale)).await;
         let ledgers = try_join_all(liars.iter().map(|liar| liar.ledger())).await?;
         let left: Vec<_> = ledgers.iter().map(|it| it.damaged_pages).collect();
         let status = cluster.admin(VICTIM).status().await?;

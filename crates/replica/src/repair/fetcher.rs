@@ -24,11 +24,13 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 const SCAN_PAGES: usize = 512;
 /// A busy index page has a long history, which must not hold up its readers or the rest of a batch.
 const SHORT_WALK_CHANGES: usize = 8;
+/// Readers who need no more than this go ahead of the others.
+const SHORT_RUN_PAGES: usize = 2;
 
 struct Request {
     supplier: Supplier,
     pages: Vec<PageId>,
-    is_for_reader: bool,
+    urgency: Urgency,
     grant: Grant,
 }
 
@@ -175,13 +177,19 @@ impl Fetcher {
             return false;
         }
         self.give_up_on_silent_peers(cx);
-        while self.ask_for_readers(cx) {}
+        // An index page, which may hold up a whole mailbox, must not wait behind long bodies.
+        for longest in [SHORT_RUN_PAGES, BATCH_PAGES] {
+            while self.ask_for_readers(cx, longest) {}
+        }
         loop {
+            let urgency = self.first_or_next(Urgency::FirstLogReuse, Urgency::LogReuse);
+            // From the end, where the list is trimmed.
             let due = holding_up_the_log
                 .iter()
+                .rev()
                 .copied()
                 .filter(|&page| self.is_due(cx, page));
-            if !self.ask(cx, due.take(BATCH_PAGES).collect(), Urgency::LogReuse) {
+            if !self.ask(cx, due.take(BATCH_PAGES).collect(), urgency) {
                 break;
             }
         }
@@ -214,7 +222,7 @@ impl Fetcher {
     }
 
     /// A job names only the first bad page that it meets. The rest of that body is asked for too.
-    fn ask_for_readers(&mut self, cx: &mut Context) -> bool {
+    fn ask_for_readers(&mut self, cx: &mut Context, longest: usize) -> bool {
         let mut pages = Vec::new();
         for first in cx.store.awaited_repairs() {
             if pages.len() >= BATCH_PAGES {
@@ -227,22 +235,27 @@ impl Fetcher {
                 .take_while(|&page| {
                     cx.store.damage(page).is_some() && cx.store.version(page) == version
                 });
+            if body.clone().nth(longest).is_some() {
+                continue;
+            }
             for page in body {
                 if self.is_free(cx, page) && !pages.contains(&page) {
                     pages.push(page);
                 }
             }
         }
-        let has_asked = self.requests.values().any(|request| request.is_for_reader);
-        self.ask(
-            cx,
-            pages,
-            if has_asked {
-                Urgency::Reader
-            } else {
-                Urgency::FirstReader
-            },
-        )
+        let urgency = self.first_or_next(Urgency::FirstReader, Urgency::Reader);
+        self.ask(cx, pages, urgency)
+    }
+
+    fn first_or_next(&self, first: Urgency, next: Urgency) -> Urgency {
+        let is_alike = |request: &Request| {
+            request.supplier != Supplier::Disk && [first, next].contains(&request.urgency)
+        };
+        match self.requests.values().any(is_alike) {
+            true => next,
+            false => first,
+        }
     }
 
     fn ask_in_background(&mut self, cx: &mut Context) -> bool {
@@ -401,7 +414,7 @@ impl Fetcher {
         let request = Request {
             supplier,
             pages,
-            is_for_reader: urgency <= Urgency::Reader && supplier != Supplier::Disk,
+            urgency,
             grant,
         };
         self.requests.insert(id, request);

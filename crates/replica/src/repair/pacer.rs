@@ -16,6 +16,9 @@ use crate::NodeId;
 
 const MIN_WINDOW_PAGES: f64 = 8.0;
 const MAX_WINDOW_PAGES: f64 = 128.0;
+/// Readers may overfill a window by this much. The short queue that they make at the supplier then
+/// shrinks the windows of other nodes, whose background work would otherwise take an equal share.
+const READERS_EXTRA_PAGES: usize = 24;
 /// An answer that takes this much longer than the quickest has stood in a queue.
 const QUEUEING: Duration = Duration::from_millis(8);
 const QUICKEST_LASTS: Duration = Duration::from_secs(30);
@@ -73,6 +76,9 @@ pub(crate) enum Urgency {
     /// own answers or a tick would wake it.
     FirstReader,
     Reader,
+    /// Like `LogReuse`, from a copy with no such request under way. It is never turned away, or
+    /// a stream of readers would starve it until the database's writers stop.
+    FirstLogReuse,
     /// Writers will soon wait, because the log that could rebuild the page must be recycled.
     LogReuse,
     Background,
@@ -195,16 +201,21 @@ impl Pacer {
 impl Window {
     fn admit(&mut self, urgency: Urgency, wanted: usize, now: Duration) -> Option<usize> {
         let size = (MIN_WINDOW_PAGES + self.above_minimum) as usize;
-        let mut free = size.saturating_sub(self.in_flight);
+        let limit = match urgency <= Urgency::Reader {
+            true => size + READERS_EXTRA_PAGES,
+            false => size,
+        };
+        let free = limit.saturating_sub(self.in_flight);
+        if matches!(urgency, Urgency::FirstReader | Urgency::FirstLogReuse) {
+            return Some(wanted.min(free.max(MIN_WINDOW_PAGES as usize)));
+        }
         self.turned_away
             .take_if(|(_, at)| now >= *at + RIGHT_OF_WAY);
         if self.turned_away.is_some_and(|(other, _)| other < urgency) {
             return None;
         }
-        match urgency {
-            Urgency::FirstReader => free = free.max(MIN_WINDOW_PAGES as usize),
-            Urgency::Background if now + crate::TICK < self.spent_until => return None,
-            _ => {}
+        if urgency == Urgency::Background && now + crate::TICK < self.spent_until {
+            return None;
         }
         // Small leftovers of the window would only make for many small requests.
         if free < wanted.min(size / 4) {
