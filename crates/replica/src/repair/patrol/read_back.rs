@@ -94,9 +94,12 @@ impl ReadBack {
             (batch.reading, batch.last_read) = (Some((id, pages)), cx.now);
             return;
         }
+        // Writers must not wait for the sake of a source that is switched off.
+        let is_log_wanted = cx.pacer.settings().log_rebuilds;
         // A held-back patch waits for the log, so the log must not wait for it.
         let is_settled = |page: &mut PageId| {
-            cx.store.damage(*page).is_none()
+            !is_log_wanted
+                || cx.store.damage(*page).is_none()
                 || cx.store.holds_back(*page)
                 || fetcher.is_exhausted(*page)
         };
