@@ -174,7 +174,7 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
         let is_repaired = left.iter().all(|&pages| pages == 0)
             && (status.copies()).all(|copy| copy.pages_pending == 0 && copy.state != "down");
         damage.push((Instant::now(), left));
-        if is_repaired || lost_at.elapsed() > 2 * repair_limit {
+        if is_repaired || lost_at.elapsed() > repair_limit {
             break (status, is_repaired);
         }
     };
@@ -185,9 +185,12 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
     let (samples, lags) = (traffic.load.take_samples().await, watch.finish().await?);
 
     eprintln!("verifying");
-    let verified = (0..DATABASES).map(|database| cluster.admin(VICTIM).verify(database));
+    let verify = (0..DATABASES).map(|database| cluster.admin(VICTIM).verify(database));
     Ok(Run {
-        verified: try_join_all(verified).await?,
+        verified: match is_repaired {
+            true => Some(try_join_all(verify).await?),
+            false => None,
+        },
         variant: options.variant,
         wanted_pages: options.pages,
         load_average: load_average.split(' ').next().unwrap_or_default().into(),

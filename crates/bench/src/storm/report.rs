@@ -36,7 +36,8 @@ pub(super) struct Run {
     pub damage: Vec<(Instant, Vec<u64>)>,
     pub before: Status,
     pub after: Status,
-    pub verified: Vec<Verified>,
+    /// Verifying waits for repair, so it is left out if that did not finish.
+    pub verified: Option<Vec<Verified>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -146,8 +147,6 @@ impl Run {
             sum(&self.after).saturating_sub(sum(&self.before))
         };
         let failed = self.samples.iter().filter(|it| it.outcome.is_err()).count();
-        let bad: u64 = self.verified.iter().map(|it| it.bad).sum();
-        let are_identical = self.verified.iter().all(|it| it.copies_identical);
         vec![
             (
                 lost.iter().all(|&pages| pages >= self.wanted_pages),
@@ -181,11 +180,18 @@ impl Run {
                 failed == 0,
                 format!("{failed} of {} answers failed or wrong", self.samples.len()),
             ),
-            (
-                are_identical && bad == 0,
-                format!("verify: {bad} bad pages, copies identical: {are_identical}"),
-            ),
+            self.verify_check(),
         ]
+    }
+
+    fn verify_check(&self) -> (bool, String) {
+        let Some(verified) = &self.verified else {
+            return (false, "verify: not run".into());
+        };
+        let bad: u64 = verified.iter().map(|it| it.bad).sum();
+        let are_identical = verified.iter().all(|it| it.copies_identical);
+        let text = format!("verify: {bad} bad pages, copies identical: {are_identical}");
+        (are_identical && bad == 0, text)
     }
 
     pub fn report(&self) -> bool {
