@@ -1,7 +1,7 @@
 //! Getting this copy's pending pages, the most urgent first.
 //!
-//! Pages are asked of a peer first, which takes one round trip. The log gets those that the peers
-//! have no room for or have failed, and those that hold it up.
+//! A reader's page is asked of a peer first, which takes one round trip. The rest try the log first:
+//! lost writes are recent writes, so that takes most of a storm off the healthy copy.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -304,7 +304,7 @@ impl Fetcher {
         peers.rotate_left(first);
         let mut suppliers: Vec<_> = peers.into_iter().map(Supplier::Peer).collect();
         if cx.pacer.settings().log_rebuilds {
-            let place = if urgency <= Urgency::Reader || urgency == Urgency::Background {
+            let place = if urgency <= Urgency::Reader {
                 suppliers.len()
             } else {
                 0
