@@ -1,12 +1,14 @@
 """No copy has a page, and the log that wrote it is gone."""
 
 import contextlib
+import threading
 import time
 
-from harness.client import Interrupted
-from harness.disk import Pages
-from harness.history import OK
-from harness.lying import LyingCase
+from harness.client import Client, Interrupted
+from harness.cluster import address
+from harness.disk import Pages, as_in
+from harness.history import OK, Save
+from harness.lying import NO_SCRUBBING, LyingCase, Writes
 from harness.system import in_parallel, wait_until
 
 
@@ -62,7 +64,7 @@ class Quarantine(LyingCase):
 
         nodes = [node for node in self.cluster.nodes if node.up]
         cases = [(writes.user, node) for writes in self.lost for node in nodes]
-        for request, answer in ((lambda c: c.deliver(), "451 "), (fetch_all, "NO [UNAVAILABLE]")):
+        for request, answer in ((Client.deliver, "451 "), (fetch_all, "NO [UNAVAILABLE]")):
             for error in in_parallel(lambda case: self.refusal(*case, request), cases):
                 self.assertIn(answer, error)
         self.await_quarantine()
@@ -95,13 +97,41 @@ class Quarantine(LyingCase):
         self.await_quarantine()
         self.assert_held()
 
+    @contextlib.contextmanager
+    def knocking(self):
+        """Keeps delivering to the quarantined mailboxes, so that no short gap goes unseen."""
+        since, done = time.monotonic(), threading.Event()
+        self.addCleanup(done.set)
+        users = [writes.user for writes in self.lost]
+
+        def knock(client):
+            while not done.wait(0.01):
+                with contextlib.suppress(Interrupted):
+                    client.deliver()
+
+        clients = [self.load.client(user, node) for user in users for node in self.cluster.nodes]
+        threads = [self.load.spawn(knock, client) for client in clients]
+        yield
+        done.set()
+        for thread in threads:
+            thread.join()
+        self.assertEqual([s for s in self.load.acknowledged(since, Save) if s.user in users], [])
+
     def end_other_outages(self):
         for outage in self.load.outages:
             if not outage.user:
                 outage.end = min(outage.end, time.monotonic())
 
     def test_holds_only_the_mailboxes_that_need_the_pages_until_their_bytes_are_back(self):
+        early = [self.load.client(self.lost[0].user, node) for node in self.cluster.nodes]
+        for client in early:
+            client.log_in()
+            uid, subject, _ = client.list()[0]
         self.quarantine_on_all()
+        # Sessions from before the quarantine can change nothing either.
+        self.assertRaises(Interrupted, early[0].append)
+        self.assertRaises(Interrupted, early[1].store, uid, subject, "$Work", True)
+        self.assertRaises(Interrupted, early[2].expunge, uid, subject)
         report = self.cluster.verify(0)
         self.assertGreaterEqual(report["unrepairable"], len(self.lost), report)
         self.assertEqual(report["repaired"], 0, report)
@@ -110,12 +140,41 @@ class Quarantine(LyingCase):
         self.put_back_on(self.roles(0)[2])
         self.await_lifting()
 
+    def test_begins_when_only_the_scrubber_has_met_the_pages(self):
+        self.lose_on(*self.cluster.nodes)
+        self.await_scrub()
+        self.await_quarantine()
+        self.assert_held()
+        self.put_back_on(self.roles(0)[1])
+        self.await_lifting()
+
+    def test_lost_directory_makes_no_user_unknown_and_no_password_wrong(self):
+        user = self.load.new_user(0).encode()
+        pages = {n: i for n, i in Pages(self.roles(0)[0], 0).all().items() if user in i}
+        self.assertEqual(len(pages), 1)
+        users = map(address, range(self.cluster.options["users"]))
+        users = [user for user in users if self.cluster.database_of(user) == 0]
+        for user in users:
+            self.load.excuse(*self.cluster.nodes, user=user)
+        directory = Writes(self.bystander, 0, as_in({}, pages), pages, set())
+        directory.lose_on(*reversed(self.roles(0)))
+        for node in self.cluster.nodes:
+            self.assertIn("451 ", self.refusal(self.bystander, node, Client.deliver))
+            self.assertIn("NO [UNAVAILABLE]", self.refusal(self.bystander, node, Client.log_in))
+        named = [(page["database"], page["page"]) for page in self.cluster.quarantine()["pages"]]
+        self.assertEqual(named, [(0, page) for page in pages])
+        self.read(*(user for user in self.load.cool if user not in users))
+        Pages(self.roles(0)[1], 0).put(pages)
+        self.await_repair(directory, *self.cluster.nodes)
+        self.check_history()
+
     def test_holds_across_failover(self):
         self.quarantine_on_all()
         active = self.roles(0)[0]
         self.load.excuse(active)
-        active.kill()
-        self.run_load(0)
+        with self.knocking():
+            active.kill()
+            self.run_load(0.5)
         self.assert_held()
         active.start()
         self.assert_nothing_invented(*self.cluster.nodes)
@@ -125,12 +184,13 @@ class Quarantine(LyingCase):
     def test_holds_across_a_restart_of_all_nodes(self):
         self.quarantine_on_all()
         self.load.excuse(*self.cluster.nodes)
-        for node in self.cluster.nodes:
-            node.kill()
-        for node in self.cluster.nodes:
-            node.start()
-            node.set_repair(scrub_mib_per_second=0)
-        self.run_load(0)
+        with self.knocking():
+            for node in self.cluster.nodes:
+                node.kill()
+            for node in self.cluster.nodes:
+                node.start()
+                node.set_repair(**NO_SCRUBBING)
+            self.run_load(0.5)
         self.end_other_outages()
         self.assert_held()
         self.assert_nothing_invented(*self.cluster.nodes)

@@ -6,7 +6,7 @@ The faults are made from outside, by putting old or foreign bytes into the files
 import time
 
 from harness.disk import Pages, as_in
-from harness.lying import FAST_SCRUBBING, SOURCES, LyingCase
+from harness.lying import FAST_SCRUBBING, NO_SCRUBBING, SOURCES, LyingCase
 from harness.system import wait_until
 
 
@@ -150,13 +150,13 @@ class TwoCopies(LyingCase):
         self.refuse_then_repair(self.write_mail(0), honest=self.roles(0)[0])
 
     def source_forgets(self, patterns, log_wraps):
-        """A passive loses the active's lost writes too, with its own record of them, and restarts."""
+        """A passive loses the same writes as the active, and its record of them, and restarts."""
         active, source, _ = self.roles(0)
         self.load.excuse(source)
         source.kill()
         old_disk = source.copy_disk(self.folder / "old-disk")
         source.start()
-        source.set_repair(scrub_mib_per_second=0)
+        source.set_repair(**NO_SCRUBBING)
         self.recover()
         writes = self.write_mail(0)
         if log_wraps:

@@ -8,6 +8,7 @@ from harness.lying import LyingCase
 from harness.system import wait_until
 
 LIES = ("drop", "misdirect", "reorder", "tear", "flip-bit")
+ALL_FILES = ("pages", "log", "map", "root")
 LEAST_STORM_PAGES = 1000
 
 
@@ -87,10 +88,10 @@ class Storms(LyingCase):
         self.make_active(self.active, self.load.users)
         self.stormy = [self.load.new_user(id) for id in self.load.users for _ in range(4)]
 
-    def lose_cache(self, *victims, patches_lost=0):
+    def lose_cache(self, *victims, files=("pages",), patches_lost=0):
         """Loses new mail in every database, and has its users ask for it at once."""
         for victim in victims:
-            victim.fault("start-cache-fault", files=["pages"])
+            victim.fault("start-cache-fault", files=files)
         self.load.fill(self.stormy, 10, 200_000)
         self.cluster.checkpoint()
         for victim in victims:
@@ -136,6 +137,27 @@ class Storms(LyingCase):
     def test_storm_on_all_three_copies(self):
         self.lose_cache(*self.cluster.nodes)
         self.ride_out(*self.cluster.nodes)
+
+    def test_storm_on_every_file_of_all_copies_but_one(self):
+        victims = (self.active, self.passive)
+        self.lose_cache(*victims, files=ALL_FILES)
+        self.await_clean_ledger(*victims)
+        self.await_scrub()
+        for victim in victims:
+            self.await_count(victim, "log_holes_filled")
+        self.ride_out(*victims)
+
+    def test_active_crashes_as_a_storm_takes_its_newest_log_map_and_root(self):
+        victim = self.active
+        self.lose_cache(victim, files=ALL_FILES)
+        lost = {entry["file"] for entry in victim.ledger()["damaged"]}
+        self.load.excuse(victim)
+        victim.kill()
+        self.assertLessEqual({"pages", "log"}, lost)
+        victim.start()
+        self.recover()
+        self.await_scrub()
+        self.check_history(served_by=victim)
 
     def test_active_is_killed_in_a_passive_s_storm(self):
         self.begin_long_storm(self.passive)

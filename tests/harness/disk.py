@@ -35,7 +35,7 @@ class Pages(File):
 
     def all(self):
         data = self.path.read_bytes()
-        return {at // PAGE_BYTES: data[at : at + PAGE_BYTES] for at in range(0, len(data), PAGE_BYTES)}
+        return dict(enumerate(data[at : at + PAGE_BYTES] for at in range(0, len(data), PAGE_BYTES)))
 
     def get(self, numbers):
         return {number: self.read(number * PAGE_BYTES, PAGE_BYTES) for number in numbers}
@@ -51,7 +51,7 @@ class Pages(File):
 def holding(snapshot, messages):
     """The pages with a line of one of these messages, whose noise no other message has."""
     lines = {line for message in messages for line in message.split(b"\r\n")[20:-2]}
-    return {n: image for n, image in snapshot.items() if not lines.isdisjoint(image.split(b"\r\n"))}
+    return {n: image for n, image in snapshot.items() if lines.intersection(image.split(b"\r\n"))}
 
 
 def as_in(snapshot, numbers):

@@ -125,7 +125,7 @@ class LyingCase(FaultCase):
                 self.cluster.living().admin("POST", f"/v1/databases/{writes.database}/checkpoint")
             return not wrong()
 
-        wait_until(repaired, lambda: f"the repair of {wrong()}\n{self.cluster.summary()}", pause=0.3)
+        wait_until(repaired, lambda: f"repair of {wrong()}\n{self.cluster.summary()}", pause=0.3)
 
     def await_clean_ledger(self, *nodes):
         def damaged():
