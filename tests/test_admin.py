@@ -90,6 +90,7 @@ class Admin(ClusterCase):
         self.assert_copies_identical()
         sound = self.page_files()
         for page, node in enumerate(self.cluster.nodes, start=5):
+            node.set_repair(scrub_mib_per_second=0)
             for path in node.files("pages").values():
                 with open(path, "r+b") as file:
                     file.seek(page * 16384 + 1000)
@@ -97,6 +98,11 @@ class Admin(ClusterCase):
         for database in self.cluster.databases():
             report = self.cluster.verify(database)
             found = [report[name] for name in ("bad", "repaired", "unrepairable", "copies_identical")]
-            self.assertEqual(found, [3, 3, 0, True], report)
+            # The first find starts a sweep of the disk's other databases, which may be sooner.
+            bad = 3 if database == 0 else report["bad"]
+            self.assertEqual(found, [bad, bad, 0, True], report)
+            for node in self.cluster.nodes:
+                copy = node.copies()[database]
+                self.assertEqual([copy["pages_detected"], copy["pages_repaired"]], [1, 1], copy)
         self.cluster.checkpoint()
         self.assertEqual(self.page_files(), sound)

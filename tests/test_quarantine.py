@@ -128,7 +128,8 @@ class Quarantine(LyingCase):
             client.log_in()
             uid, subject, _ = client.list()[0]
         self.quarantine_on_all()
-        # Sessions from before the quarantine can change nothing either.
+        # Sessions from before the quarantine can read intact mail, but change nothing.
+        early[0].fetch(uid, subject)
         self.assertRaises(Interrupted, early[0].append)
         self.assertRaises(Interrupted, early[1].store, uid, subject, "$Work", True)
         self.assertRaises(Interrupted, early[2].expunge, uid, subject)

@@ -5,15 +5,17 @@ import datetime
 import json
 import os
 import pty
+import re
 import subprocess
 import termios
 import time
 
+from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, candor
 from harness.disk import PAGE_BYTES, Pages
 from harness.lying import LyingCase
-from harness.system import wait_until
+from harness.system import claim_ports, connect, wait_until
 
 
 class Incidents(LyingCase):
@@ -120,3 +122,30 @@ class HonestDisks(ClusterCase):
         self.assertRegex(result.stderr, "faulty.disks")
         self.assertEqual(Pages(node, 0).digest(), before)
         self.assert_copies_identical()
+
+
+class Drill(ClusterCase):
+    def test_shows_the_faults_that_its_nodes_recorded_and_ends_with_identical_copies(self):
+        temporary, port = self.folder / "drill", claim_ports()
+        temporary.mkdir()
+        environment = {**os.environ, "TMPDIR": str(temporary)}
+        result = candor("drill", "--base-port", port, "--keep", seconds=300, env=environment)
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+        self.assertRaises(ConnectionError, connect, f"127.0.0.1:{port}", 5)
+        printed = result.stdout.replace(",", "")
+        acts = re.split(r"(?m)^Act ", printed)[1:]
+        self.assertGreaterEqual(len(acts), 3, printed)
+        for act in acts:
+            for row in ("injected", "caught", "repaired", "clients"):
+                self.assertRegex(act, rf"(?m)^  {row} +[1-9]")
+        self.assertRegex(printed, "(?m)^PASSED")
+
+        caught = sum(map(int, re.findall(r"(?m)^  caught +(\d+)", printed)))
+        logs = "".join(path.read_text() for path in temporary.glob("*/node*/log"))
+        self.assertIn("the write was lost", logs)
+        records = b"".join(path.read_bytes() for path in temporary.glob("*/node*/data/incidents/*"))
+        self.assertGreaterEqual(len(records.splitlines()), caught)
+        for database in range(3):
+            files = temporary.glob(f"*/node*/data/db{database}/pages")
+            first, *others = (mail.digest(path.read_bytes()) for path in files)
+            self.assertEqual(others, [first, first])
