@@ -13,6 +13,8 @@ use crate::{Message, NodeId, Notice};
 
 /// The first claim may rest on an outdated record, or meet a change of the ackers.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(2);
+/// An idle leader that has missed an offer believes in the last session, and sends nothing more.
+const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Passive {
     pub leader: NodeId,
@@ -27,7 +29,8 @@ enum Stage {
     Fenced,
     /// Offers to follow as soon as the store has saved its seed.
     ToOffer,
-    Offered(Session),
+    /// And when it last did.
+    Offered(Session, Duration),
     Seeding {
         session: Session,
         next: u32,
@@ -65,12 +68,16 @@ impl Passive {
         matches!(&self.stage, Stage::Streaming(stream) if stream.ack.caught_up)
     }
 
+    pub fn is_offering(&self) -> bool {
+        matches!(self.stage, Stage::Offered(..))
+    }
+
     pub fn is_seeding(&self) -> bool {
         matches!(self.stage, Stage::Seeding { .. })
     }
 
     pub fn resume(&mut self, cx: &mut Context, session: Session, at: Position) {
-        if !matches!(self.stage, Stage::Offered(offered) if offered == session) {
+        if !matches!(self.stage, Stage::Offered(offered, _) if offered == session) {
             return;
         }
         if cx.cut(at).is_err() {
@@ -123,7 +130,7 @@ impl Passive {
     pub fn seed(&mut self, cx: &mut Context, session: Session, index: u32, part: MapPart) {
         // A leader that finds a hole in its own log turns to a seed in the middle of a session.
         let begins = match &self.stage {
-            Stage::Offered(offered) => *offered == session,
+            Stage::Offered(offered, _) => *offered == session,
             Stage::Streaming(stream) => stream.ack.session == session,
             _ => false,
         };
@@ -178,6 +185,16 @@ impl Passive {
         self.lose(cx, session);
     }
 
+    fn send_offer(&mut self, cx: &mut Context, session: Session) {
+        self.stage = Stage::Offered(session, cx.now);
+        let follow = Message::Follow {
+            epoch: self.epoch,
+            session,
+            standing: cx.standing(),
+        };
+        cx.send(self.leader, follow);
+    }
+
     pub fn advance(&mut self, cx: &mut Context) {
         if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
             Canvass::take_over(cx);
@@ -185,13 +202,10 @@ impl Passive {
         match &mut self.stage {
             Stage::ToOffer if !cx.store.is_seeding() => {
                 let session = Session(cx.nonce.wrapping_add(cx.next_id()));
-                self.stage = Stage::Offered(session);
-                let follow = Message::Follow {
-                    epoch: self.epoch,
-                    session,
-                    standing: cx.standing(),
-                };
-                cx.send(self.leader, follow);
+                self.send_offer(cx, session);
+            }
+            &mut Stage::Offered(session, at) if cx.since(at) >= OFFER_AGAIN_AFTER => {
+                self.send_offer(cx, session);
             }
             Stage::Streaming(stream) => {
                 if cx.append(&mut stream.inbox).is_err() {
