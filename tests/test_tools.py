@@ -51,7 +51,8 @@ class Incidents(LyingCase):
             node.start()
         self.recover()
         self.assertCountEqual(recorded(), incidents)
-        times = [incident["time"] for incident in self.cluster.incidents()]
+        times = [incident["time"].rstrip("Z").partition(".") for incident in self.cluster.incidents()]
+        times = [(seconds, fraction.ljust(9, "0")) for seconds, _, fraction in times]
         self.assertEqual(times, sorted(times, reverse=True))
         self.assertEqual(len(passives[0].admin("GET", "/v1/incidents?limit=3")["incidents"]), 3)
         printed = self.cluster.command("incidents").stdout
