@@ -28,8 +28,8 @@ Then the mailbox is quarantined.
 ## A sweep after one find
 
 A cache fault has no fixed length, so "check the last N pages" is either too little or too much. The
-log is cut into stretches of 16 MiB instead. A find queues its own stretch and the two beside it, and
-the sweep spreads until it stops finding anything. The disk's other databases start from their newest
+log is cut into stretches of 16 MiB instead. A find queues its own stretch and those beside it (further
+back than forward, since an index page is written up to a checkpoint after its change), and the sweep spreads until it stops finding anything. The disk's other databases start from their newest
 stretches. The flush map says which pages belong to a stretch, so no list of recent writes is kept.
 
 ## Rebuilding from the log

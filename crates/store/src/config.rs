@@ -58,7 +58,7 @@ impl Config {
     }
 
     /// How far the applied log may run ahead of the checkpoint. It bounds the work of recovery.
-    pub(crate) fn window_bytes(&self) -> u64 {
+    pub fn window_bytes(&self) -> u64 {
         (self.log_bytes / 2).min(64 << 20)
     }
 }

@@ -72,7 +72,9 @@ impl Sweep {
 
     fn want_around(&mut self, cx: &Context, position: Position) {
         let middle = position.0 / STRETCH_BYTES;
-        for stretch in middle.saturating_sub(1)..=middle + 1 {
+        // An index page may wait for a checkpoint, and be written up to a window after its change.
+        let earlier = cx.store.config().window_bytes().div_ceil(STRETCH_BYTES);
+        for stretch in middle.saturating_sub(earlier)..=middle + 1 {
             self.want(cx, stretch);
         }
     }
