@@ -10,16 +10,15 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use candor_client::imap::Imap;
+use candor_client::lmtp::Lmtp;
+use candor_client::message::{Corpus, MessageId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 pub use arrivals::{Arrivals, Zipf};
 pub use samples::{Latencies, Operation, Sample};
-
-use crate::imap::Imap;
-use crate::lmtp::Lmtp;
-use crate::message::{Corpus, MessageId};
 
 /// More than these wait their turn, which counts toward their latency.
 const MAX_IN_FLIGHT: usize = 1500;

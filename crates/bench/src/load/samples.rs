@@ -1,9 +1,9 @@
 //! What each operation took.
 
+use candor_client::message::MessageId;
 use tokio::time::Instant;
 
 use super::UserId;
-use crate::message::MessageId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::ensure;
+use candor_client::imap::Imap;
+use candor_client::message::Corpus;
 use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -14,9 +16,7 @@ use tokio::time::Instant;
 
 use super::{STORM_DATABASES, USERS, VICTIM, active_for};
 use crate::cluster::{Cluster, PASSWORD};
-use crate::imap::Imap;
 use crate::load::{Arrivals, Load, User, UserId, Zipf};
-use crate::message::Corpus;
 
 const DELIVERIES_A_SECOND: f64 = 150.0;
 const OPENS_A_SECOND: f64 = 300.0;

@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use candor_bench::imap::Imap;
-use candor_bench::lmtp::Lmtp;
-use candor_bench::message::{Corpus, MessageId};
+use candor_client::imap::Imap;
+use candor_client::lmtp::Lmtp;
+use candor_client::message::{Corpus, MessageId};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

@@ -1,0 +1,7 @@
+//! Small LMTP and IMAP clients, and messages that can be made again from a seed to check an answer.
+//! They work against any mail server. The benchmarks and `candor drill` use them.
+
+mod connection;
+pub mod imap;
+pub mod lmtp;
+pub mod message;
