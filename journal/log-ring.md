@@ -28,3 +28,10 @@ hole, which is noticed like any other.
 **Recovery reads on past the first break.** Records beyond a hole prove that the log went on, and how
 far it was committed. They can also fill a hole in another copy's log. So a write that fills a hole
 reads its last block first, rather than padding it with zeros and destroying the record behind.
+
+**The root holds no hash for the oldest retained record.** The plan was to store the chain hash and
+the map's digest at the cut. A first version did, for 16 boundaries; then the root spanned two
+sectors, an honest power cut could tear it, and the simulation saw a sound disk accused. The root now
+holds them for its checkpoint only, and bare positions for the rest. Nothing is lost by that: each
+record carries its own digest and checksum, and an epoch and a position name one record, so the map's
+table of epochs tells a true old record from one of a tail that was cut.
