@@ -23,6 +23,7 @@ changed between two checkpoints are read back, and their log stays until that is
   more than one page's last resort.
 
 A cache that answers the read-back, and loses the write later on all three copies, still beats this.
+So does one on two copies, if the third is away until that log is gone.
 Then the mailbox is quarantined.
 
 ## A sweep after one find

@@ -92,6 +92,8 @@ class OneCopy(LyingCase):
         self.assertEqual(active.ledger()["effective"]["drop"], 2)
         self.assertEqual(writes.wrong_on(active), [])
         self.assertEqual([active.count("pages_detected"), active.count("pages_repaired")], [3, 3])
+        # The first repair needs a patch. The others may come from the copy's own memory.
+        self.assert_only_source(active, "exact_patches")
         self.check_history()
 
     def test_patches_race_writes_to_the_same_mailboxes(self):

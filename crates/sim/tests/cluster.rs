@@ -27,7 +27,7 @@ fn the_cluster_keeps_its_promises_under_every_fault() {
         let least = match path {
             Path::PageLostToLies => 0,
             // These take several faults at once. Each has a scripted scenario as well.
-            Path::RepairedByOlderPatch | Path::PageLostBeyondHelp | Path::OnlyOwnersRefused => 5,
+            Path::PageLostBeyondHelp | Path::OnlyOwnersRefused => 5,
             _ => 20,
         };
         assert!(totals.path(path) >= least, "too little of {path:?}");

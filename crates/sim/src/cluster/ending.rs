@@ -55,10 +55,6 @@ impl Cluster {
             self.compare_page_files();
             self.totals.hit(Path::EndedIdenticalAndQuiet);
         } else {
-            self.totals.hit(match self.liars.is_beyond_help {
-                false => Path::PageLostToLies,
-                true => Path::PageLostBeyondHelp,
-            });
             self.check_quarantine();
         }
         for node in NODES {
@@ -163,13 +159,18 @@ impl Cluster {
             "hang: damage stays: {reports:?} {}",
             self.describe()
         );
+        let is_beyond_help = lost.iter().all(|page| self.is_beyond_help(PageId(page)));
         assert!(
-            self.swarm.has_several_liars || self.liars.is_beyond_help,
+            self.swarm.has_several_liars || is_beyond_help,
             "lost pages: {lost:?} {}",
             self.describe()
         );
         lost.iter()
             .for_each(|page| self.assert_lost_everywhere(PageId(page)));
+        self.totals.hit(match is_beyond_help {
+            false => Path::PageLostToLies,
+            true => Path::PageLostBeyondHelp,
+        });
         false
     }
 

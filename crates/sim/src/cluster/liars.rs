@@ -5,7 +5,7 @@
 //! may have holes in different records, and in some runs all may lie about pages at once.
 //! Any two may lose the same page writes, and so may all three if the log can rebuild them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::{Disk, FaultRates, FileKind, Filter};
@@ -37,8 +37,10 @@ pub(super) struct Liars {
     lost_version: Option<u64>,
     /// The copy that has to keep the writes which the two suspects have lost.
     keeper: Option<NodeId>,
-    /// Some page has rotted on every disk, or was lost on two and never reached the third.
-    pub is_beyond_help: bool,
+    /// Keepers that fell so far behind that they may never have been given those writes.
+    seeded_keepers: BTreeSet<NodeId>,
+    /// The pages that were made to rot on every disk.
+    rotted: BTreeSet<PageId>,
 }
 
 impl Liars {
@@ -47,7 +49,9 @@ impl Liars {
     }
 
     pub fn note_seeding(&mut self, node: NodeId) {
-        self.is_beyond_help |= self.keeper == Some(node);
+        if self.keeper == Some(node) {
+            self.seeded_keepers.insert(node);
+        }
     }
 
     fn is_turn_of(&self, node: NodeId) -> bool {
@@ -68,6 +72,14 @@ impl Cluster {
                 .findings
                 .iter()
                 .all(|finding| finding.starts_with(&log))
+    }
+
+    /// The page has rotted on every disk, or was lost on two and never reached the third.
+    pub(super) fn is_beyond_help(&self, page: PageId) -> bool {
+        let is_harmed = |node| self.harmed_pages(node).contains(&page);
+        let never_had_it =
+            |&keeper: &NodeId| !is_harmed(keeper) && others(keeper).into_iter().all(is_harmed);
+        self.liars.rotted.contains(&page) || self.liars.seeded_keepers.iter().any(never_had_it)
     }
 
     /// A copy that lacks pages is not a whole second copy yet.
@@ -149,7 +161,7 @@ impl Cluster {
         let page = PageId(self.random.random_range(0..pages));
         self.story(format_args!("page {page} rots on every disk"));
         self.totals.hit(Path::SamePageRotted);
-        self.liars.is_beyond_help = true;
+        self.liars.rotted.insert(page);
         let file = self.file(FileKind::Pages);
         for node in NODES {
             let disk = self.disk(node);

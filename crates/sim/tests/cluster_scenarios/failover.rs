@@ -139,7 +139,9 @@ fn a_diverged_tail_is_cut_under_load() {
         let has_tail = |it: &Cluster| it.status(active).is_some_and(|it| it.log_end > it.applied);
         cluster.isolate(active);
         // Every client may be waiting for a read. Then a short cut leaves no tail, and no trace.
+        let deadline = cluster.now() + 40 * SECOND;
         while !cluster.run_until(4 * PROMPT, has_tail) {
+            assert!(cluster.now() < deadline, "there was no tail");
             cluster.heal_network();
             cluster.run_for(4 * SECOND);
             cluster.isolate(active);
