@@ -13,18 +13,32 @@ its own two databases' log included, goes through one 40 MB/s queue with a 250 m
 
 ## Figures
 
-These are p99s in milliseconds, with the quiet phase's in brackets. **The 32-core machine and its disk were busy with
-other work**, hence the load averages. That raises the quiet figures, and with them the limits.
+These are p99s in milliseconds, with the quiet phase's in brackets, on 32 cores and one disk. "Ahead of repair" counts only
+the affected reads that came before background repair could have reached them. Three runs each on an otherwise idle machine:
 
-|Run|Load|Affected reads|Other reads|Deliveries|Worst lag|Repaired in|Limits|
-|---|---|---|---|---|---|---|---|
-|all|45|51|10 (10)|20 (31)|30|12.5 s|met|
-|all|120|132|75 (16)|182 (59)|238|31 s|missed|
-|all (plotted)|164|327|316 (129)|608 (755)|927|5 pages left at 60 s|missed|
-|patches|120|108|28 (27)|73 (113)|87|11.9 s|met|
-|capped|69|822|14 (16)|22 (62)|115|26 s|met|
-|unpaced|110|9,854|11,557 (7)|10,509 (17)|601|under a third in 60 s|missed|
-|all, 400,000 pages|74 to 106|2,430|697 (91)|1,141 (155)|1,304|132 s|missed|
+|Run|Affected reads|Ahead of repair|Other reads|Deliveries|Worst lag|Repaired in|
+|---|---|---|---|---|---|---|
+|all|171, 68, 67|198, 79, 92|8 (14), 6 (4), 9 (4)|19 (26), 12 (9), 19 (10)|53, 20, 20|10.7, 13.5, 14.2 s|
+|patches|83, 61, 68|108, 73, 97|6 (4), 5 (4), 5 (4)|10 (10), 11 (10), 10 (10)|20, 21, 19|14.2, 13.0, 12.7 s|
+|capped|433, 575, 436|895, 947, 857|6 (4), 6 (4), 8 (4)|12 (11), 14 (9), 14 (10)|78, 68, 81|29.8, 27.0, 29.4 s|
+
+One run each on a second machine. The first four are plotted.
+
+|Run|Affected reads|Ahead of repair|Other reads|Deliveries|Worst lag|Repaired in|
+|---|---|---|---|---|---|---|
+|all|48|61|11 (7)|19 (15)|74|12.2 s|
+|patches|67|86|5 (5)|11 (17)|20|13.7 s|
+|capped|551|1,199|9 (7)|19 (13)|76|25.6 s|
+|**unpaced**|6,277|5,280|12,585 (7)|10,743 (17)|611|a fifth in 60 s|
+|all, 397,846 pages (400,000 asked for)|18|95|5 (9)|11 (17)|27|108 s|
+
+Every paced run met the limits, except that ten times the pages take 108 s and not 60. Under the cap, the source's own two
+databases were slower too: deliveries 89 to 110, against about 63 when quiet.
+
+**With the machine overloaded by other work, the limits were missed**, on slightly earlier code. At load averages of 120
+and 164, `all` had affected reads of 132 and 327, but other reads of 75 and 316 and deliveries of 182 and 608. The second of
+those runs had 5 pages left at 60 s, and one failover whose cause was not found. The sweep now reaches further back, which
+may explain the 5 pages. At 74 to 106, the 400,000 pages had affected reads of 2,430 and a lag of 1,304.
 
 ![Latency and lag over time](storms.svg)
 

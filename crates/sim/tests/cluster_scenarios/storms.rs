@@ -145,6 +145,7 @@ fn race(cluster: &mut Cluster, passive: NodeId) -> bool {
     has_raced
 }
 
+/// Seed 6 also fails if the log is held for a page whose held-back patch waits for that log.
 #[test]
 fn a_patch_that_races_new_writes_ends_at_the_newest_version() {
     for settings in [unscrubbed(), replicas_only()] {
@@ -156,7 +157,7 @@ fn a_patch_that_races_new_writes_ends_at_the_newest_version() {
 }
 
 #[test]
-fn a_patch_that_waits_for_the_log_does_not_make_the_log_wait_for_it() {
+fn a_passive_that_returns_with_rotten_index_pages_catches_up_without_a_stall() {
     // One of these leaves the passive's oldest log due for read-back while it catches up.
     for earlier in [10, 13, 16, 19] {
         scenario(|cluster, [active, passive, _]| {
