@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use candor_store::{Epoch, Finding, ReadId, Record};
+use candor_store::{Epoch, Finding, Position, ReadId, Record};
 
 use crate::active::Active;
 use crate::context::{Context, Reader};
@@ -46,9 +46,8 @@ impl Role {
             cx.coordinator.withdraw();
         }
         cx.store.follow();
-        // A passive may be the next active, and then has to supply the third copy.
-        cx.store
-            .keep_in_memory_from(cx.store.end().position + u64::MAX);
+        // Only an active feeds other copies, so applied records need not stay in memory.
+        cx.store.keep_in_memory_from(Position(u64::MAX));
         *self = next;
     }
 

@@ -1,7 +1,7 @@
 //! Getting this copy's pending pages, the most urgent first.
 //!
 //! A reader's page is asked of a peer first, which takes one round trip. The rest try the log first:
-//! lost writes are recent writes, so that takes most of a storm off the healthy copy.
+//! it is no slower, and spares the healthy copy whatever part of a storm the ring still holds.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};

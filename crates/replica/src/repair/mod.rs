@@ -62,7 +62,8 @@ impl Repair {
     pub fn fault_found(&mut self, cx: &mut Context, fault: PageFault) {
         self.patrol.sweep_around(cx, &fault);
         let is_new_lie = fault.expected.position >= self.blamed_at;
-        if cx.pacer.fault_found(cx.now, is_new_lie) {
+        cx.pacer.fault_found(cx.now, is_new_lie);
+        if is_new_lie {
             self.blamed_at = cx.store.end().position;
         }
         cx.cases.open(fault, cx.now);

@@ -169,8 +169,8 @@ impl Pacer {
         self.0.lock().lags.len().max(1) as u64
     }
 
-    /// Returns whether the disk was blamed for it: for an episode of its own, or as part of one.
-    pub(crate) fn fault_found(&self, now: Duration, is_new_lie: bool) -> bool {
+    /// A new lie starts an episode, unless it is part of the last one.
+    pub(crate) fn fault_found(&self, now: Duration, is_new_lie: bool) {
         let mut state = self.0.lock();
         state.faults += 1;
         if is_new_lie
@@ -184,7 +184,6 @@ impl Pacer {
             }
             state.episodes.push_back(now);
         }
-        is_new_lie
     }
 
     /// The faults found on this disk so far, in any database.
