@@ -9,6 +9,7 @@ mod incidents;
 mod lifecycle;
 mod peers;
 mod router;
+mod way;
 mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, NodeReport};

@@ -1,6 +1,7 @@
 //! Questions and responses between nodes, and handing what arrives to the right copy.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -9,11 +10,15 @@ use candor_disk::DatabaseId;
 use candor_replica::{Input, NodeId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::Host;
 use crate::copy::Work;
+use crate::router::PATIENCE;
 use crate::wire::{Frame, Question, Response};
+
+/// Calls that this node passes on for others at one time.
+const MAX_RELAYS: usize = 1024;
 
 pub(crate) enum Asker {
     Here(oneshot::Sender<Response>),
@@ -24,6 +29,7 @@ pub(crate) enum Asker {
 pub(crate) struct OpenQuestions {
     by_node: BTreeMap<NodeId, Mutex<FxHashMap<u64, oneshot::Sender<Response>>>>,
     next: AtomicU64,
+    relays: Arc<Semaphore>,
 }
 
 impl OpenQuestions {
@@ -32,6 +38,7 @@ impl OpenQuestions {
             by_node: nodes.iter().map(|&node| (node, Mutex::default())).collect(),
             // A peer may still owe responses to this node's last run. They must match nothing.
             next: AtomicU64::new(crate::random()),
+            relays: Arc::new(Semaphore::new(MAX_RELAYS)),
         }
     }
 }
@@ -81,6 +88,18 @@ impl Host {
         }
     }
 
+    fn relay(&self, to: NodeId, question: Question, asker: Asker) {
+        let Ok(permit) = self.0.questions.relays.clone().try_acquire_owned() else {
+            return self.respond(asker, Response::Nothing);
+        };
+        let host = self.clone();
+        self.0.runtime.spawn(async move {
+            let response = tokio::time::timeout(PATIENCE, host.ask(to, question)).await;
+            host.respond(asker, response.unwrap_or(Response::Nothing));
+            drop(permit);
+        });
+    }
+
     /// Answers a question about the node, or says which copy it is for.
     fn sort(&self, question: Question, asker: Asker) -> Option<(DatabaseId, Work)> {
         match question {
@@ -88,6 +107,9 @@ impl Host {
                 if self.0.copies.contains_key(&database) =>
             {
                 return Some((database, Work::Question(question, asker)));
+            }
+            Question::Relay(to, database, call) => {
+                self.relay(to, Question::Call(database, call), asker);
             }
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Incidents { limit } => {

@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Host;
+use crate::way::{Surroundings, Way};
 use crate::wire::{Question, Response};
 
 /// Several failovers' worth. After this the client is told to try again.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(4);
 const LAST_PAUSE: Duration = Duration::from_millis(200);
 
@@ -106,7 +107,7 @@ impl Host {
         let is_change = matches!(request.operation, Operation::Change(_));
         let change = is_change.then(|| route.begin_change());
         let mut active = route.active.subscribe();
-        let mut target = *active.borrow_and_update();
+        let mut way = Way::direct(*active.borrow_and_update());
         let (mut pause, mut is_retry) = (FIRST_PAUSE, false);
         loop {
             let id = CallId {
@@ -120,9 +121,13 @@ impl Host {
                 id,
                 request: request.clone(),
             });
-            let believed = route.active();
+            let (believed, target) = (route.active(), way.to);
             let attempt = async {
-                let hint = match self.ask(target, Question::Call(database, call)).await {
+                let (node, question) = match way.through {
+                    Some(messenger) => (messenger, Question::Relay(target, database, call)),
+                    None => (target, Question::Call(database, call)),
+                };
+                let hint = match self.ask(node, question).await {
                     Response::Call(result) => match *result {
                         Err(Refusal::NotActive { try_instead }) => try_instead,
                         result => return Ok(result),
@@ -136,7 +141,7 @@ impl Host {
             let moved = async {
                 while active.changed().await.is_ok() && *active.borrow_and_update() == target {}
             };
-            (target, pause) = tokio::select! {
+            (way, pause) = tokio::select! {
                 biased;
                 outcome = attempt => match outcome {
                     Ok(result) => {
@@ -146,27 +151,21 @@ impl Host {
                         }
                         return result;
                     }
-                    Err(hint) => (self.next_target(route, target, hint), (pause * 2).min(LAST_PAUSE)),
+                    Err(hint) => (self.next_way(route, way, hint), (pause * 2).min(LAST_PAUSE)),
                 },
-                () = moved => (route.active(), FIRST_PAUSE),
+                () = moved => (Way::direct(route.active()), FIRST_PAUSE),
             };
         }
     }
 
-    /// The copy that the last one pointed to, or else the next that can be reached.
-    fn next_target(&self, route: &Route, last: NodeId, hint: Option<NodeId>) -> NodeId {
-        let after = route
-            .copies
-            .iter()
-            .position(|&copy| copy == last)
-            .map_or(0, |at| at + 1);
-        let in_turn = route
-            .copies
-            .iter()
-            .cycle()
-            .skip(after)
-            .take(route.copies.len());
-        let mut choices = hint.into_iter().chain(in_turn.copied());
-        choices.find(|&node| self.is_up(node)).unwrap_or(last)
+    fn next_way(&self, route: &Route, last: Way, hint: Option<NodeId>) -> Way {
+        let surroundings = Surroundings {
+            me: self.me(),
+            nodes: &self.layout().nodes,
+            copies: &route.copies,
+            recorded: route.assignment().and_then(|record| record.serving()),
+            is_up: |node| self.is_up(node),
+        };
+        surroundings.next_way(last, hint)
     }
 }

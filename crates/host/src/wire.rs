@@ -21,9 +21,13 @@ pub(crate) enum Frame {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
     Call(DatabaseId, Box<Call>),
+    /// A call to pass on to a node that the asker cannot reach.
+    Relay(NodeId, DatabaseId, Box<Call>),
     Chore(DatabaseId, Chore),
     Report,
-    Incidents { limit: usize },
+    Incidents {
+        limit: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
