@@ -9,6 +9,7 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
 use candor_replica::{Assignment, NodeId};
+use candor_store::sabotage::Sabotage;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -105,11 +106,14 @@ impl Host {
     async fn keep_calling(&self, database: DatabaseId, request: Request) -> Result<Reply, Refusal> {
         let route = self.route(database);
         let is_change = matches!(request.operation, Operation::Change(_));
-        let change = is_change.then(|| route.begin_change());
+        let mut change = is_change.then(|| route.begin_change());
         let mut active = route.active.subscribe();
         let mut way = Way::direct(*active.borrow_and_update());
         let (mut pause, mut is_retry) = (FIRST_PAUSE, false);
         loop {
+            if Sabotage::RetryWithoutId.is_on() && is_change && is_retry {
+                change = Some(route.begin_change());
+            }
             let id = CallId {
                 origin: self.me(),
                 run: self.0.run,

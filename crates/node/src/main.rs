@@ -8,6 +8,8 @@ mod drill;
 mod files;
 mod login;
 mod process;
+#[cfg(feature = "sabotage")]
+mod sabotage;
 mod server;
 
 use std::process::ExitCode;
@@ -17,9 +19,15 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+fn run() -> anyhow::Result<()> {
+    #[cfg(feature = "sabotage")]
+    sabotage::switch_on()?;
+    cli::Arguments::parse().run()
+}
+
 fn main() -> ExitCode {
     process::abort_on_panic();
-    match cli::Arguments::parse().run() {
+    match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             process::complain(format_args!("candor: {error:#}"));

@@ -105,5 +105,5 @@ fn reading_without_proof_gives_a_stale_read() {
 
 #[test]
 fn retrying_under_a_new_id_repeats_a_change() {
-    assert_caught(None, Cluster::forget_call_ids, "impossible");
+    assert_caught(Some(Sabotage::RetryWithoutId), |_| {}, "impossible");
 }

@@ -5,31 +5,67 @@
 pub enum Sabotage {
     /// A whole page in its own place is accepted, whatever its version.
     NoVersionCheck,
+    /// A source hands out a page that it found stale, and the receiver takes any version.
+    NoPatchCheck,
     /// A commit needs only the active's own disk.
     AckBeforePassive,
+    /// Every copy counts a log write as durable, and never syncs it.
+    AckBeforeSync,
     /// A copy is trusted from its start, which makes failover plain two-of-three voting.
     TrustRestartedDisk,
     /// The active answers reads without asking whether it still is the active.
     ReadWithoutProof,
+    /// The active writes a transaction's pages to their places before it has committed.
+    FlushUncommitted,
+    /// A change that is sent again gets a new id.
+    RetryWithoutId,
+}
+
+#[cfg(not(feature = "sabotage"))]
+impl Sabotage {
+    #[inline(always)]
+    pub const fn is_on(self) -> bool {
+        false
+    }
 }
 
 #[cfg(feature = "sabotage")]
-thread_local!(static CURRENT: std::cell::Cell<Option<Sabotage>> = const { std::cell::Cell::new(None) });
+mod switches {
+    use std::cell::Cell;
+    use std::sync::atomic::{AtomicU8, Ordering};
 
-impl Sabotage {
-    /// Applies to the calling thread alone, so other tests in the process are not affected.
-    #[cfg(feature = "sabotage")]
-    pub fn set(sabotage: Option<Self>) {
-        CURRENT.set(sabotage);
-    }
+    use super::Sabotage;
 
-    #[cfg(feature = "sabotage")]
-    pub fn is_on(self) -> bool {
-        CURRENT.get() == Some(self)
-    }
+    thread_local!(static ON_THREAD: Cell<Option<Sabotage>> = const { Cell::new(None) });
+    /// One bit for each.
+    static IN_PROCESS: AtomicU8 = AtomicU8::new(0);
 
-    #[cfg(not(feature = "sabotage"))]
-    pub fn is_on(self) -> bool {
-        false
+    impl Sabotage {
+        pub const NAMES: [(&str, Self); 8] = [
+            ("no-version-check", Self::NoVersionCheck),
+            ("no-patch-check", Self::NoPatchCheck),
+            ("ack-before-passive", Self::AckBeforePassive),
+            ("ack-before-sync", Self::AckBeforeSync),
+            ("trust-restarted-disk", Self::TrustRestartedDisk),
+            ("read-without-proof", Self::ReadWithoutProof),
+            ("flush-uncommitted", Self::FlushUncommitted),
+            ("retry-without-id", Self::RetryWithoutId),
+        ];
+
+        /// Applies to the calling thread alone, so other tests in the process are not affected.
+        pub fn set(sabotage: Option<Self>) {
+            ON_THREAD.set(sabotage);
+        }
+
+        /// Applies to every thread, for good.
+        pub fn set_for_process(self) {
+            IN_PROCESS.fetch_or(1 << self as u8, Ordering::Relaxed);
+        }
+
+        #[inline]
+        pub fn is_on(self) -> bool {
+            ON_THREAD.get() == Some(self)
+                || IN_PROCESS.load(Ordering::Relaxed) & (1 << self as u8) != 0
+        }
     }
 }

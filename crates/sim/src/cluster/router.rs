@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
 use candor_replica::NodeId;
+use candor_store::sabotage::Sabotage;
 use rand::RngExt;
 
 use super::Path;
@@ -91,13 +92,13 @@ impl Cluster {
 
     fn attempt(&mut self, node: NodeId, client: usize) {
         let guess = NODES[self.random.random_range(0..NODES.len())];
-        let (now, forgets_ids) = (self.now, self.workload.forgets_ids);
+        let now = self.now;
         let process = self.process(node);
         let leader = process.replica().and_then(|replica| replica.leader());
         let (origin, router) = (process.run, &mut process.router);
         let settled_below = router.settled_below();
         let pending = router.pending.get_mut(&client).expect("it has a call");
-        if forgets_ids && pending.call.id.is_retry {
+        if Sabotage::RetryWithoutId.is_on() && pending.call.id.is_retry {
             router.changes += 1;
             pending.call.id.number = router.changes;
         }

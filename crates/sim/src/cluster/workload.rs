@@ -36,7 +36,6 @@ pub(super) struct Errand {
 pub(super) struct Workload {
     pub accounts: Vec<Account>,
     pub is_on: bool,
-    pub forgets_ids: bool,
     pub has_accounts: bool,
     messages: u64,
     /// How the scripted errand ended, once it has.
@@ -48,7 +47,6 @@ impl Workload {
         Self {
             accounts: (0..ACCOUNTS).map(Account::new).collect(),
             is_on: true,
-            forgets_ids: false,
             has_accounts: false,
             messages: 0,
             scripted: None,
@@ -60,11 +58,6 @@ impl Cluster {
     /// Stops or restarts the clients. Calls under way carry on.
     pub fn set_load(&mut self, is_on: bool) {
         self.workload.is_on = is_on;
-    }
-
-    /// Makes the clients retry under a new id, which must get them into trouble.
-    pub fn forget_call_ids(&mut self) {
-        self.workload.forgets_ids = true;
     }
 
     /// Sends one small message through a node. Returns how long that took, unless it was given up.

@@ -10,6 +10,7 @@ use candor_disk::{BLOCK_BYTES, Buffer, FileKind, Request};
 
 use super::Record;
 use crate::outbox::{Outbox, Then};
+use crate::sabotage::Sabotage;
 use crate::{Config, Position};
 
 const MAX_WRITE_BYTES: u64 = 4 << 20;
@@ -85,7 +86,7 @@ impl Writer {
             file,
             offset: start.0 % ring,
             data: vec![Arc::new(buffer)],
-            sync: true,
+            sync: !Sabotage::AckBeforeSync.is_on(),
         };
         out.submit(request, Then::LogWritten);
     }

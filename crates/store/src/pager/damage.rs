@@ -7,6 +7,7 @@ use super::{MAX_REDO_BYTES, Pager, Purpose};
 use crate::change::Change;
 use crate::outbox::{Event, Outbox};
 use crate::page::{self, Rejected};
+use crate::sabotage::Sabotage;
 use crate::{Damage, Lsn, PAGE_BYTES, PageFault, PageId, VerifiedPage};
 
 pub(super) struct Damaged {
@@ -140,6 +141,9 @@ impl Pager {
         let wanted = self.wanted(page);
         let image = match VerifiedPage::check(Buffer::padded(bytes), wanted) {
             Ok(image) => image,
+            Err(Rejected { image, .. }) if Sabotage::NoPatchCheck.is_on() => {
+                VerifiedPage::seal(image, wanted)
+            }
             Err(Rejected {
                 damage: Damage::Ahead { found },
                 image,

@@ -139,6 +139,8 @@ impl Pager {
             Ok(Err(Rejected { damage, image })) => (Some(image), damage),
             Err(damage) => (None, damage),
         };
+        #[cfg(feature = "sabotage")]
+        self.keep_unchecked(page, bytes.as_ref());
 
         // An image from beyond the log is evidence of a lost tail, and must not be redone over.
         let is_evidence = matches!(damage, Damage::Ahead { found } if found > wanted.version);

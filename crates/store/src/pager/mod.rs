@@ -13,6 +13,8 @@ mod damage;
 mod flush;
 mod load;
 mod redo;
+#[cfg(feature = "sabotage")]
+mod sabotaged;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -61,6 +63,8 @@ pub(crate) struct Pager {
     pub pending: RoaringBitmap,
     /// Pages that stopped being damaged, for the jobs that wait on them.
     pub healed: Vec<PageId>,
+    #[cfg(feature = "sabotage")]
+    pub unchecked: FxHashMap<PageId, VerifiedPage>,
 }
 
 /// The log and the map in memory disagree.
@@ -85,6 +89,8 @@ impl Pager {
             reached: FxHashSet::default(),
             pending: image.pending,
             healed: Vec::new(),
+            #[cfg(feature = "sabotage")]
+            unchecked: FxHashMap::default(),
         }
     }
 

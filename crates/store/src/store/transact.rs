@@ -114,9 +114,15 @@ impl Store {
         job: JobId,
         pages: &[PageId],
     ) -> Result<Vec<Option<VerifiedPage>>, Interrupt> {
+        #[cfg(feature = "sabotage")]
+        let unchecked = self.pager.unchecked.clone();
         self.view(job, |view| {
             view.wanted.extend(pages);
             let image = |&page| match view.page(page) {
+                #[cfg(feature = "sabotage")]
+                Err(Interrupt::Damaged(_)) if unchecked.contains_key(&page) => {
+                    Ok(unchecked.get(&page).cloned())
+                }
                 Err(Interrupt::Damaged(_)) => Ok(None),
                 other => other.map(|image| Some(image.clone())),
             };
@@ -177,6 +183,8 @@ impl Store {
         if record.bytes().len() as u64 > self.config.max_record_bytes() {
             return Err(Interrupt::TooLarge.into());
         }
+        #[cfg(feature = "sabotage")]
+        self.pager.flush_uncommitted(&images, &mut self.out);
         leader.newest.extend(images.iter().cloned());
         leader.queue.extend(images);
         assert!(
