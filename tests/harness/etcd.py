@@ -1,25 +1,35 @@
-"""A real etcd of one member."""
+"""A real etcd of one member, and what can befall it."""
 
+import base64
+import json
+import os
+import shutil
+import signal
 import subprocess
 import urllib.request
 
-from .system import claim_ports, wait_until
+from .system import claim_ports, process_state, wait_until
 
 
 class Etcd:
-    def __init__(self, folder):
-        port = claim_ports()
+    def __init__(self, folder, host=None):
+        """On loopback, or on a host of a `Network`."""
+        address, port = (host.address, 2379) if host else ("127.0.0.1", claim_ports())
         self.folder = folder
-        self.url = f"http://127.0.0.1:{port}"
+        self.host = host
+        self.data = folder / "etcd"
+        self.url = f"http://{address}:{port}"
         self.peer_url = f"http://127.0.0.1:{port + 1}"
+        self.member = ["--name", "test", "--data-dir", self.data]
+        self.member += ["--initial-advertise-peer-urls", self.peer_url]
+        self.member += ["--initial-cluster", f"test={self.peer_url}"]
         self.process = None
+        self.backups = 0
 
     def start(self):
-        command = ["etcd", "--name", "test", "--data-dir", self.folder / "etcd"]
+        command = (self.host.namespace.prefix if self.host else []) + ["etcd", *self.member]
         command += ["--listen-client-urls", self.url, "--advertise-client-urls", self.url]
         command += ["--listen-peer-urls", self.peer_url]
-        command += ["--initial-advertise-peer-urls", self.peer_url]
-        command += ["--initial-cluster", f"test={self.peer_url}"]
         with open(self.folder / "etcd.log", "ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
         wait_until(self.answers, "etcd to start")
@@ -36,3 +46,50 @@ class Etcd:
         if self.process:
             self.process.kill()
             self.process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: process_state(self.process.pid)[0] == "T", "etcd to stop")
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def tool(self, program, *arguments):
+        environment = {"PATH": os.environ["PATH"], "ETCDCTL_API": "3"}
+        result = subprocess.run(
+            [program, *arguments], capture_output=True, text=True, timeout=120, env=environment
+        )
+        assert result.returncode == 0, f"{program} {arguments}: {result.stderr}"
+        return result.stdout
+
+    def ask(self, *arguments):
+        return self.tool("etcdctl", f"--endpoints={self.url}", "--command-timeout=60s", *arguments)
+
+    def contents(self):
+        """Every key with its value, as text."""
+        found = json.loads(self.ask("get", "--prefix", "", "--write-out=json")).get("kvs", [])
+        return {decoded(item["key"]): decoded(item.get("value", "")) for item in found}
+
+    def back_up(self):
+        self.backups += 1
+        backup = self.folder / f"etcd-backup-{self.backups}"
+        self.ask("snapshot", "save", backup)
+        return backup
+
+    def wipe(self):
+        """Starts again with nothing."""
+        self.kill()
+        shutil.rmtree(self.data)
+        self.start()
+
+    def restore(self, backup):
+        """Starts again from a backup, and so issues the same revisions a second time."""
+        self.kill()
+        shutil.rmtree(self.data)
+        # Restoring moved to a program of its own in etcd 3.5.
+        self.tool(shutil.which("etcdutl") or "etcdctl", "snapshot", "restore", backup, *self.member)
+        self.start()
+
+
+def decoded(text):
+    return base64.b64decode(text).decode(errors="replace")
