@@ -132,13 +132,11 @@ class FaultCase(ClusterCase):
         entries = self.load.history
         done = Counter(type(entry).__name__ for entry in entries if entry.outcome == history.OK)
         print(f"{done.total()} of {len(entries)} requests succeeded, {done['Save']} saved mail")
-        violations = checker.check(entries, self.load.outages)
+        violations = checker.check(entries, self.load.outages) + checker.check_not_vacuous(entries)
         if violations:
             lines = [f"{kind}: {detail}\n" for kind, detail in violations]
             (self.folder / "violations.log").write_text("".join(lines))
             self.fail(f"{dict(Counter(kind for kind, _ in violations))}\n{''.join(lines[:5])}")
-        for kind in ("Save", "Move", "Expunge", "Store", "Listing", "Status", "Fetch"):
-            self.assertGreater(done[kind], 0, f"the load has no {kind}")
         for node in self.cluster.nodes:
             self.assertTrue(is_running(node.pid), f"node {node.id} died by itself")
         self.assert_copies_identical()

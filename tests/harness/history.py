@@ -3,12 +3,15 @@
 import dataclasses
 import json
 import math
+from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
 OK = "ok"
 TRY_AGAIN = "try again"
 # Any other answer, or none at all.
 FAILED = "failed"
+
+Violation = namedtuple("Violation", "kind detail")
 
 
 @dataclass(eq=False)
@@ -26,6 +29,8 @@ class Exchange:
 @dataclass(eq=False)
 class Change(Exchange):
     subjects: tuple = ()
+    # The folder that was selected.
+    source: str = "INBOX"
     # The UID that APPENDUID or COPYUID gave each subject.
     uids: dict = field(default_factory=dict)
     validity: int = None
@@ -44,14 +49,26 @@ class Move(Change):
 
 
 @dataclass(eq=False)
+class Copy(Change):
+    folder: str = "Copies"
+
+
+@dataclass(eq=False)
 class Expunge(Change):
-    folder = None
+    pass
 
 
 @dataclass(eq=False)
 class Store(Change):
     flag: str = ""
     present: bool = True
+
+
+@dataclass(eq=False)
+class Overwrite(Change):
+    """Replaces the flags of the message that all clients share, with a value never used before."""
+
+    value: int = 0
 
 
 @dataclass(eq=False)
@@ -69,6 +86,14 @@ class Listing(Read):
 @dataclass(eq=False)
 class Status(Read):
     next_uid: int = 0
+    count: int = 0
+
+
+@dataclass(eq=False)
+class Glance(Read):
+    """At the flags of the shared message. The value is None if the message is missing."""
+
+    value: int = None
 
 
 @dataclass(eq=False)
@@ -90,8 +115,19 @@ class Outage:
     user: str = None
 
 
+def describe(entry):
+    what = f"{type(entry).__name__} for {entry.user} on node {entry.node}"
+    return f"{what} at {entry.start:.3f}..{entry.end:.3f} ({entry.outcome})"
+
+
 def save_to(path, history):
+    """A listing is written as its difference from the folder's previous one."""
+    listed = defaultdict(set)
     with open(path, "w") as file:
         for entry in history:
             values = {key.name: getattr(entry, key.name) for key in dataclasses.fields(entry)}
+            if isinstance(entry, Listing) and entry.outcome == OK:
+                before, now = listed[entry.user, entry.folder], set(values.pop("messages"))
+                listed[entry.user, entry.folder] = now
+                values |= {"added": sorted(now - before), "removed": sorted(before - now)}
             print(json.dumps({"kind": type(entry).__name__, **values}), file=file)

@@ -1,17 +1,24 @@
 """LMTP and IMAP load for one user of every database, through every node at once."""
 
 import contextlib
+import itertools
 import random
 import threading
 import time
 
-from .client import Client, Interrupted
+from . import mail
+from .client import SHARED_FOLDER, Client, Interrupted
 from .history import OK, Change, Outage, Save
 from .system import in_parallel, wait_until
 
-FOLDERS = ("INBOX", "Archive")
+FOLDERS = ("INBOX", "Archive", "Copies")
 KEYWORDS = ("$Work", "$Later", "\\Flagged", "\\Seen")
 SIZES = [300] * 6 + [4_000] * 8 + [40_000] * 5 + [300_000]
+# Several of the pieces in which a long message is committed.
+LARGE_BYTES = 2_500_000
+# Of one writer in one folder. More would make a long run spend its time on listings.
+MOST_MESSAGES = 40
+BEAT_SECONDS = 0.15
 
 
 class Load:
@@ -20,7 +27,8 @@ class Load:
         self.users = cluster.one_user_per_database()
         self.history = []
         self.outages = []
-        self.doubtful = set()
+        # Each holds (user, subject).
+        self.doubtful, self.copied, self.fetched = set(), set(), set()
         self.threads = []
         self.crashes = []
         self.longest_rest_seconds = 0.15
@@ -46,11 +54,20 @@ class Load:
 
     def start(self):
         for user in self.users.values():
-            with contextlib.closing(self.cluster.living().imap(user)) as session:
-                session.ok("CREATE Archive")
-            for node in self.cluster.nodes:
+            self.furnish(user)
+        for node in self.cluster.nodes:
+            for user in self.users.values():
                 for step in (self.deliver, self.tidy):
                     self.spawn(self.repeat, step, self.client(user, node))
+                self.spawn(self.contend, self.client(user, node))
+            self.spawn(self.broadcast, node)
+
+    def furnish(self, user):
+        with contextlib.closing(self.cluster.living().imap(user)) as session:
+            for folder in (*FOLDERS[1:], SHARED_FOLDER):
+                if not session.ok(f'LIST "" {folder}').lines("LIST"):
+                    session.ok(f"CREATE {folder}")
+            session.ok(f"APPEND {SHARED_FOLDER}", mail.message("shared"))
 
     def stop(self):
         self.stopping.set()
@@ -69,10 +86,37 @@ class Load:
     def deliver(self, client, dice):
         client.deliver(dice.choice(self.sizes))
 
+    def contend(self, client):
+        """All nodes' clients of a user act on the same beat, so that their writes race."""
+        dice = random.Random(f"contend {client.user} {client.node.id}")
+        phase = random.Random(client.user).uniform(0, BEAT_SECONDS)
+        while not self.stopping.wait((phase - time.monotonic()) % BEAT_SECONDS):
+            with contextlib.suppress(Interrupted):
+                if dice.random() < 0.5:
+                    client.overwrite_shared()
+                client.glance_at_shared()
+        client.close()
+
+    def broadcast(self, node):
+        """Mail for several databases at once. Now and then it is large, by LMTP and by APPEND."""
+        dice, users = random.Random(f"broadcast {node.id}"), list(self.users.values())
+        for turn in itertools.count(1):
+            if self.stopping.wait(dice.uniform(0, 1)):
+                return
+            recipients = dice.sample(users, min(len(users), 3))
+            client = self.client(recipients[0], node)
+            with contextlib.suppress(Interrupted), contextlib.closing(client):
+                if turn % 20:
+                    client.deliver_to_all(recipients, dice.choice(SIZES))
+                else:
+                    client.deliver_to_all(recipients, LARGE_BYTES)
+                    client.log_in()
+                    client.append(LARGE_BYTES)
+
     def owns(self, client, subject):
         """Every message has one writer, mostly on another node than the one that took it."""
-        number = int(subject.removeprefix("mail-"))
-        return number % len(self.cluster.nodes) + 1 == client.node.id
+        number = subject.removeprefix("mail-")
+        return number.isdigit() and int(number) % len(self.cluster.nodes) + 1 == client.node.id
 
     def tidy(self, client, dice):
         client.log_in()
@@ -83,23 +127,51 @@ class Load:
         mine = [
             (uid, subject, flags)
             for uid, subject, flags in client.list(folder)
-            if self.owns(client, subject) and subject not in self.doubtful
+            if self.owns(client, subject) and (client.user, subject) not in self.doubtful
         ]
         chosen = dice.sample(mine, min(len(mine), 3))
-        subjects = {subject for _, subject, _ in chosen}
-        # They stay doubtful if a request is interrupted.
-        self.doubtful |= subjects
         for uid, subject, flags in chosen:
             if dice.random() < 0.5:
-                client.fetch(uid, subject)
+                self.fetch(client, uid, subject)
             else:
                 keyword = dice.choice(KEYWORDS)
-                client.store(uid, subject, keyword, keyword not in flags)
-        if chosen and folder == "INBOX" and dice.random() < 0.3:
-            client.move({uid: subject for uid, subject, _ in chosen})
+                with self.doubting(client, [subject]):
+                    client.store(uid, subject, keyword, keyword not in flags)
+        group = {uid: subject for uid, subject, _ in chosen}
+        names = {(client.user, subject) for subject in group.values()}
+        luck = dice.random() if chosen and folder == "INBOX" else 1
+        if luck < 0.3:
+            with self.doubting(client, group.values()):
+                client.move(group)
+        elif luck < 0.45 and not names & self.copied:
+            self.copied |= names
+            with self.doubting(client, group.values()):
+                client.copy(group)
         elif len(mine) > 5:
-            client.expunge(*chosen[0][:2])
-        self.doubtful -= subjects
+            self.expunge(client, chosen[:1])
+        if len(mine) > MOST_MESSAGES:
+            rest = [message for message in mine if message not in chosen]
+            self.expunge(client, dice.sample(rest, len(rest) - MOST_MESSAGES * 3 // 4))
+
+    @contextlib.contextmanager
+    def doubting(self, client, subjects):
+        """If the change is interrupted, nobody changes these messages again."""
+        names = {(client.user, subject) for subject in subjects}
+        self.doubtful |= names
+        yield
+        self.doubtful -= names
+
+    def fetch(self, client, uid, subject):
+        client.fetch(uid, subject)
+        self.fetched.add((client.user, subject))
+
+    def expunge(self, client, messages):
+        """No message goes before its bytes have been compared once."""
+        for uid, subject, _ in messages:
+            if (client.user, subject) not in self.fetched:
+                self.fetch(client, uid, subject)
+        with self.doubting(client, [subject for _, subject, _ in messages]):
+            client.expunge_all({uid: subject for uid, subject, _ in messages})
 
     def ambush(self, node):
         """Opens sessions now, and returns a function that sends one request on each of them."""
@@ -152,7 +224,7 @@ class Load:
         }
 
     def read_everything(self):
-        """Lists each folder through every node, and fetches each message."""
+        """Lists each folder through every node, and fetches each message through one."""
 
         def read(user):
             for node in self.cluster.nodes:
@@ -164,5 +236,6 @@ class Load:
                             for uid, subject, _ in client.list(folder):
                                 if self.owns(client, subject):
                                     client.fetch(uid, subject)
+                        client.glance_at_shared()
 
         in_parallel(read, self.users.values())
