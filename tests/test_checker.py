@@ -199,7 +199,7 @@ class Checker(unittest.TestCase):
         expunged = save(0, "a"), inbox(2, a=1), at(4, Expunge, subjects=("a",))
         self.finds("UID changed", save(0, "a"), inbox(2, a=1), inbox(4, a=2))
         self.finds("UID changed", save(0, "a", uids={"a": 1}), inbox(2, a=2))
-        self.finds("UID reused", *expunged, save(6, "b"), inbox(8, b=1), also="UIDs out of order")
+        self.finds("UID reused", *expunged, save(6, "b"), inbox(8, b=1))
         self.finds("UIDs out of order", save(0, "a"), save(2, "b"), inbox(4, b=1, a=2))
         self.finds("UIDVALIDITY changed", inbox(0), inbox(2, validity=8))
 
