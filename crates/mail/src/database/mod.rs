@@ -10,7 +10,7 @@ use candor_replica::{Action, Input, Proof, Replica};
 use candor_store::{Epoch, Interrupt, JobId, PageId, Position};
 use candor_tree::Progress;
 
-use crate::model::{self, Stop};
+use crate::model::{self, Stop, Time};
 use crate::quarantine::Quarantine;
 use crate::{Answer, Call, Change, Operation, Refusal, Reply};
 use upkeep::Upkeep;
@@ -27,7 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Clock {
     /// Never goes back.
     pub monotonic: Duration,
-    /// Used only to age forgotten uploads, and to seed UIDVALIDITY.
+    /// Used only to seed UIDVALIDITY.
     pub unix_seconds: u64,
 }
 
@@ -68,6 +68,7 @@ pub struct Database {
     replica: Replica,
     /// The epoch in which `jobs` were taken.
     epoch: Option<Epoch>,
+    epoch_began: Duration,
     jobs: BTreeMap<JobId, Job>,
     change_bytes: usize,
     reply_bytes: usize,
@@ -87,6 +88,7 @@ impl Database {
         Self {
             replica,
             epoch: None,
+            epoch_began: Duration::ZERO,
             jobs: BTreeMap::new(),
             change_bytes: 0,
             reply_bytes: 0,
@@ -115,7 +117,7 @@ impl Database {
     pub fn handle(&mut self, now: Clock, input: Input) {
         let is_tick = matches!(input, Input::Tick);
         self.replica.handle(now.monotonic, input);
-        self.follow_role();
+        self.follow_role(now);
         if is_tick {
             self.tick(now.monotonic);
         }
@@ -163,7 +165,7 @@ impl Database {
                 return Some(output);
             }
             let action = self.replica.poll(now.monotonic);
-            self.follow_role();
+            self.follow_role(now);
             self.release();
             match action {
                 Some(Action::Ready(id)) => self.ready.push_back(id),
@@ -182,12 +184,12 @@ impl Database {
 
     /// A change that was not committed in its epoch may yet be, in the next. Its sender asks again
     /// under the same id, and finds out.
-    fn follow_role(&mut self) {
+    fn follow_role(&mut self, now: Clock) {
         let serving = self.replica.serving();
         if serving == self.epoch {
             return;
         }
-        self.epoch = serving;
+        (self.epoch, self.epoch_began) = (serving, now.monotonic);
         while let Some((&id, _)) = self.jobs.first_key_value() {
             self.finish(id, Err(self.not_active()));
         }
@@ -251,6 +253,14 @@ impl Database {
         }
     }
 
+    fn time(&self, now: Clock) -> Time {
+        Time {
+            unix_seconds: now.unix_seconds,
+            epoch: self.epoch.unwrap_or(Epoch(0)),
+            served_seconds: now.monotonic.saturating_sub(self.epoch_began).as_secs(),
+        }
+    }
+
     fn log_end(&self) -> Position {
         self.replica.store().end().position
     }
@@ -259,7 +269,7 @@ impl Database {
         if self.upkeep.has_job(id) {
             return self.run_upkeep(id, now);
         }
-        let end = self.log_end();
+        let (end, time) = (self.log_end(), self.time(now));
         let Some(job) = self.jobs.get_mut(&id) else {
             return;
         };
@@ -287,7 +297,7 @@ impl Database {
             }
             (Stage::Run, Operation::Change(change)) => replica
                 .write(id, |pages| {
-                    model::change(pages, call, change, now.unix_seconds, is_quarantined)
+                    model::change(pages, call, change, time, is_quarantined)
                 })
                 .map(|reply| {
                     reply.map_or(Stage::Resume, |reply| Stage::Answered(Ok(reply).into()))

@@ -120,9 +120,9 @@ impl Database {
 
     /// `None` if the job has ended.
     fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
+        let time = self.time(now);
         let is_held = |root| self.quarantine.holds_tree(root);
-        let tidied =
-            (self.replica).write(id, |pages| model::tidy(pages, now.unix_seconds, &is_held));
+        let tidied = (self.replica).write(id, |pages| model::tidy(pages, time, &is_held));
         match tidied {
             Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
             Err(Stop::Interrupted(Interrupt::Wait)) => {}

@@ -29,6 +29,7 @@ mod stop;
 mod stored;
 #[cfg(test)]
 pub(crate) mod tests;
+mod time;
 mod uploads;
 
 use candor_store::{PageId, ReadPages, WritePages};
@@ -42,6 +43,7 @@ pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
 use stop::Result;
 pub(crate) use stop::Stop;
+pub(crate) use time::Time;
 
 pub(crate) fn query(
     pages: &mut dyn ReadPages,
@@ -109,7 +111,7 @@ pub(crate) fn change(
     pages: &mut dyn WritePages,
     call: &Call,
     change: &Change,
-    unix_seconds: u64,
+    now: Time,
     is_quarantined: bool,
 ) -> Result<Option<Reply>> {
     let answer = match receipts::find(pages, call.id)? {
@@ -124,7 +126,7 @@ pub(crate) fn change(
             return Err(Refusal::Unavailable.into());
         }
         None => {
-            let Some(answer) = apply(pages, call, change, unix_seconds)? else {
+            let Some(answer) = apply(pages, call, change, now)? else {
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
             };
@@ -157,12 +159,12 @@ pub(crate) fn resume(pages: &mut dyn WritePages, address: &Address) -> Result<Pr
 /// alone the trees whose root `is_fenced`.
 pub(crate) fn tidy(
     pages: &mut dyn WritePages,
-    unix_seconds: u64,
+    now: Time,
     is_fenced: &dyn Fn(PageId) -> bool,
 ) -> Result<Progress> {
     let pages: &mut dyn WritePages = &mut ledger::Fenced { pages, is_fenced };
     let pages = &mut meter::Meter::new(pages);
-    match uploads::reclaim(pages, unix_seconds)? {
+    match uploads::reclaim(pages, now)? {
         Progress::More => Ok(Progress::More),
         Progress::Done => graveyard::clear(pages),
     }
@@ -172,13 +174,13 @@ fn apply(
     pages: &mut dyn WritePages,
     call: &Call,
     change: &Change,
-    unix_seconds: u64,
+    now: Time,
 ) -> Result<Option<Answer>> {
     let address = &call.request.account;
     let open = |pages: &mut dyn WritePages| Mailbox::open(pages, address);
     match change {
         Change::CreateAccounts(new) => {
-            let created = accounts::create(pages, new, unix_seconds)?;
+            let created = accounts::create(pages, new, now.unix_seconds)?;
             return Ok(Some(Answer::Created(created)));
         }
         Change::SetPassword { hash } => {
@@ -191,7 +193,7 @@ fn apply(
             upload,
             offset,
             piece,
-        } => uploads::add_piece(pages, address, *upload, *offset, piece, unix_seconds)?,
+        } => uploads::add_piece(pages, address, *upload, *offset, piece, now)?,
         Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
         Change::Append { folder, message } => {
             return open(pages)?.append(pages, folder, message).map(Some);

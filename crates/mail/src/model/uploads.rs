@@ -11,7 +11,7 @@ use candor_tree::{Progress, Tree, TreeError};
 use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::stop::reduce;
-use super::{Result, Stop, keys, records};
+use super::{Result, Stop, Time, keys, records};
 use crate::{Address, PIECE_BYTES, Refusal, UploadId};
 
 pub(super) const KEPT_SECONDS: u64 = 60 * 60;
@@ -22,7 +22,7 @@ pub(super) fn add_piece(
     upload: UploadId,
     offset: u64,
     piece: &[u8],
-    unix_seconds: u64,
+    now: Time,
 ) -> Result<()> {
     if !(1..=PIECE_BYTES).contains(&piece.len()) || !offset.is_multiple_of(PIECE_BYTES as u64) {
         return Err(Stop::invalid("an upload is made of whole pieces"));
@@ -33,7 +33,7 @@ pub(super) fn add_piece(
         return Err(Refusal::OverQuota.into());
     }
     let (tree, key) = (mailbox.ensure_tree(pages)?, keys::upload(upload));
-    write_chunks(pages, Value::new(tree, &key), offset, piece, unix_seconds).map_err(explain)
+    write_chunks(pages, Value::new(tree, &key), offset, piece, now.stamp()).map_err(explain)
 }
 
 /// A sender that got no answer to its append cannot know whether a message has the upload.
@@ -76,8 +76,8 @@ pub(super) fn release(pages: &mut dyn WritePages, tree: Tree, upload: UploadId) 
 }
 
 /// Frees some of the values that were discarded, and of the uploads that were forgotten.
-pub(super) fn reclaim(pages: &mut WriteMeter, unix_seconds: u64) -> Result<Progress> {
-    let older_than = unix_seconds.saturating_sub(KEPT_SECONDS);
+pub(super) fn reclaim(pages: &mut WriteMeter, now: Time) -> Result<Progress> {
+    let older_than = now.stamp_before(KEPT_SECONDS);
     // Chunk by chunk, because only a value's next chunk is passed over if its leaf is damaged.
     while !pages.is_spent() {
         if value::reclaim_drafts(pages, older_than, 1)? == Progress::Done {
@@ -93,10 +93,10 @@ pub(super) fn write_chunks(
     value: Value,
     mut offset: u64,
     bytes: &[u8],
-    unix_seconds: u64,
+    stamp: u64,
 ) -> std::result::Result<(), TreeError> {
     for chunk in bytes.chunks(CHUNK_BYTES) {
-        value.write_chunk(pages, offset, chunk, unix_seconds)?;
+        value.write_chunk(pages, offset, chunk, stamp)?;
         offset += chunk.len() as u64;
     }
     Ok(())

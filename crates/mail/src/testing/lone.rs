@@ -18,6 +18,7 @@ pub(crate) struct Lone {
     pub store: Store,
     pub disk: MemoryDisk,
     pub unix_seconds: u64,
+    pub served_seconds: u64,
     calls: u64,
 }
 
@@ -33,6 +34,7 @@ impl Lone {
             store: opening.finish(&disk).expect("memory does not fail"),
             disk,
             unix_seconds: 1_700_000_000,
+            served_seconds: 0,
             calls: 0,
         };
         lone.lead();
@@ -43,7 +45,16 @@ impl Lone {
         self.commit();
         let epoch = Epoch(self.store.end().last.epoch.0 + 1);
         self.store.lead(epoch).expect("the epoch is new");
+        self.served_seconds = 0;
         self.commit();
+    }
+
+    pub fn time(&self) -> model::Time {
+        model::Time {
+            unix_seconds: self.unix_seconds,
+            epoch: self.store.end().last.epoch,
+            served_seconds: self.served_seconds,
+        }
     }
 
     pub fn next_id(&mut self) -> CallId {
@@ -59,7 +70,7 @@ impl Lone {
 
     /// One job of the call. `None` if it has begun a long change.
     pub fn attempt(&mut self, call: &Call) -> Result<Option<Reply>, Stop> {
-        let now = self.unix_seconds;
+        let now = self.time();
         match &call.request.operation {
             Operation::Query(query) => {
                 self.read(|pages| model::query(pages, &call.request, query, false).map(Some))
@@ -90,7 +101,7 @@ impl Lone {
     }
 
     pub fn tidy(&mut self) {
-        let now = self.unix_seconds;
+        let now = self.time();
         while self
             .write(|pages| model::tidy(pages, now, &|_| false))
             .expect("tidying")

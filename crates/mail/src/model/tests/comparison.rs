@@ -359,7 +359,7 @@ impl<'r> World<'r> {
             (call.id.origin, call.id.number, call.id.settled_below) = (NodeId(1), number, number);
             self.lone.call(&call).unwrap();
         }
-        self.lone.unix_seconds += 2 * KEPT_SECONDS;
+        self.lone.served_seconds += 2 * KEPT_SECONDS;
         self.lone.tidy();
         assert_eq!(self.lone.allocated(), 1);
     }

@@ -15,6 +15,7 @@ struct Cost {
 }
 
 fn cost(lone: &mut Lone, operation: Operation, watch: Option<Watch>) -> Cost {
+    let now = lone.time();
     let mut call = lone.new_call(ANN, operation);
     call.request.watch = watch;
     let (start, mut attempts) = (lone.store.end().position, 0);
@@ -25,7 +26,7 @@ fn cost(lone: &mut Lone, operation: Operation, watch: Option<Watch>) -> Cost {
             Operation::Query(query) => {
                 model::query(meter as &mut dyn ReadPages, &call.request, query, false)?
             }
-            Operation::Change(change) => model::change(meter, &call, change, 0, false)?.unwrap(),
+            Operation::Change(change) => model::change(meter, &call, change, now, false)?.unwrap(),
         };
         Ok(meter.touched_and_written())
     });

@@ -106,7 +106,7 @@ fn late_uploads_and_abandonments_do_a_delivered_message_no_harm() {
     // The account was a recipient twice.
     lone.must(ANN, append_uploaded(2));
     lone.expunge(ANN, inbox, set(1..=1));
-    lone.unix_seconds += 2 * KEPT_SECONDS;
+    lone.served_seconds += 2 * KEPT_SECONDS;
     lone.tidy();
     assert!(lone.content(ANN, inbox, 2, 0) == whole);
 }
@@ -115,10 +115,10 @@ fn late_uploads_and_abandonments_do_a_delivered_message_no_harm() {
 fn an_upload_is_kept_for_an_hour_and_then_its_sender_must_try_again() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, upload(0));
-    lone.unix_seconds += KEPT_SECONDS;
+    lone.served_seconds += KEPT_SECONDS;
     lone.tidy();
     lone.must(ANN, upload(1));
-    lone.unix_seconds += KEPT_SECONDS + 1;
+    lone.served_seconds += KEPT_SECONDS + 1;
     lone.tidy();
     assert_eq!(lone.allocated(), 1);
     for _ in 0..2 {
@@ -130,4 +130,30 @@ fn an_upload_is_kept_for_an_hour_and_then_its_sender_must_try_again() {
         // A late copy of the first piece.
         lone.must(ANN, upload(0));
     }
+}
+
+#[test]
+fn no_wall_clock_ages_an_upload() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    for (index, clock) in [(0, u64::MAX), (1, 0)] {
+        lone.must(ANN, upload(index));
+        lone.unix_seconds = clock;
+        lone.tidy();
+    }
+    lone.must(ANN, append_uploaded(2));
+}
+
+#[test]
+fn a_new_active_keeps_an_earlier_upload_for_an_hour() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.served_seconds = 100 * KEPT_SECONDS;
+    lone.must(ANN, upload(0));
+    let with_upload = lone.allocated();
+    lone.lead();
+    lone.served_seconds = KEPT_SECONDS - 1;
+    lone.tidy();
+    assert_eq!(lone.allocated(), with_upload);
+    lone.served_seconds += 1;
+    lone.tidy();
+    assert_eq!(lone.allocated(), 1);
 }

@@ -61,7 +61,7 @@ fn a_deleted_account_gives_back_every_page() {
 fn tidying_with_nothing_to_do_reads_two_pages() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, upload(0));
-    let now = lone.unix_seconds;
+    let now = lone.time();
     let counts = lone.write(|pages| {
         let meter = &mut Meter::new(pages);
         model::tidy(meter, now, &|_| false).map(|_| meter.touched_and_written())

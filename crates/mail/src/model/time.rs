@@ -1,0 +1,35 @@
+//! The time, as a change sees it.
+
+use candor_store::Epoch;
+
+const SECOND_BITS: u32 = 32;
+const MAX_SECONDS: u64 = (1 << SECOND_BITS) - 1;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Time {
+    /// May be wrong by years, so it only seeds UIDVALIDITY.
+    pub unix_seconds: u64,
+    pub epoch: Epoch,
+    /// How long the active has served in this epoch, by its monotonic clock.
+    pub served_seconds: u64,
+}
+
+impl Time {
+    /// Never goes back, whichever copy is active.
+    pub fn stamp(self) -> u64 {
+        (u64::from(self.epoch.0) << SECOND_BITS) | self.served_seconds.min(MAX_SECONDS)
+    }
+
+    /// Stamps below this are surely more than `seconds` old. An earlier active's clock says
+    /// nothing here, so its stamps count from the start of this epoch.
+    pub fn stamp_before(self, seconds: u64) -> u64 {
+        let then = self.served_seconds.checked_sub(seconds);
+        then.map_or(0, |served_seconds| {
+            Self {
+                served_seconds,
+                ..self
+            }
+            .stamp()
+        })
+    }
+}
