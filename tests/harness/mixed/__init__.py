@@ -1,0 +1,1 @@
+"""A seeded, random mix of all faults under checked load. `plan.py` has the rules."""

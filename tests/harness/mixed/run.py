@@ -1,0 +1,216 @@
+"""One run: the cluster, its episodes, and what must hold after each of them and at the end."""
+
+import contextlib
+import json
+import random
+import threading
+import time
+import traceback
+from collections import Counter
+
+from ..disk import Pages
+from ..system import wait_until
+from . import block_layer, old_disks, processes  # noqa: F401 (they register their kinds)
+from .ground import Ground
+from .plan import Plan
+from .shifts import Shifts
+from .stage import NO_ANSWER, OUTAGE_LIMIT_SECONDS, Stage
+
+EPISODE_LIMIT_SECONDS = 240
+HEALING_LIMIT_SECONDS = 60
+FAST_SCRUBBING = {"scrub_mib_per_second": 64, "scrub_every_seconds": 1}
+REQUESTS = ("Save", "Move", "Expunge", "Store", "Listing", "Status", "Fetch")
+
+
+class Run:
+    def __init__(self, folder, seed, seconds, **plan_options):
+        self.folder = folder
+        self.seed = seed
+        self.seconds = seconds
+        self.plan = Plan(seed, **plan_options)
+        self.liars = ()
+        self.effective = Counter()
+        self.figures = Counter()
+        self.failures = []
+
+    def perform(self):
+        """Returns the run's figures. It has passed if their list of failures is empty."""
+        with Ground(self.folder, self.plan) as ground:
+            self.cluster = ground.cluster
+            self.shifts = Shifts(self.folder, self.cluster, self.seed)
+            self.stage = Stage(self.folder, ground, self.shifts)
+            self.stage.note(f"seed {self.seed}, {self.plan}")
+            self.shifts.start()
+            try:
+                self.play()
+                self.finish()
+            except Exception as error:
+                self.stage.note(f"FAILED: {traceback.format_exc()}")
+                self.failures.append(str(error) if type(error) is AssertionError else repr(error))
+                self.break_off()
+            self.check_record()
+        return {
+            "seed": self.seed,
+            "plan": str(self.plan),
+            "failures": self.failures,
+            "faults": self.effective,
+            "requests": self.shifts.outcomes,
+            "violations": Counter(kind for kind, _ in self.shifts.violations),
+            **self.figures,
+        }
+
+    def play(self):
+        self.shifts.await_mail(time.monotonic(), self.cluster.nodes, HEALING_LIMIT_SECONDS)
+        while self.figures["seconds"] < self.seconds or self.plan.untried:
+            episode = self.plan.next_episode()
+            if len(self.liars) > 1 or (self.liars and episode.liars not in ((), self.liars)):
+                self.mend_disks()
+            self.liars = episode.liars or self.liars
+            self.shifts.change_if_due()
+            self.perform_episode(episode)
+            assert not self.shifts.violations, "the history of an earlier shift broke a promise"
+
+    def perform_episode(self, episode):
+        stage, load, nodes = self.stage, self.shifts.load, self.cluster.nodes
+        disturbed = episode.disturbed()
+        stage.survivors = [n for n in nodes if disturbed is not None and n.id not in disturbed]
+        self.figures["episodes"] += 1
+        lines = [f"episode {self.figures['episodes']}: liars {self.liars}, disturbed {disturbed}"]
+        stage.note("\n    ".join(lines + [*map(str, episode.steps), self.cluster.summary()]))
+        began = time.monotonic()
+        load.excuse(*(node for node in nodes if node not in stage.survivors))
+        spans = self.perform_steps(episode.steps, began)
+
+        stage.note("all faults have ended")
+        stage.await_healthy()
+        self.shifts.await_mail(time.monotonic(), nodes, HEALING_LIMIT_SECONDS)
+        # A resting client has yet to learn that its connection broke.
+        time.sleep(load.longest_rest_seconds)
+        load.end_outages()
+        stage.note("healthy")
+
+        self.figures["seconds"] += time.monotonic() - began
+        self.figures["seconds_in_force"] += covered(spans)
+        self.record_most("longest_outage", self.shifts.longest_gap(began, nodes)[0])
+        for node in stage.survivors:
+            seconds, since, database = self.shifts.longest_gap(began, [node])
+            self.record_most("longest_outage_of_one_fault", seconds)
+            what = f"database {database} saved nothing through node {node.id} for {seconds:.1f} s"
+            assert seconds <= OUTAGE_LIMIT_SECONDS, f"{what} from {since:.3f}"
+
+    def record_most(self, figure, value):
+        self.figures[figure] = max(self.figures[figure], value)
+
+    def perform_steps(self, steps, began):
+        """Returns when each was in force."""
+        spans, errors = [], []
+
+        def perform(step):
+            time.sleep(step.at)
+            since = time.monotonic()
+            self.stage.note(f"begin {step}")
+            try:
+                effect = step.kind.act(self.stage, step, random.Random(step.seed))
+            except Exception as error:
+                return errors.append(error)
+            self.stage.note(f"end of {step.kind.name}{'' if effect else ', WITHOUT EFFECT'}")
+            if effect:
+                self.effective.update([step.kind.name])
+            spans.append((since, time.monotonic()))
+
+        for step in steps:
+            threading.Thread(target=perform, args=[step], daemon=True).start()
+        ended = lambda: errors or len(spans) == len(steps)
+        wait_until(ended, "the episode's faults to end", EPISODE_LIMIT_SECONDS, pause=0.05)
+        if errors:
+            raise errors[0]
+        return spans
+
+    def mend_disks(self):
+        """Has all damage found and repaired, so that another disk may lie."""
+        self.stage.note(f"mending the disks of {self.liars}")
+        liars = [node for node in self.cluster.nodes if node.id in self.liars]
+        for node in liars:
+            self.scrub(node)
+        for database in self.shifts.databases:
+            report = self.cluster.verify(database)
+            assert not report["unrepairable"], f"verify of database {database}: {report}"
+        self.stage.await_healthy()
+        self.liars = ()
+
+    def scrub(self, node):
+        def passes():
+            return [copy["scrub_passes"] for copy in node.copies().values()]
+
+        usual, before = node.admin("GET", "/v1/repair"), passes()
+        node.set_repair(**FAST_SCRUBBING)
+        wait_until(
+            lambda: all(now >= then + 2 for now, then in zip(passes(), before)),
+            lambda: f"two more passes of node {node.id}'s scrubber than {before}: {node.copies()}",
+            HEALING_LIMIT_SECONDS,
+            pause=0.2,
+        )
+        node.set_repair(**usual)
+
+    def finish(self):
+        self.mend_disks()
+        self.shifts.stop()
+        self.shifts.read_everything()
+        for database, status in self.cluster.databases().items():
+            report = self.cluster.verify(database)
+            found = [report[name] for name in ("bad", "unrepairable", "copies_identical")]
+            assert found == [0, 0, True], f"last verify of database {database}: {report}"
+            files = [Pages(self.cluster.node(copy["node"]), database) for copy in status["copies"]]
+
+            def same():
+                self.cluster.checkpoint()
+                return len({file.digest() for file in files}) == 1
+
+            unlike = lambda: [file.unlike(files[0].all())[:10] for file in files]
+            # The active may still be tidying.
+            wait_until(same, lambda: f"the same pages in database {database}: {unlike()}", 20, 1)
+        self.stage.assert_alive()
+        idle = sorted(kind.name for kind in self.plan.kinds if not self.effective[kind.name])
+        assert not idle, f"vacuous: {idle} never took effect"
+
+    def break_off(self):
+        """Saves what the nodes say, and stops them so that their disks stay as they are."""
+
+        def save_evidence(node):
+            with contextlib.suppress(*NO_ANSWER):
+                evidence = {"status": node.status(), "ledger": node.ledger()}
+                (self.folder / f"node{node.id}.json").write_text(json.dumps(evidence, indent=1))
+
+        threads = [
+            threading.Thread(target=save_evidence, args=[node], daemon=True)
+            for node in self.cluster.nodes
+        ]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join(5)
+        self.shifts.load.excuse(*self.cluster.nodes)
+        self.stage.close()
+        self.shifts.abandon()
+
+    def check_record(self):
+        self.shifts.settle_all()
+        if violations := self.shifts.violations:
+            lines = [f"{kind}: {detail}\n" for kind, detail in violations]
+            (self.folder / "violations.log").write_text("".join(lines))
+            self.failures.append(f"{len(lines)} violations, such as {lines[0].strip()}")
+        for node in self.cluster.nodes:
+            if "panicked" in (log := node.logged()):
+                self.failures.append(f"node {node.id}: {log[log.index('panicked') :][:400]}")
+        missing = [kind for kind in REQUESTS if not self.shifts.succeeded[kind]]
+        if missing and not self.failures:
+            self.failures.append(f"vacuous: the load has no {missing}")
+
+
+def covered(spans):
+    """How many seconds lie within any of the spans."""
+    total, reached = 0, 0
+    for start, end in sorted(spans):
+        total += max(0, end - max(start, reached))
+        reached = max(reached, end)
+    return total
