@@ -3,26 +3,41 @@
 import contextlib
 import os
 import signal
+from types import SimpleNamespace
 
 from ..cluster import Cluster
 from ..disk import LOG_BYTES
+from ..fuse import Disks
+from ..network_cluster import NetworkCluster
 from ..system import is_running
 
-USERS = 2000
+USERS = 30
 
 
 class Ground:
+    """Network namespaces and etcd if the plan needs them, and otherwise `candor dev`."""
+
     def __init__(self, folder, plan):
         self.folder = folder
         self.plan = plan
         self.log_bytes = LOG_BYTES
+        self.disks = None
 
     def __enter__(self):
         plan = self.plan
-        shape = {"nodes": plan.nodes, "databases": plan.databases, "cache_mib": plan.cache_mib}
+        options = {"nodes": plan.nodes, "databases": plan.databases, "cache_mib": plan.cache_mib}
+        options |= {"users": USERS, "faulty_disks": True}
+        if "network" in plan.needs:
+            self.log_bytes = plan.log_mib << 20
+            self.cluster = NetworkCluster(self.folder, log_mib=plan.log_mib, clocks=True, **options)
+        else:
+            self.cluster = Cluster(self.folder, **options)
         with contextlib.ExitStack() as stack:
-            self.cluster = Cluster(self.folder, users=USERS, faulty_disks=True, **shape)
-            stack.callback(self.cluster.destroy)
+            if "fuse" in plan.needs:
+                owner = SimpleNamespace(addCleanup=stack.callback)
+                self.disks = Disks(owner, self.cluster, plan.seed)
+            else:
+                stack.callback(self.cluster.destroy)
             self.cluster.start()
             self.cluster.wait_healthy()
             self.cleanup = stack.pop_all()
@@ -32,9 +47,20 @@ class Ground:
         self.cleanup.close()
 
     def files_of(self, node):
-        return node.data
+        """Beneath any FUSE layer, whose faults are not meant for the test."""
+        return self.disks[node].backing if self.disks else node.data
+
+    @contextlib.contextmanager
+    def disk_taken_out(self, node):
+        if self.disks:
+            self.disks[node].power_off()
+        yield self.files_of(node)
+        if self.disks:
+            self.disks[node].power_on()
 
     def halt(self):
         for node in self.cluster.nodes:
             if is_running(node.pid):
                 os.kill(node.pid, signal.SIGKILL)
+        for disk in self.disks or ():
+            disk.heal()

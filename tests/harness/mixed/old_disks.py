@@ -37,13 +37,13 @@ def shelve(stage, node, dice):
 def put_back(stage, node, old, pattern="*"):
     """Replaces what matches with what the old disk had, or with nothing."""
     stage.note(f"  {pattern} of {node.id} is {'old' if old else 'gone'}")
-    files = stage.ground.files_of(node)
-    for path in list(files.glob(pattern)):
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
-    for path in old.glob(pattern) if old else ():
-        target = files / path.relative_to(old)
-        target.parent.mkdir(exist_ok=True)
-        copy(path, target)
+    with stage.ground.disk_taken_out(node) as files:
+        for path in list(files.glob(pattern)):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        for path in old.glob(pattern) if old else ():
+            target = files / path.relative_to(old)
+            target.parent.mkdir(exist_ok=True)
+            copy(path, target)
 
 
 def come_back(stage, step, dice, old, pattern="*", another_dies=False):

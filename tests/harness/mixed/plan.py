@@ -9,7 +9,7 @@ are kept within what the design survives:
 1. Acknowledged mail is on two disks, so one node at a time may lie. It stays the liar, with
    whatever damage it has, until a verify and a scrub have mended all of it.
 2. Two nodes may lie together about pages alone. The third then has to get every page, so the log
-   is not flooded in that episode.
+   is long, and is not flooded in that episode.
 3. A restored coordinator counts as the liar (journal/failover-rule.md).
 4. An episode floods the log once at most. With two floods, both honest copies could miss a change
    that only the liar keeps.
@@ -26,8 +26,6 @@ class Reach(Enum):
 
     NOBODY = auto()
     ONE_NODE = auto()
-    # The node, and another that cannot reach it.
-    ONE_LINK = auto()
     COORDINATOR = auto()
     ANYONE = auto()
 
@@ -49,6 +47,8 @@ class Kind:
 
 
 KINDS = {}
+# The share of runs that may draw the kinds with each need.
+NEEDS = {"fuse": 0.6, "network": 0.8}
 
 
 def kind(reach, liar=None, needs=None):
@@ -89,13 +89,13 @@ class Episode:
             return None if reaches and switches else set()
         if reaches & {Reach.ANYONE, Reach.COORDINATOR} or len({step.node for step in steps}) > 1:
             return None
-        blind = {step.other for step in steps if step.kind.reach == Reach.ONE_LINK}
-        return {steps[0].node} | blind if len(blind) <= 1 else None
+        return {steps[0].node}
 
 
 class Plan:
-    def __init__(self, seed, names=None, most_kinds=12):
+    def __init__(self, seed, names=None, most_kinds=16):
         """With `names`, the run has exactly those kinds."""
+        self.seed = seed
         self.dice = dice = random.Random(seed)
         self.nodes = dice.choice([3, 3, 3, 5])
         self.databases = 3 if self.nodes == 5 else dice.choice([1, 2, 2, 3])
@@ -106,6 +106,8 @@ class Plan:
             names = dice.sample(possible, dice.randint(most_kinds // 2, most_kinds))
         self.kinds = [KINDS[name] for name in names]
         self.needs = {kind.needs for kind in self.kinds} - {None}
+        twins = any(kind.liar == Liar.TWO_NODES for kind in self.kinds)
+        self.log_mib = 64 if twins else 32
         self.untried = list(self.kinds)
         self.ids = list(range(1, self.nodes + 1))
         self.liar = dice.choice(self.ids)
@@ -151,10 +153,6 @@ class Plan:
         return self.dice.choice([id for id in self.ids if id != node])
 
 
-# The share of runs that may draw the kinds with each need.
-NEEDS = {"fuse": 0.5, "network": 0.65}
-
-
 def fits(kind, chosen, alone):
     """Whether the rules allow one more fault in an episode."""
     kinds = [*chosen, kind]
@@ -163,4 +161,4 @@ def fits(kind, chosen, alone):
     if len(lies) > 1 or floods > (0 if Liar.TWO_NODES in lies else 1):
         return False
     reaches = {kind.reach for kind in kinds} - {Reach.NOBODY}
-    return not alone or reaches <= {Reach.ONE_NODE, Reach.ONE_LINK} or reaches == {Reach.COORDINATOR}
+    return not alone or (len(reaches) <= 1 and Reach.ANYONE not in reaches)

@@ -6,6 +6,7 @@ import subprocess
 import time
 
 from ..client import Interrupted
+from ..cluster import candor
 from ..system import is_running
 from .plan import Reach, kind
 from .shifts import settled
@@ -73,12 +74,9 @@ def crash_loop(stage, step, dice):
 
 @kind(Reach.ANYONE)
 def kill_all(stage, step, dice):
-    nodes = dice.sample(stage.cluster.nodes, len(stage.cluster.nodes))
-    with stage.turn("process", *nodes):
-        stage.kill(*nodes)
-        for node in nodes:
-            time.sleep(dice.uniform(0, step.seconds / len(nodes)))
-            stage.start(node)
+    with stage.turn("process", *stage.cluster.nodes):
+        stage.kill(*stage.cluster.nodes)
+        stage.start_in_any_order(step.seconds, dice)
     return True
 
 
@@ -98,25 +96,27 @@ def kill_each_new_active(stage, step, dice):
     return struck > 0
 
 
-def until_done(step, attempt):
-    """Repeats an operator's call for the step's time, and then until it has worked once."""
+def until_done(seconds, attempt):
+    """Repeats an operator's call for that long, and then until it has worked once."""
     began, done = time.monotonic(), False
-    while time.monotonic() - began < (step.seconds if done else EFFECT_LIMIT_SECONDS):
+    while time.monotonic() - began < (seconds if done else EFFECT_LIMIT_SECONDS):
         done |= bool(attempt())
         time.sleep(0.3)
     return done
 
 
+def switch_over(stage, dice):
+    database, node = dice.choice(stage.shifts.databases), dice.choice(stage.cluster.nodes)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        cluster = ("--admin", node.entry["admin"], "--token", node.token)
+        result = candor("switchover", database, *cluster, seconds=20)
+        stage.note(f"  switchover of {database}: {(result.stdout + result.stderr).strip()}")
+        return result.returncode == 0
+
+
 @kind(Reach.NOBODY)
 def switchover(stage, step, dice):
-    def attempt():
-        database = dice.choice(stage.shifts.databases)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            result = stage.cluster.command("switchover", database)
-            stage.note(f"  switchover of {database}: {(result.stdout + result.stderr).strip()}")
-            return result.returncode == 0
-
-    return until_done(step, attempt)
+    return until_done(step.seconds, lambda: switch_over(stage, dice))
 
 
 def call_again_and_again(stage, step, dice, verb):
@@ -124,7 +124,7 @@ def call_again_and_again(stage, step, dice, verb):
         path = f"/v1/databases/{dice.choice(stage.shifts.databases)}/{verb}"
         return stage.ask(dice.choice(stage.cluster.nodes), "POST", path) is not None
 
-    return until_done(step, attempt)
+    return until_done(step.seconds, attempt)
 
 
 @kind(Reach.NOBODY)

@@ -8,9 +8,9 @@ import time
 import traceback
 from collections import Counter
 
+from ..checker import KINDS_OF_REQUEST
 from ..disk import Pages
 from ..system import wait_until
-from . import block_layer, old_disks, processes  # noqa: F401 (they register their kinds)
 from .ground import Ground
 from .plan import Plan
 from .shifts import Shifts
@@ -19,7 +19,6 @@ from .stage import NO_ANSWER, OUTAGE_LIMIT_SECONDS, Stage
 EPISODE_LIMIT_SECONDS = 240
 HEALING_LIMIT_SECONDS = 60
 FAST_SCRUBBING = {"scrub_mib_per_second": 64, "scrub_every_seconds": 1}
-REQUESTS = ("Save", "Move", "Expunge", "Store", "Listing", "Status", "Fetch")
 
 
 class Run:
@@ -202,7 +201,7 @@ class Run:
         for node in self.cluster.nodes:
             if "panicked" in (log := node.logged()):
                 self.failures.append(f"node {node.id}: {log[log.index('panicked') :][:400]}")
-        missing = [kind for kind in REQUESTS if not self.shifts.succeeded[kind]]
+        missing = [kind for kind in KINDS_OF_REQUEST if not self.shifts.succeeded[kind]]
         if missing and not self.failures:
             self.failures.append(f"vacuous: the load has no {missing}")
 

@@ -5,6 +5,7 @@ fetched and expunged under the faults of a later shift. The first shift's mail s
 """
 
 import contextlib
+import itertools
 import random
 import threading
 import time
@@ -12,15 +13,27 @@ from collections import Counter, defaultdict
 
 from .. import checker, history
 from ..client import Interrupted
-from ..cluster import address
+from ..cluster import PASSWORD, address
 from ..history import OK, Change, Save
 from ..load import FOLDERS, Load
 from ..system import wait_until
 
 SHIFT_SECONDS = 25
-COLD_SHIFTS = 2
+COLD_SHIFTS = 1
 # For each database, whatever the number of nodes.
 DELIVERIES_PER_SECOND = 12
+
+
+class LighterLoad(Load):
+    """The large messages come through one node only, since they are most of the bytes."""
+
+    def __init__(self, cluster, broadcaster):
+        super().__init__(cluster)
+        self.broadcaster = broadcaster
+
+    def broadcast(self, node):
+        if node is self.broadcaster:
+            super().broadcast(node)
 
 
 class Shifts:
@@ -29,7 +42,8 @@ class Shifts:
         self.cluster = cluster
         self.dice = random.Random(seed)
         self.databases = sorted(cluster.databases())
-        self.addresses = map(address, range(cluster.options["users"]))
+        # The first few are spare, one for each node.
+        self.numbers = itertools.count(len(cluster.nodes) + 1)
         self.unused = defaultdict(list)
         self.outages = []
         self.floods = self.new_load()
@@ -45,7 +59,10 @@ class Shifts:
 
     def new_user(self, database):
         while not self.unused[database]:
-            user = next(self.addresses)
+            user = address(number := next(self.numbers))
+            if number >= self.cluster.options["users"]:
+                result = self.cluster.command("user add", user, "--password", PASSWORD)
+                assert result.returncode == 0, f"adding {user}: {result.stderr}"
             self.unused[self.cluster.database_of(user)].append(user)
         return self.unused[database].pop()
 
@@ -54,7 +71,7 @@ class Shifts:
         self.janitor.start()
 
     def new_load(self):
-        load = Load(self.cluster)
+        load = LighterLoad(self.cluster, self.any_node())
         load.users = {database: self.new_user(database) for database in self.databases}
         load.outages = self.outages
         return load

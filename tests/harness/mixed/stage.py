@@ -5,7 +5,7 @@ import http.client
 import signal
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from ..system import is_running, wait_until
 
@@ -28,6 +28,9 @@ class Stage:
         self.survivors = []
         # Whose disk was copied last, and when.
         self.shelf = None
+        # A backup of etcd, and the records in it.
+        self.backup = None
+        self.disk_faults = Counter()
 
     def note(self, event):
         """Puts an event in a log whose times are those of the history."""
@@ -70,9 +73,32 @@ class Stage:
 
     def start(self, *nodes):
         for node in nodes:
-            assert not self.closed, "the run is over"
             self.note(f"  start {node.id}")
+            while not self.try_to_start(node):
+                time.sleep(0.3)
+
+    def try_to_start(self, node):
+        """A node may refuse to start while its disk fails it, but not afterwards."""
+        assert not self.closed, "the run is over"
+        excused = self.disk_faults[node.id]
+        try:
             node.start()
+        except AssertionError:
+            if node.process.poll() != 1 or not (excused or self.disk_faults[node.id]):
+                raise
+        return node.up
+
+    def start_in_any_order(self, seconds, dice):
+        nodes = self.cluster.nodes
+        for node in dice.sample(nodes, len(nodes)):
+            time.sleep(dice.uniform(0, seconds / len(nodes)))
+            self.start(node)
+
+    @contextlib.contextmanager
+    def failing_disk(self, node):
+        self.disk_faults[node.id] += 1
+        yield
+        self.disk_faults[node.id] -= 1
 
     @contextlib.contextmanager
     def killed(self, *nodes):
