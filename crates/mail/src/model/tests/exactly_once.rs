@@ -149,7 +149,7 @@ fn a_new_active_keeps_an_earlier_upload_for_an_hour() {
     lone.served_seconds = 100 * KEPT_SECONDS;
     lone.must(ANN, upload(0));
     let with_upload = lone.allocated();
-    lone.lead();
+    lone.restart(CACHE_BYTES);
     lone.served_seconds = KEPT_SECONDS - 1;
     lone.tidy();
     assert_eq!(lone.allocated(), with_upload);
