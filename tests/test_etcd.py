@@ -4,6 +4,7 @@ import random
 import time
 
 from harness.network_case import WATCH_SECONDS, NetworkCase
+from harness.system import wait_until
 
 
 class OutOfReach(NetworkCase):
@@ -31,6 +32,9 @@ class OutOfReach(NetworkCase):
 
     def test_active_dies_while_etcd_is_paused(self):
         self.lose_an_active_without_etcd(self.etcd.pause, self.etcd.resume)
+
+    def test_active_dies_while_etcd_is_full(self):
+        self.lose_an_active_without_etcd(self.etcd.fill_up, self.etcd.make_room)
 
     def test_active_dies_while_the_replies_of_etcd_are_lost(self):
         self.lose_an_active_without_etcd(
@@ -60,6 +64,21 @@ class OutOfReach(NetworkCase):
         self.do(self.etcd.resume)
         self.finish(served_by=victim)
 
+    def test_switchover_without_etcd_leaves_the_active_serving(self):
+        heir, records = self.nodes[0], self.records()
+        self.do(self.etcd.pause)
+        requests = [
+            self.load.spawn(self.cluster.command, "switchover", id, "--to", heir.id)
+            for id in self.load.users
+            if records[id]["active"] != heir.id
+        ]
+        self.assertTrue(requests)
+        self.assert_keeps_serving(self.nodes)
+        self.do(self.etcd.resume)
+        for request in requests:
+            request.join()
+        self.finish()
+
     def test_failover_needs_only_one_node_that_reaches_etcd(self):
         victim = self.leader()
         blind, seeing = self.cluster.others(victim)
@@ -74,7 +93,7 @@ class OutOfReach(NetworkCase):
 
     def test_active_without_etcd_hands_over_when_its_only_acker_dies(self):
         active, acker, third = self.nodes
-        self.make_active(active, self.load.users)
+        self.gather_on(active)
         self.load.excuse(*self.nodes)
         cut = self.isolate(third)
         self.wait_until_left_out(third)
@@ -99,6 +118,45 @@ class OutOfReach(NetworkCase):
         self.finish(served_by=victim)
 
 
+class ThreeMembers(NetworkCase):
+    """Three sites, each with a node and a member of etcd."""
+
+    options = {"etcd_members": 3}
+
+    def test_each_site_is_cut_off_in_turn(self):
+        sites = [list(site) for site in zip(self.nodes, self.cluster.etcd_members)]
+        for site in sites:
+            victim = site[0]
+            rest = [host for other in sites if other is not site for host in other]
+            self.gather_on(victim)
+            self.wait_for_all_ackers()
+            send_requests = self.load.ambush(victim)
+            # The others have to wait for etcd to elect a leader too.
+            self.load.excuse(*self.nodes)
+            cut = self.cut(site, rest)
+            since = time.monotonic()
+            self.assert_served(self.cluster.others(victim))
+            send_requests()
+            self.assert_served(self.cluster.others(victim))
+            self.assert_saved_nothing(since, [victim])
+            self.do(cut.heal)
+            wait_until(self.etcd.answers, "etcd to have a leader")
+            self.recover()
+        self.finish()
+
+    def test_member_without_a_quorum_does_not_hold_up_a_failover(self):
+        """The nodes still reach it, and it is the first in their list."""
+        stale, *quorum = self.cluster.etcd_members
+        victim = self.leader()
+        self.load.excuse(*self.nodes)
+        self.cut([stale], quorum)
+        self.do(victim.kill)
+        self.assert_served(self.cluster.others(victim))
+        self.do(victim.start)
+        self.recover()
+        self.finish(served_by=victim)
+
+
 class Restored(NetworkCase):
     """The backup names `old` as every active and `acker` as its only acker. Several failovers
     later, the newest mail is on `acker` and `third` alone, and `old` knows nothing of it."""
@@ -106,7 +164,7 @@ class Restored(NetworkCase):
     def setUp(self):
         super().setUp()
         self.old, self.acker, self.third = self.nodes
-        self.make_active(self.old, self.load.users)
+        self.gather_on(self.old)
         self.load.excuse(*self.nodes)
         self.do(self.third.kill)
         self.wait_until_left_out(self.third)
@@ -122,8 +180,9 @@ class Restored(NetworkCase):
         for heir in (self.acker, self.third):
             self.wait_until_left_out(self.old)
             self.assert_served([self.acker, self.third])
-            for id in self.load.users.keys() - self.led_by(heir):
-                self.cluster.switch_over(id, heir)
+            for id, record in self.records().items():
+                if record["active"] != heir.id:
+                    self.cluster.switch_over(id, heir)
         self.assert_served([self.acker, self.third])
         self.newest = self.records()
 
@@ -217,7 +276,7 @@ class Restored(NetworkCase):
         disk = self.acker.copy_disk(self.folder / "old-disk")
         self.do(self.acker.resume)
         self.cluster.wait_healthy()
-        self.make_active(self.old, self.load.users)
+        self.gather_on(self.old)
         self.move_on_without_the_old_active(self.old.kill)
         self.restart_with_disk(disk)
 
@@ -231,6 +290,19 @@ class Wiped(Restored):
 
     def go_back(self):
         self.etcd.wipe()
+
+    def test_stale_disk_and_empty_disk_wait_for_the_third(self):
+        self.move_on_without_the_old_active(self.old.kill)
+        self.kill_the_rest()
+        self.roll_back()
+        self.acker.replace_disk()
+        since = time.monotonic()
+        for node in (self.acker, self.old):
+            self.do(node.start)
+        time.sleep(2 * WATCH_SECONDS)
+        self.assert_saved_nothing(since, self.nodes)
+        self.do(self.third.start)
+        self.finish(served_by=self.acker)
 
 
 class RestoredAgainAndAgain(NetworkCase):

@@ -1,11 +1,14 @@
 """Full, one-way and partial partitions under load. Clients reach every node throughout."""
 
+import contextlib
 import random
 import time
 
-from harness.network import NO_CALLS, RESET, SILENCE, lose
+from harness.network import NO_CALLS, NO_LARGE_PACKETS, RESET, SILENCE, lose
 from harness.network_case import WATCH_SECONDS, NetworkCase
+from harness.system import in_parallel
 
+LOG_MIB = 32
 # A duel raises an epoch about once a second. A busy machine may cause a failover or two.
 MOST_FAILOVERS_WITHOUT_CAUSE = 2
 
@@ -42,6 +45,32 @@ class OneNodeApart(NetworkCase):
 
     def test_active_that_can_receive_but_not_send(self):
         self.lose_an_active(lambda victim, others: self.cut_one_way([victim], others))
+
+    def test_active_whose_large_packets_are_lost(self):
+        victim = self.leader()
+        others = self.cluster.others(victim)
+        self.load.excuse(*self.nodes)
+        self.cut([victim], others, how=NO_LARGE_PACKETS)
+        self.assert_keeps_serving(others)
+        self.finish(served_by=victim)
+
+    def test_switchover_to_a_node_that_is_being_cut_off(self):
+        self.load.excuse(*self.nodes)
+        for victim in self.nodes:
+            others = self.cluster.others(victim)
+            self.gather_on(others[0])
+            self.wait_for_all_ackers()
+            # It still reaches etcd, and looks healthy for a moment.
+            cut = self.network.partition([victim], others)
+            for id in self.load.users:
+                self.load.spawn(self.cluster.command, "switchover", id, "--to", victim.id)
+            self.assert_served(others)
+            self.wait_until_left_out(victim)
+            self.assertGreater(self.do(cut.heal), 0)
+            for thread in self.load.threads[-len(self.load.users) :]:
+                thread.join()
+            self.cluster.wait_healthy()
+        self.finish()
 
     def test_isolation_moves_on_before_the_last_victim_has_caught_up(self):
         self.load.excuse(*self.nodes)
@@ -116,7 +145,7 @@ class TwoNodesApart(NetworkCase):
 
     def test_passives_cut_from_each_other(self):
         active, one, two = self.nodes
-        self.make_active(active, self.load.users)
+        self.gather_on(active)
         self.cut([one], [two])
         self.assert_all_are_served_in_peace()
         self.finish()
@@ -193,17 +222,53 @@ class BadNetwork(NetworkCase):
         self.finish()
 
 
+class LongerThanTheLog(NetworkCase):
+    options = {"log_mib": LOG_MIB, "databases": 3}
+
+    def outrun_the_log(self, nodes):
+        """Saves more in each database than its log holds."""
+
+        def fill(user):
+            with contextlib.closing(self.load.client(user, nodes[0])) as client:
+                for _ in range(LOG_MIB * 3 // 2):
+                    client.deliver(1 << 20)
+
+        self.assert_served(nodes)
+        in_parallel(fill, self.load.users.values())
+
+    def test_old_active_with_unshipped_records_catches_up_over_a_flapping_link(self):
+        victim = self.leader()
+        self.load.excuse(victim)
+        cut = self.isolate(victim)
+        self.outrun_the_log(self.cluster.others(victim))
+        self.load.excuse(*self.nodes)
+        for seconds in (0.3, 0.6, 0.9, 1.2, 1.5):
+            self.do(cut.heal)
+            time.sleep(seconds)
+            cut = self.isolate(victim)
+            time.sleep(1.5)
+        self.finish(served_by=victim)
+
+    def test_passive_that_fell_behind_a_partial_cut_stands_in_for_a_dead_active(self):
+        active, behind, current = self.nodes
+        self.gather_on(active)
+        self.cut([active], [behind])
+        self.outrun_the_log(self.nodes)
+        self.load.excuse(*self.nodes)
+        self.do(active.kill)
+        self.assert_served([behind, current])
+        self.do(active.start)
+        self.finish(served_by=behind)
+
+
 class FiveNodes(NetworkCase):
     options = {"nodes": 5, "databases": 5}
 
     def test_each_database_is_served_on_the_side_with_two_of_its_copies(self):
-        sides = [self.nodes[0:4:2], self.nodes[1:5:2] + self.nodes[4:]]
+        one, two, three, four, five = self.nodes
+        sides, records = [[one, three], [two, four, five]], self.records()
         homes = [
-            {
-                id
-                for id, record in self.records().items()
-                if sum(node.id in record["copies"] for node in side) >= 2
-            }
+            {id for id in self.load.users if sum(n.id in records[id]["copies"] for n in side) >= 2}
             for side in sides
         ]
         ambushes = [self.load.ambush(node) for node in self.nodes[:2]]

@@ -28,7 +28,7 @@ class ClusterCase(unittest.TestCase):
         self.addCleanup(self.keep_only_logs)
 
     def keep_only_logs(self):
-        for pattern in ("cluster/node*/data", "drill/*/node*/data", "old-disk", "etcd"):
+        for pattern in ("cluster/node*/data", "drill/*/node*/data", "old-disk", "etcd", "etcd-host?"):
             for path in self.folder.glob(pattern):
                 shutil.rmtree(path, ignore_errors=True)
 

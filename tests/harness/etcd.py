@@ -1,4 +1,4 @@
-"""A real etcd of one member, and what can befall it."""
+"""A real etcd member, and what can befall it."""
 
 import base64
 import json
@@ -10,29 +10,37 @@ import urllib.request
 
 from .system import claim_ports, process_state, wait_until
 
+PATIENCE = ("--dial-timeout=60s", "--command-timeout=60s")
+
 
 class Etcd:
-    def __init__(self, folder, host=None):
-        """On loopback, or on a host of a `Network`."""
+    def __init__(self, folder, host=None, fellows=()):
+        """On loopback, or on a host of a `Network`. `fellows` are the other members' hosts."""
         address, port = (host.address, 2379) if host else ("127.0.0.1", claim_ports())
         self.folder = folder
         self.host = host
-        self.data = folder / "etcd"
+        self.id = f"etcd-{host.cable}" if fellows else "etcd"
+        self.data = folder / self.id
         self.url = f"http://{address}:{port}"
-        self.peer_url = f"http://127.0.0.1:{port + 1}"
-        self.member = ["--name", "test", "--data-dir", self.data]
+        self.peer_url = f"http://{address}:{port + 1}"
+        members = [f"{address}={self.peer_url}"]
+        members += [f"{other.address}=http://{other.address}:{port + 1}" for other in fellows]
+        self.member = ["--name", address, "--data-dir", self.data]
         self.member += ["--initial-advertise-peer-urls", self.peer_url]
-        self.member += ["--initial-cluster", f"test={self.peer_url}"]
+        self.member += ["--initial-cluster", ",".join(members)]
         self.process = None
         self.backups = 0
 
     def start(self):
+        self.launch()
+        wait_until(self.answers, "etcd to start")
+
+    def launch(self, *options):
         command = (self.host.namespace.prefix if self.host else []) + ["etcd", *self.member]
         command += ["--listen-client-urls", self.url, "--advertise-client-urls", self.url]
-        command += ["--listen-peer-urls", self.peer_url]
-        with open(self.folder / "etcd.log", "ab") as log:
+        command += ["--listen-peer-urls", self.peer_url, *options]
+        with open(self.folder / f"{self.id}.log", "ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
-        wait_until(self.answers, "etcd to start")
 
     def answers(self):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -63,12 +71,31 @@ class Etcd:
         return result.stdout
 
     def ask(self, *arguments):
-        return self.tool("etcdctl", f"--endpoints={self.url}", "--command-timeout=60s", *arguments)
+        return self.tool("etcdctl", f"--endpoints={self.url}", *PATIENCE, *arguments)
 
     def contents(self):
         """Every key with its value, as text."""
         found = json.loads(self.ask("get", "--prefix", "", "--write-out=json")).get("kvs", [])
         return {decoded(item["key"]): decoded(item.get("value", "")) for item in found}
+
+    def fill_up(self):
+        """Starts again over its quota: it answers reads, and refuses every write until `make_room`."""
+        self.kill()
+        self.launch("--quota-backend-bytes=1")
+
+        def refuses():
+            try:
+                self.ask("put", "/filler", "x")
+            except AssertionError as error:
+                return "space exceeded" in str(error)
+
+        wait_until(refuses, "etcd to be full")
+
+    def make_room(self):
+        self.kill()
+        self.launch()
+        self.ask("alarm", "disarm")
+        wait_until(self.answers, "etcd to take writes")
 
     def back_up(self):
         self.backups += 1

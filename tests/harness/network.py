@@ -23,6 +23,8 @@ SILENCE = "drop"
 RESET = "meta l4proto tcp reject with tcp reset"
 # A firewall: connections that the source opens hang, and those opened to it work both ways.
 NO_CALLS = "tcp dport < 32768 drop"
+# A path with too small an MTU. Heartbeats and handshakes pass, and mail does not.
+NO_LARGE_PACKETS = "meta length > 1000 drop"
 
 
 def lose(percent):

@@ -3,6 +3,7 @@
 They hold service to coming back, within the patience of `wait_until`, but not to any speed.
 """
 
+import contextlib
 import json
 import time
 
@@ -15,6 +16,7 @@ from .system import wait_until
 
 # Several times what it takes to give up on a silent node, drop an acker or take over.
 WATCH_SECONDS = 5
+BUSY_DATABASES = 4
 
 
 class NetworkCase(FaultCase):
@@ -26,7 +28,18 @@ class NetworkCase(FaultCase):
         self.nodes, self.etcd = self.cluster.nodes, self.cluster.etcd
         self.network = self.cluster.network
         self.cluster.start()
-        return Load(self.cluster)
+        load = Load(self.cluster)
+        # Any further databases stay idle, where no later message makes up for a lost one.
+        self.idle_users = [load.users.pop(id) for id in list(load.users) if id >= BUSY_DATABASES]
+        self.greet_idle_users(load)
+        return load
+
+    def greet_idle_users(self, load):
+        for user in self.idle_users:
+            with contextlib.closing(load.client(user, self.cluster.living())) as client:
+                client.deliver()
+                client.log_in()
+                client.list()
 
     def setUp(self):
         super().setUp()
@@ -60,9 +73,13 @@ class NetworkCase(FaultCase):
             f"node {node.id} to be neither active nor acker",
         )
 
-    def led_by(self, *nodes):
-        ids = [node.id for node in nodes]
-        return {id for id, record in self.records().items() if record["active"] in ids}
+    def led_by(self, node):
+        """The busy databases whose active it is."""
+        records = self.records()
+        return {id for id in self.load.users if records[id]["active"] == node.id}
+
+    def gather_on(self, node):
+        self.make_active(node, self.records())
 
     def leader(self):
         """The node with the most actives."""
@@ -154,6 +171,8 @@ class NetworkCase(FaultCase):
 
     def finish(self, served_by=None):
         self.do(self.network.heal)
+        self.recover()
+        self.greet_idle_users(self.load)
         self.check_history(served_by)
 
 
@@ -163,4 +182,4 @@ def only_read(client, dice):
 
 
 def names(hosts):
-    return [getattr(host, "id", "etcd") for host in hosts]
+    return [host.id for host in hosts]

@@ -18,10 +18,10 @@ from .clock import Clock
 from .cluster import CANDOR, PASSWORD, Cluster, Node, address, candor
 from .etcd import Etcd
 from .network import Network
-from .system import in_parallel, is_running
+from .system import in_parallel, is_running, wait_until
 
 USERS_ADDED_AT_ONCE = 6
-# The options are those of `candor dev`, with its defaults, and `clocks` gives each node a `Clock`.
+# Most options are those of `candor dev`, with its defaults. `clocks` gives each node a `Clock`.
 DEFAULTS = {
     "nodes": 3,
     "databases": 6,
@@ -31,6 +31,7 @@ DEFAULTS = {
     "log_mib": 64,
     "faulty_disks": False,
     "clocks": False,
+    "etcd_members": 1,
 }
 
 
@@ -42,11 +43,16 @@ class NetworkCluster(Cluster):
         self.options = {**DEFAULTS, **options}
         self.network = Network()
         hosts = [self.network.add_host() for _ in range(self.options["nodes"])]
-        self.etcd = Etcd(folder, self.network.add_host())
+        homes = [self.network.add_host() for _ in range(self.options["etcd_members"])]
+        self.etcd_members = [
+            Etcd(folder, home, [other for other in homes if other is not home]) for home in homes
+        ]
+        self.etcd = self.etcd_members[0]
+        urls = ",".join(member.url for member in self.etcd_members)
         result = candor(
             "init",
             *(host.address for host in hosts),
-            *("--etcd", self.etcd.url, "--databases", self.options["databases"], "--out", self.dir),
+            *("--etcd", urls, "--databases", self.options["databases"], "--out", self.dir),
         )
         assert result.returncode == 0, result.stderr
         self.nodes = [self.new_node(id, host) for id, host in enumerate(hosts, start=1)]
@@ -74,8 +80,10 @@ class NetworkCluster(Cluster):
         return node
 
     def start(self):
-        if not self.etcd.answers():
-            self.etcd.start()
+        for member in self.etcd_members:
+            if not member.process or member.process.poll() is not None:
+                member.launch()
+        wait_until(lambda: all(member.answers() for member in self.etcd_members), "etcd to start")
         for node in self.nodes:
             node.start()
         self.wait_healthy()
@@ -85,7 +93,8 @@ class NetworkCluster(Cluster):
 
     def add_users(self, first):
         for number in range(first, self.options["users"], USERS_ADDED_AT_ONCE):
-            result = self.command("user add", address(number), "--password", self.options["password"])
+            password = self.options["password"]
+            result = self.command("user add", address(number), "--password", password)
             assert result.returncode == 0, result.stderr
 
     def stop(self, number=signal.SIGTERM):
@@ -99,7 +108,8 @@ class NetworkCluster(Cluster):
         try:
             self.stop(signal.SIGKILL)
         finally:
-            self.etcd.kill()
+            for member in self.etcd_members:
+                member.kill()
             self.network.close()
 
     def command(self, verb, *arguments, **options):
