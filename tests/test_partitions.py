@@ -143,6 +143,13 @@ class TwoNodesApart(NetworkCase):
         self.assertGreater(harmed, 0)
         self.finish()
 
+    def test_large_packets_are_lost_between_them(self):
+        # Until the link is known to be bad, calls may hang on it for too long.
+        self.load.excuse(*self.nodes)
+        self.cut(self.nodes[:1], self.nodes[1:2], how=NO_LARGE_PACKETS)
+        self.assert_keeps_serving(self.nodes)
+        self.finish()
+
     def test_passives_cut_from_each_other(self):
         active, one, two = self.nodes
         self.gather_on(active)
