@@ -74,7 +74,10 @@ class Disk:
         return answer["ledger"]
 
     def lie(self, fault, files="*", rate=1.0, **options):
-        """Until `heal`. Options: `limit` (hits), `onto` (misdirect's victims), `delay_ms` (slow)."""
+        """Until `heal`, or for `limit` hits.
+
+        Other options: `onto` (misdirect's victims), `overtaken_by` (reorder), `delay_ms` (slow).
+        """
         self.request("lie", fault=fault, files=files, rate=rate, **options)
 
     def heal(self, fault=None):
@@ -171,6 +174,7 @@ class Disks:
         return sum(disk.count("power_loss") for disk in disks) - before
 
     def close(self):
+        """Destroys the cluster too, since its nodes have to end before their disks do."""
         try:
             for disk in self:
                 disk.heal()

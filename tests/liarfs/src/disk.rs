@@ -12,12 +12,12 @@ use rustix::io::Errno;
 
 use crate::file::{Survivors, tear};
 use crate::ledger::Ledger;
-use crate::rules::{Dice, Fault, Files, Rules};
+use crate::rules::{Dice, Fault, Files, Rule, Rules};
 use crate::tree::Tree;
 
 const PAGE_BYTES: u64 = 16 << 10;
 const BLOCK_BYTES: u64 = 4 << 10;
-const MOST_WRITES_OVERTAKING: u64 = 64;
+const MOST_WRITES_OVERTAKING: u32 = 64;
 
 struct LateWrite {
     number: INodeNo,
@@ -105,13 +105,11 @@ impl Disk {
             Fault::Reorder,
             Fault::FlipWrite,
         ];
-        let lie = lies.into_iter().find_map(|fault| {
-            let rule = self.rules.draw(fault, &path, &mut self.dice)?;
-            Some((fault, rule.onto.clone()))
-        });
+        let lie = (lies.into_iter())
+            .find_map(|fault| self.rules.draw(fault, &path, &mut self.dice).cloned());
         match lie {
             None => self.tree.file(number)?.1.write(offset, bytes)?,
-            Some((fault, onto)) => self.write_wrongly(fault, onto, number, offset, bytes)?,
+            Some(rule) => self.write_wrongly(rule, number, offset, bytes)?,
         }
         self.writes += 1;
         self.land_late_writes(self.writes)
@@ -119,12 +117,12 @@ impl Disk {
 
     fn write_wrongly(
         &mut self,
-        fault: Fault,
-        onto: Option<Files>,
+        rule: Rule,
         number: INodeNo,
         offset: u64,
         bytes: Vec<u8>,
     ) -> io::Result<()> {
+        let fault = rule.fault;
         let (path, file) = self.tree.file(number)?;
         // The file system above a lying controller still makes the file longer, hence the zeros.
         let mut stored = file.read(offset, bytes.len())?;
@@ -140,9 +138,10 @@ impl Disk {
         }
         file.write(offset, stored)?;
         if fault == Fault::Misdirect {
-            self.misdirect(onto, number, offset, bytes)?;
+            self.misdirect(rule.onto, number, offset, bytes)?;
         } else if fault == Fault::Reorder {
-            let due = self.writes + 1 + self.dice.random_range(1..=MOST_WRITES_OVERTAKING);
+            let most = rule.overtaken_by.map_or(MOST_WRITES_OVERTAKING, u32::from);
+            let due = self.writes + 1 + u64::from(self.dice.random_range(1..=most));
             self.late.push(LateWrite {
                 number,
                 offset,

@@ -1,5 +1,6 @@
 //! Which faults are switched on, for which files, and how often.
 
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use glob::Pattern;
@@ -17,7 +18,7 @@ pub enum Fault {
     Misdirect,
     /// Only some sectors of a write land.
     Tear,
-    /// A write lands after some later ones, and so may undo them.
+    /// A write lands after later ones, up to the rule's `overtaken_by`, and so may undo them.
     Reorder,
     FlipWrite,
     FlipRead,
@@ -66,10 +67,10 @@ impl Files {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rule {
-    fault: Fault,
+    pub fault: Fault,
     files: Files,
     /// The share of the matching requests that are hit.
     rate: f64,
@@ -78,6 +79,7 @@ pub struct Rule {
     pub onto: Option<Files>,
     #[serde(default)]
     pub delay_ms: u32,
+    pub overtaken_by: Option<NonZeroU32>,
 }
 
 #[derive(Default)]
