@@ -72,6 +72,7 @@ impl Port {
         stream.set_nodelay(true)?;
         let is_peer = |node| self.inboxes.contains_key(&node);
         let caller = handshake::accept(&mut stream, &self.identity, is_peer).await?;
+        super::trial::accept(&mut stream).await?;
         // This fails only as the runtime shuts down.
         let _ = self.inboxes[&caller.node]
             .send(Arrival { caller, stream })
@@ -84,5 +85,10 @@ pub async fn in_time<T>(
     handshake: impl Future<Output = Result<T, HandshakeError>>,
 ) -> Result<T, HandshakeError> {
     let outcome = timeout(HANDSHAKE_TIME, handshake).await;
-    outcome.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "no handshake in time"))?
+    outcome.map_err(|_| {
+        io::Error::new(
+            io::ErrorKind::TimedOut,
+            "no handshake in time; if the node answers ping, check the path's MTU",
+        )
+    })?
 }

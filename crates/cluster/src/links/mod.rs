@@ -12,6 +12,7 @@ mod queue;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -18,7 +18,7 @@ use super::handshake::{self, HandshakeError, Identity, Purpose, RunId};
 use super::lane::{read_lane, write_lane};
 use super::queue::frame_queue;
 use super::throttle::FailureLog;
-use super::{Lane, LinkHandler, Peer};
+use super::{Lane, LinkHandler, Peer, trial};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
@@ -103,6 +103,7 @@ impl PeerTask {
             let mut stream = TcpStream::connect(&self.peer.address).await?;
             stream.set_nodelay(true)?;
             let run = handshake::dial(&mut stream, &self.identity, self.peer.node, purpose).await?;
+            trial::dial(&mut stream).await?;
             Ok((run, stream))
         })
         .await
