@@ -126,7 +126,7 @@ pub enum Expunged {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// Never reaches a session: the node tries elsewhere.
+    /// Never reaches a session: the node sends the call again, while its client has patience.
     #[error("this copy is not the active one")]
     NotActive { try_instead: Option<NodeId> },
     #[error("the mailbox is not available just now; try again")]

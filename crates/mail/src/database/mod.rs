@@ -1,6 +1,8 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,7 +22,8 @@ const MAX_CALLS: usize = 8192;
 const MAX_CHANGE_BYTES: usize = 256 << 20;
 /// Queries wait while this much has been read and awaits its proof.
 const MAX_REPLY_BYTES: usize = 32 << 20;
-/// A call that gets no further for this long is told to try again.
+/// A call that gets no further for this long is sent back. Only its sender can tell whether the
+/// client has waited as long: this node may have been frozen.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
@@ -211,7 +214,7 @@ impl Database {
             .iter()
             .filter(|(_, job)| now > job.progressed + PATIENCE);
         for id in stuck.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.finish(id, Err(Refusal::Unavailable));
+            self.finish(id, Err(self.not_active()));
         }
         if self.awaiting_proof.len() > MAX_CALLS {
             self.awaiting_proof

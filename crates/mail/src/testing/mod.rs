@@ -1,6 +1,8 @@
 //! Mail without a cluster, for testing what is built on it.
 
 pub(crate) mod lone;
+#[cfg(test)]
+pub(crate) mod trio;
 
 use std::sync::{Arc, Mutex};
 

@@ -1,13 +1,11 @@
-mod trio;
-
 use std::time::Duration;
 
 use candor_replica::NodeId;
 use candor_store::{PAGE_BYTES, PageId};
 
 use crate::model::tests::support::*;
+use crate::testing::trio::Trio;
 use crate::*;
-use trio::Trio;
 
 const SECOND: Duration = Duration::from_secs(1);
 const TRY_AGAIN: Result<Answer, Refusal> = Err(Refusal::Unavailable);

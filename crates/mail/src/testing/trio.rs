@@ -185,6 +185,17 @@ impl Trio {
             .map(|reply| reply.answer)
     }
 
+    /// The active stands still for `time`, with the call under way.
+    pub fn call_and_freeze(&mut self, call: Call, time: Duration) -> Result<Reply, Refusal> {
+        let (node, ticket) = (self.active_node(), Ticket(call.id.number));
+        self.ambush = Some(call);
+        self.settle_until(|trio| trio.ambush.is_none());
+        self.now += time;
+        self.inputs.push_front((node, Input::Tick));
+        self.settle();
+        self.replies.remove(&ticket).expect("it has no answer")
+    }
+
     /// Kills the active once it has committed the first of the change's transactions.
     pub fn begin_and_crash(&mut self, who: &str, change: Change) {
         let (node, end) = (self.active_node(), self.active().replica().store().end());
