@@ -30,9 +30,10 @@ pub enum Message {
         epoch: Epoch,
         standing: Standing,
     },
-    /// The sender has promised to obey no epoch below this one.
+    /// The sender will never obey the receiver in this epoch. It has promised a later one, or
+    /// this one to another copy, which takes a restored coordinator.
     Superseded {
-        promised: Epoch,
+        epoch: Epoch,
     },
     /// The coordinator has shown the sender an older record than it had seen before.
     CoordinatorBehind,

@@ -149,8 +149,7 @@ impl Role {
             return None;
         }
         if !cx.promise(epoch, leader) {
-            let promised = cx.promised();
-            cx.send(leader, Message::Superseded { promised });
+            cx.send(leader, Message::Superseded { epoch });
             return None;
         }
         if !matches!(self, Self::Passive(passive) if passive.epoch == epoch) {
@@ -165,7 +164,6 @@ impl Role {
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
         let leads = matches!(self, Self::Candidate(_) | Self::Active(_));
-        let outdates = |promised: Epoch| leads && Some(promised) > self.epoch();
         match message {
             Message::Fence { epoch } => {
                 if self.obey(cx, from, epoch).is_some() {
@@ -177,9 +175,9 @@ impl Role {
             Message::FetchLog { from: position } => drop(cx.read_log(Reader::Peer(from), position)),
             Message::FetchOldLog { from: at } => drop(cx.read_log(Reader::MendingPeer(from), at)),
             Message::CoordinatorBehind => cx.coordinator.refresh(),
-            Message::Superseded { promised } if outdates(promised) => {
+            Message::Superseded { epoch } if leads && self.epoch() == Some(epoch) => {
                 cx.coordinator.refresh();
-                self.resign(cx, "another copy has promised a later epoch");
+                self.resign(cx, "a copy has promised to obey another");
             }
             message => self.receive_in_role(cx, from, message),
         }

@@ -3,6 +3,7 @@
 mod damage;
 mod failover;
 mod patrols;
+mod restores;
 mod sources;
 mod storms;
 
