@@ -19,6 +19,12 @@ mod roles;
 mod standing;
 mod status;
 
+/// The decisions of a failover, as pure functions, so that a model checker can search with them.
+pub mod decisions {
+    pub use crate::failover::{Heard, Permit, claim, judge, outdates};
+    pub use crate::standing::{Standing, common_end};
+}
+
 pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest};

@@ -2,25 +2,25 @@ use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
 /// What a copy says of itself, from memory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
-    pub(crate) promised: Epoch,
+    pub promised: Epoch,
     /// The highest version of the assignment that it has seen or logged.
-    pub(crate) version: u64,
+    pub version: u64,
     /// It holds everything that it ever acknowledged (I7).
-    pub(crate) trusted: bool,
-    pub(crate) disk_works: bool,
-    pub(crate) disk_lies: bool,
+    pub trusted: bool,
+    pub disk_works: bool,
+    pub disk_lies: bool,
     /// False for a while after it has failed to activate, so that another copy tries.
-    pub(crate) willing: bool,
-    pub(crate) has_pending_pages: bool,
+    pub willing: bool,
+    pub has_pending_pages: bool,
     /// Its unbroken log: every uncommitted epoch, and a good many before.
-    pub(crate) runs: Vec<Run>,
-    pub(crate) islands: Vec<Run>,
+    pub runs: Vec<Run>,
+    pub islands: Vec<Run>,
     /// Records before this are no longer to be had from it.
-    pub(crate) log_start: Position,
-    pub(crate) committed: Position,
-    pub(crate) known_commit: Position,
+    pub log_start: Position,
+    pub committed: Position,
+    pub known_commit: Position,
 }
 
 impl Standing {
@@ -36,7 +36,7 @@ pub(crate) fn end_of(runs: &[Run]) -> (Epoch, Position) {
 
 /// How far two logs are the same. One copy writes each epoch, so where they share an epoch they
 /// share everything before it, and the shorter one's part of it.
-pub(crate) fn common_end(ours: &[Run], theirs: &[Run]) -> Position {
+pub fn common_end(ours: &[Run], theirs: &[Run]) -> Position {
     let shared = theirs.iter().rev().find_map(|their| {
         let at = ours
             .binary_search_by_key(&their.epoch, |our| our.epoch)

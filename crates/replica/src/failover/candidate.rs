@@ -104,9 +104,7 @@ impl Candidate {
         if self.fetching.is_some() || !self.fetched.is_empty() {
             return Outcome::Working;
         }
-        let knows_more = |its: &Standing| {
-            its.version > self.claim.version || its.log_end().0 >= self.claim.epoch
-        };
+        let knows_more = |its: &Standing| rule::outdates(its, &self.claim);
         if self.heard.values().any(knows_more) {
             return Outcome::GaveUp("another copy has seen a newer record than the coordinator's");
         }

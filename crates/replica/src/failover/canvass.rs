@@ -131,7 +131,7 @@ impl Canvass {
 ///
 /// A copy that has seen more than `known` holds may mean that `known` is out of date. Then the swap
 /// fails. If it succeeds, the coordinator went backwards, and the claim says so.
-fn claim<'a>(
+pub fn claim<'a>(
     me: NodeId,
     known: &Assignment,
     standings: impl Iterator<Item = &'a Standing>,

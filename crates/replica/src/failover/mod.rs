@@ -14,7 +14,8 @@ mod rule;
 
 pub(crate) use candidate::{Candidate, Outcome};
 pub(crate) use canvass::Canvass;
-pub use rule::{WaitReason, Waiting};
+pub use canvass::claim;
+pub use rule::{Permit, WaitReason, Waiting, judge, outdates};
 
 use std::collections::BTreeMap;
 
@@ -22,4 +23,4 @@ use crate::NodeId;
 use crate::standing::Standing;
 
 /// The copies that have been heard from, this one included.
-type Heard = BTreeMap<NodeId, Standing>;
+pub type Heard = BTreeMap<NodeId, Standing>;

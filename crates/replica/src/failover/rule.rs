@@ -7,7 +7,7 @@ use candor_store::{Position, Run};
 use serde::{Deserialize, Serialize};
 
 use super::{Heard, chain};
-use crate::standing::end_of;
+use crate::standing::{Standing, end_of};
 use crate::{Assignment, NodeId};
 
 /// Why a database has no active copy, and who could change that.
@@ -31,14 +31,19 @@ pub enum WaitReason {
     NoCoordinator,
 }
 
-pub(super) struct Permit {
+pub struct Permit {
     /// The log to adopt.
     pub chain: Vec<Run>,
     /// It rests on two restarted disks, which may have lied together, and a copy is still unheard.
     pub wants_third: bool,
 }
 
-pub(super) fn judge(
+/// Whether a fenced copy has seen something that the coordinator had forgotten when it took `claim`.
+pub fn outdates(standing: &Standing, claim: &Assignment) -> bool {
+    standing.version > claim.version || standing.log_end().0 >= claim.epoch
+}
+
+pub fn judge(
     assignment: &Assignment,
     noted_commit: Position,
     heard: &Heard,
