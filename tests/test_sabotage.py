@@ -9,6 +9,7 @@ Where a second defence would hide the first, the scenario takes it away by a fau
 
 import contextlib
 import os
+import subprocess
 import time
 from pathlib import Path
 from unittest import mock
@@ -16,7 +17,7 @@ from unittest import mock
 from harness import checker, cluster, history, mail
 from harness.case import ClusterCase
 from harness.client import Interrupted
-from harness.disk import File, Pages, as_in, holding
+from harness.disk import Pages, as_in, holding
 from harness.fuse import Disks
 from harness.history import Save, Violation
 from harness.load import Load
@@ -154,7 +155,7 @@ class Scenarios:
         self.etcd.kill()
         for node in self.cluster.nodes:
             # Only the next message is to be at stake. Losing the epoch's start would be noticed.
-            File(node, 0, "log").write({})
+            subprocess.run(["sync", node.data / "db0", node.data / "db0/log"], check=True)
             self.disks[node].lie("hang_sync")
         finish().join(PATIENCE_SECONDS)
         self.assertGreater(self.disks.cut_power(*self.cluster.nodes, survivors="none"), 0)
@@ -225,7 +226,7 @@ class Scenarios:
             self.assert_copies_identical()
             self.assertEqual(self.active.count("pages_detected"), 0, "an honest disk is accused")
         except AssertionError as error:
-            found.append(Violation("copies differ", str(error).splitlines()[-1]))
+            found.append(Violation("copies differ", " ".join(str(error).split())))
         self.judge("copies differ", found)
 
     def test_retry_without_id(self):
