@@ -17,7 +17,7 @@ from unittest import mock
 from harness import checker, cluster, history, mail
 from harness.case import ClusterCase
 from harness.client import Interrupted
-from harness.disk import Pages, as_in, holding
+from harness.disk import LOG_BYTES, PAGE_BYTES, File, Pages, as_in, holding
 from harness.fuse import Disks
 from harness.history import Save, Violation
 from harness.load import Load
@@ -90,18 +90,17 @@ class Scenarios:
 
         wait_until(taken, "a passive to take over")
 
-    def lose_a_write(self, *nodes):
-        """Sets a flag, and takes back what that wrote. The old pages are whole and in their place."""
+    def flagging(self):
+        """Sets a flag. Returns the pages that it changed, as they were, and a way to set another."""
         for node in self.cluster.nodes:
-            node.set_repair(scrub_mib_per_second=0, log_rebuilds=False)
+            node.set_repair(scrub_mib_per_second=0)
         client = self.client(self.active)
-        [(uid, subject, _)] = client.list()
+        uid, subject, _ = client.list()[0]
         before = self.settled_pages()
         client.store(uid, subject, "\\Flagged", True)
         changed = [n for n, image in self.settled_pages().items() if image != before.get(n)]
         self.assertTrue(changed)
-        for node in nodes:
-            Pages(node, 0).put(as_in(before, changed))
+        return as_in(before, changed), lambda: client.store(uid, subject, "\\Answered", True)
 
     def settled_pages(self):
         def same_everywhere():
@@ -111,30 +110,52 @@ class Scenarios:
 
         return wait_until(same_everywhere, "identical page files", pause=0.2)
 
+    def checkpoint_through(self, node):
+        """Amid a fault, so it may be refused."""
+        node.http("POST", "/v1/databases/0/checkpoint", f"Bearer {node.token}")
+
     def violations(self):
         self.load.stop()
         return checker.check(self.load.history, self.load.outages)
 
     def test_no_version_check(self):
         self.begin("no-version-check")
-        self.lose_a_write(self.active)
+        old_pages, _ = self.flagging()
+        Pages(self.active, 0).put(old_pages)
         self.active.fault("drop-page-cache")
         self.read_through(self.active)
         self.judge("wrong flags", self.violations())
 
     def test_no_patch_check(self):
-        """The same write is lost twice, and the good copy is paused, so the stale one is asked."""
-        self.begin("no-patch-check")
-        reader = self.client(self.active)
-        self.lose_a_write(self.active, self.second)
-        self.load.excuse(self.active)
-        self.third.pause()
-        for node in (self.second, self.active):
+        """Two copies' pages are spoiled, and the only source lags: its patch is whole, but old.
+
+        A source that had lost the write would notice by itself, and send nothing.
+        """
+        self.begin("no-patch-check", fuse=True)
+        reader, victims = self.client(self.active), (self.active, self.third)
+        # Or the log would rebuild the pages from nothing.
+        for _ in range(LOG_BYTES // 4_000_000 + 4):
+            reader.deliver(4_000_000)
+        self.cluster.wait_healthy()
+        pages, flag_again = self.flagging()
+        images = Pages(self.active, 0).get(pages)
+        roots = {node: File(node, 0, "root").digest() for node in victims}
+        self.disks[self.second].lie("hang_sync")
+        flag_again()
+
+        def checkpointed():
+            # In a thread, because the call waits for the hung copy too.
+            self.load.spawn(self.checkpoint_through, self.active)
+            written = all(len(Pages(node, 0).unlike(images)) == len(images) for node in victims)
+            return written and all(File(node, 0, "root").digest() != roots[node] for node in victims)
+
+        wait_until(checkpointed, "a checkpoint of the two", pause=0.2)
+        for node in victims:
+            Pages(node, 0).put(dict.fromkeys(pages, b"?" * PAGE_BYTES))
             node.fault("drop-page-cache")
-        reading = self.load.spawn(reader.list)
-        answered = lambda: not reading.is_alive() or self.active.count("sources_refused")
-        wait_until(answered, "the stale copy's answer")
-        self.third.resume()
+        reader.list()
+        self.assertGreater(self.active.count("pages_detected"), 0)
+        self.disks[self.second].heal()
         self.judge("wrong flags", self.violations())
 
     def test_ack_before_passive(self):
@@ -211,7 +232,7 @@ class Scenarios:
         message = mail.message(self.load.history[-1].subjects[0], size)
 
         def flushed():
-            self.active.http("POST", "/v1/databases/0/checkpoint", f"Bearer {self.active.token}")
+            self.checkpoint_through(self.active)
             return holding(Pages(self.active, 0).all(), [message])
 
         happens(flushed)
