@@ -44,5 +44,5 @@ needs one is told at once to try again.
 | summary | all | only those that neither take nor free a page |
 | receipts | all | none that need the page, which may be all |
 
-The last two are written by almost every delivery, so they are nearly always in memory and in the log. The summary
-could be worked out again from the bitmaps, and the receipts dropped once every sender has given up. Neither is built.
+The last two are written by almost every delivery, so they are nearly always in memory and in the log. They, a bitmap
+and the drafts stay lost only until they are [made anew](bugs/lost-shared-page-stopped-a-database.md).

@@ -155,6 +155,14 @@ impl HostedCopy {
                         self.start(host, generation, action);
                         continue;
                     }
+                    Output::Renewed(page, owner) => {
+                        tracing::warn!(
+                            "database {}: no source had page {page} ({owner:?}), so it was made \
+                             anew. It held no mail",
+                            self.id
+                        );
+                        continue;
+                    }
                     Output::Broken(problem) => {
                         tracing::error!("database {}: {problem}", self.id);
                         continue;

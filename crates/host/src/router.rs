@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
+use candor_mail::{Call, CallId, Era, Operation, Refusal, Reply, Request};
 use candor_replica::{Assignment, NodeId};
 use candor_store::sabotage::Sabotage;
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ pub(crate) struct Route {
 struct Changes {
     next: u64,
     unsettled: BTreeSet<u64>,
+    era: Era,
 }
 
 /// A change that may still be sent again.
@@ -110,6 +111,7 @@ impl Host {
         let mut active = route.active.subscribe();
         let mut way = Way::direct(*active.borrow_and_update());
         let (mut pause, mut is_retry) = (FIRST_PAUSE, false);
+        let mut era = route.changes.lock().era;
         loop {
             if Sabotage::RetryWithoutId.is_on() && is_change && is_retry {
                 change = Some(route.begin_change());
@@ -120,6 +122,7 @@ impl Host {
                 number: change.as_ref().map_or(0, |change| change.1),
                 settled_below: change.as_ref().map_or(0, |_| route.settled_below()),
                 is_retry: std::mem::replace(&mut is_retry, true),
+                era,
             };
             let call = Box::new(Call {
                 id,
@@ -148,6 +151,15 @@ impl Host {
             (way, pause) = tokio::select! {
                 biased;
                 outcome = attempt => match outcome {
+                    Ok(Err(Refusal::NewEra(new))) => {
+                        route.changes.lock().era = new;
+                        // An earlier sending may have been applied, and its receipt be lost.
+                        if id.is_retry {
+                            return Err(Refusal::Unavailable);
+                        }
+                        (era, is_retry) = (new, false);
+                        (way, pause)
+                    }
                     Ok(result) => {
                         // An old active's late answer must not undo news of its successor.
                         if result.is_ok() && route.active() == believed && believed != target {

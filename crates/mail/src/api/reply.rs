@@ -145,10 +145,16 @@ pub enum Refusal {
     Invalid(String),
     #[error("{0}")]
     OverLimit(String),
+    /// Never reaches a session. If no other copy of the call was sent, it may go again in this era.
+    #[error("the database has lost its record of earlier changes")]
+    NewEra(Era),
 }
 
 impl Refusal {
     pub fn is_temporary(&self) -> bool {
-        matches!(self, Self::NotActive { .. } | Self::Unavailable)
+        matches!(
+            self,
+            Self::NotActive { .. } | Self::Unavailable | Self::NewEra(_)
+        )
     }
 }

@@ -156,4 +156,11 @@ pub struct CallId {
     pub settled_below: u64,
     /// An earlier copy of the call may still be on its way.
     pub is_retry: bool,
+    /// The database's era as the origin knew it when it first sent the change. A retry keeps it.
+    pub era: Era,
 }
+
+/// A database starts a later era whenever it has lost its receipts. It takes no change of another
+/// era, since it may have made that change already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(pub u64);

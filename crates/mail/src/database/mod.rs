@@ -14,7 +14,7 @@ use candor_tree::Progress;
 
 use crate::model::{self, Stop, Time};
 use crate::quarantine::Quarantine;
-use crate::{Answer, Call, Change, Operation, Refusal, Reply};
+use crate::{Answer, Call, Change, Operation, Owner, Refusal, Reply};
 use upkeep::Upkeep;
 
 const MAX_CALLS: usize = 8192;
@@ -45,6 +45,8 @@ pub enum Output {
     Reply(Ticket, Result<Reply, Refusal>),
     /// A mailbox's pages are sound, yet contradict each other. That is a bug, to be reported.
     Broken(String),
+    /// No source had this shared page, which holds no mail, so it was made anew.
+    Renewed(PageId, Owner),
 }
 
 struct Job {

@@ -151,6 +151,7 @@ impl Database {
         }
         match outcome {
             Outcome::Progressed => {}
+            Outcome::Renewed(page, owner) => self.outputs.push_back(Output::Renewed(page, owner)),
             Outcome::Broken(problem) => self.outputs.push_back(Output::Broken(problem)),
             Outcome::Waiting(page) => return Some(OwnJob::new(id, page)),
             Outcome::Resting => return None,

@@ -25,6 +25,7 @@ mod news;
 mod owners;
 mod receipts;
 mod records;
+pub(crate) mod renewal;
 mod stop;
 mod stored;
 #[cfg(test)]

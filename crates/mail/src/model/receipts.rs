@@ -4,6 +4,7 @@
 //! key                               value
 //! 0, origin u32                     its runs, the most recently used first
 //! 1, origin u32, run u64, number    Receipt
+//! 2                                 the Era, unless it is the first
 //! ```
 
 use candor_store::{ReadPages, WritePages};
@@ -11,11 +12,12 @@ use candor_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Result, records};
-use crate::{Answer, CallId, Refusal};
+use crate::{Answer, CallId, Era, Refusal};
 
 pub(super) const TREE: Tree = Tree::fixed(1);
 const RUNS: u8 = 0;
 const RECEIPT: u8 = 1;
+const ERA: &[u8] = &[2];
 /// An origin has one live run. The others are kept for calls that outlive their process.
 pub(super) const KEPT_RUNS: usize = 4;
 /// Each call adds one receipt, so this many removed soon catches up.
@@ -37,6 +39,10 @@ struct Run {
 
 /// `None` if the call is new. A call that its sender has given up is refused.
 pub(super) fn find(pages: &mut dyn ReadPages, id: CallId) -> Result<Option<Receipt>> {
+    let era = records::get(pages, TREE, ERA)?.unwrap_or_default();
+    if id.era != era {
+        return Err(Refusal::NewEra(era).into());
+    }
     match runs(pages, id)?.iter().find(|run| run.run == id.run) {
         None => Ok(None),
         Some(run) if id.number < run.settled_below => Err(Refusal::Unavailable.into()),
@@ -75,6 +81,11 @@ pub(super) fn conclude(pages: &mut dyn WritePages, id: CallId, receipt: &Receipt
         Some(_) => records::put(pages, TREE, &key, receipt),
         None => Ok(()),
     }
+}
+
+/// For a tree that has just been emptied.
+pub(super) fn begin_era(pages: &mut dyn WritePages, era: Era) -> Result<()> {
+    records::put(pages, TREE, ERA, &era)
 }
 
 fn prune(pages: &mut dyn WritePages, range: KeyRange, limit: usize) -> Result<usize> {

@@ -102,16 +102,17 @@ pub(super) fn write_chunks(
     Ok(())
 }
 
-/// Pieces that are missing have been reclaimed, and sending the message again will work.
+/// The pieces have been reclaimed, or the list of drafts was lost, which closes every upload.
+/// Sending the message again will work.
 fn explain(error: TreeError) -> Stop {
     match error {
-        TreeError::DraftGone | TreeError::Gap { .. } => Refusal::Unavailable.into(),
+        TreeError::DraftGone | TreeError::Gap { .. } | TreeError::Conflict => {
+            Refusal::Unavailable.into()
+        }
         TreeError::WrongLength { expected, stored } if stored < expected => {
             Refusal::Unavailable.into()
         }
-        TreeError::WrongLength { .. } | TreeError::Conflict => {
-            Stop::invalid("the upload holds other bytes than these")
-        }
+        TreeError::WrongLength { .. } => Stop::invalid("the upload holds more bytes than these"),
         other => other.into(),
     }
 }

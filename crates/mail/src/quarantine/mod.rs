@@ -3,6 +3,7 @@
 //! A page is *lost* from when repair calls it unrepairable until this copy can read it again. The
 //! serving active finds each lost page's owner, and keeps both in the database's ledger. A mailbox
 //! that owns one is read-only. Repair goes on trying all the while, so quarantine ends by itself.
+//! A page that all mailboxes need, and that holds nothing of any, is made anew instead.
 
 mod register;
 mod report;
@@ -25,6 +26,8 @@ pub(crate) use tasks::Outcome;
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// A review looks at every lost page, so with very many it is done less often.
 const REVIEW_REST_A_PAGE: Duration = Duration::from_micros(10);
+/// Renewing a bitmap or the drafts wastes some space for good, so a source gets this long to return.
+const AWAIT_SOURCE: Duration = Duration::from_secs(60);
 /// Any more are left to the walk of the whole database.
 const MAX_SUSPECTS: usize = 1024;
 
@@ -38,6 +41,9 @@ pub(crate) struct Quarantine {
     unsaved: BTreeSet<PageId>,
     /// The pages that may have become sound or free.
     to_recheck: Vec<PageId>,
+    /// When to make each of the shared pages anew.
+    renew_at: BTreeMap<PageId, Duration>,
+    to_renew: Vec<PageId>,
     /// Mailboxes that probably own a lost page. They are searched first, and are read-only meanwhile.
     suspects: BTreeMap<Address, Walk>,
     search: Option<Search>,
@@ -122,7 +128,21 @@ impl Quarantine {
             !matches!(owner, Some(Owner::Mailbox { .. })) || store.damage(page).is_none()
         });
         self.to_recheck = may_have_changed.map(|(page, _)| page).collect();
+        self.plan_renewals(now);
         self.next_review = now + REVIEW_EVERY + REVIEW_REST_A_PAGE * self.register.len() as u32;
+    }
+
+    fn plan_renewals(&mut self, now: Duration) {
+        for (page, owner) in self.register.iter() {
+            let wait = match owner {
+                Some(Owner::SpaceSummary | Owner::Receipts) => Duration::ZERO,
+                Some(Owner::SpaceBitmap | Owner::Drafts) => AWAIT_SOURCE,
+                _ => continue,
+            };
+            self.renew_at.entry(page).or_insert(now + wait);
+        }
+        let due = self.renew_at.iter().filter(|&(_, &at)| at <= now);
+        self.to_renew = due.map(|(&page, _)| page).collect();
     }
 
     fn admit(&mut self, page: PageId) {
@@ -140,6 +160,7 @@ impl Quarantine {
     }
 
     fn lift(&mut self, page: PageId) {
+        self.renew_at.remove(&page);
         if page == model::ledger::TREE.root() {
             (self.unsaved).extend(self.register.iter().map(|(page, _)| page));
         }

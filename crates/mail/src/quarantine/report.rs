@@ -82,11 +82,13 @@ impl fmt::Display for Owner {
             }
             Self::Receipts => {
                 "It records which changes were made, so that none is made twice. Mail can be read, \
-                 but deliveries and changes to any mailbox may be told to try again."
+                 but deliveries and changes to any mailbox may be told to try again until it is \
+                 made anew, within seconds."
             }
             Self::Drafts => {
                 "It lists unfinished uploads. Mail can be read and small messages are delivered, \
-                 but large ones and expunges may be told to try again."
+                 but large ones and expunges may be told to try again until it is made anew, after \
+                 a minute."
             }
             Self::Graveyard => {
                 "It lists deleted accounts. Mail is not affected, but creating or deleting an \
@@ -98,11 +100,12 @@ impl fmt::Display for Owner {
             }
             Self::SpaceSummary => {
                 "It sums up the free space. Mail can be read, but most deliveries and expunges to \
-                 any mailbox are told to try again."
+                 any mailbox are told to try again until it is worked out again from the bitmaps."
             }
             Self::SpaceBitmap => {
                 "It marks the free space in one part of the file. Mail is read and delivered, but \
-                 a change that would free space there is told to try again."
+                 a change that would free space there is told to try again until it is made anew, \
+                 after a minute."
             }
             Self::DeletedMail => "It holds mail that was deleted, so no mailbox is affected.",
             Self::Hidden => {

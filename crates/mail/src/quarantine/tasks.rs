@@ -9,6 +9,8 @@ use candor_replica::Replica;
 use candor_store::{Interrupt, JobId, PageId};
 
 use super::{Owner, Quarantine, Search};
+use crate::Era;
+use crate::model::renewal::{self, Certainties};
 use crate::model::{Findings, Stop, Walk, ledger};
 
 /// Each kind of job runs only while less than this much work has been done in the tick.
@@ -28,12 +30,15 @@ pub(crate) enum Outcome {
     Waiting(Option<PageId>),
     /// Until the next tick.
     Resting,
+    /// Run it again.
+    Renewed(PageId, Owner),
     Broken(String),
 }
 
 #[derive(Clone, Copy)]
 enum Task {
     Load,
+    Renew,
     Save,
     SearchSuspect,
     Recheck,
@@ -45,7 +50,9 @@ impl Quarantine {
         let Some(task) = self.next_task(now) else {
             return Outcome::Resting;
         };
+        let mut outcome = Outcome::Progressed;
         let result = match task {
+            Task::Renew => self.renew(replica, job).map(|renewed| outcome = renewed),
             Task::Load => self.load(replica, job),
             Task::Save => self.save(replica, job),
             Task::SearchSuspect => self.search_suspect(replica, job),
@@ -53,7 +60,7 @@ impl Quarantine {
             Task::Search => self.search(replica, job, now),
         };
         match result {
-            Ok(()) => Outcome::Progressed,
+            Ok(()) => outcome,
             Err(Stop::Interrupted(Interrupt::Wait)) => Outcome::Waiting(None),
             Err(Stop::Interrupted(Interrupt::Unavailable)) => Outcome::Resting,
             Err(Stop::Interrupted(Interrupt::Damaged(page))) if !self.is_lost(replica, page) => {
@@ -80,6 +87,7 @@ impl Quarantine {
             || !self.register.hidden.is_empty() && now >= self.next_search;
         let tasks = [
             (Task::Load, !self.is_loaded(), usize::MAX),
+            (Task::Renew, !self.to_renew.is_empty(), URGENT_WORK),
             (Task::Save, !self.unsaved.is_empty(), URGENT_WORK),
             (Task::SearchSuspect, !self.suspects.is_empty(), URGENT_WORK),
             (Task::Recheck, !self.to_recheck.is_empty(), RECHECK_WORK),
@@ -94,6 +102,7 @@ impl Quarantine {
         self.work += BATCH_WORK;
         match task {
             Task::Load => self.loading = None,
+            Task::Renew => drop(self.to_renew.pop()),
             Task::Save => drop(self.unsaved.pop_first()),
             Task::SearchSuspect => drop(self.suspects.pop_first()),
             Task::Recheck => drop(self.to_recheck.pop()),
@@ -127,6 +136,25 @@ impl Quarantine {
         }
         self.work += BATCH_WORK;
         Ok(())
+    }
+
+    fn renew(&mut self, replica: &mut Replica, job: JobId) -> Result<Outcome, Stop> {
+        let page = *self.to_renew.last().expect("the task is due");
+        // The count leaves out uncommitted pages. If any made the file longer, it wrote the summary.
+        let known = Certainties {
+            page_count: replica.store().page_count(),
+            next_era: Era(replica.store().end().position.0),
+        };
+        let mut outcome = Outcome::Progressed;
+        if let Some(owner) = self.register.owner(page).cloned()
+            && replica.write(job, |pages| renewal::renew(pages, page, &owner, known))?
+        {
+            self.lift(page);
+            outcome = Outcome::Renewed(page, owner);
+        }
+        self.to_renew.pop();
+        self.work += BATCH_WORK;
+        Ok(outcome)
     }
 
     fn recheck(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {

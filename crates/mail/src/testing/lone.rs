@@ -7,7 +7,7 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::model::{self, Stop};
-use crate::{Call, CallId, Operation, Refusal, Reply};
+use crate::{Call, CallId, Era, Operation, Refusal, Reply};
 
 const JOB: JobId = JobId(1);
 /// The smallest log that takes a record of 2 MiB.
@@ -65,6 +65,7 @@ impl Lone {
             number: self.calls,
             settled_below: self.calls,
             is_retry: false,
+            era: Era::default(),
         }
     }
 

@@ -25,6 +25,7 @@ pub struct Trio {
     inputs: VecDeque<(NodeId, Input)>,
     replies: BTreeMap<Ticket, Result<Reply, Refusal>>,
     numbers: u64,
+    era: Era,
     /// It is submitted the moment that a copy starts to serve.
     ambush: Option<Call>,
 }
@@ -44,6 +45,7 @@ impl Trio {
             inputs: VecDeque::new(),
             replies: BTreeMap::new(),
             numbers: 0,
+            era: Era::default(),
             ambush: None,
         };
         trio.start_all(OpenMode::Create);
@@ -163,6 +165,7 @@ impl Trio {
             number: self.numbers,
             settled_below: 0,
             is_retry: false,
+            era: self.era,
         };
         let (account, watch) = (address(who), None);
         let request = Request {
@@ -211,8 +214,14 @@ impl Trio {
     }
 
     pub fn change(&mut self, who: &str, change: Change) -> Result<Answer, Refusal> {
-        let call = self.new_call(who, Operation::Change(change));
-        self.call(call)
+        let mut call = self.new_call(who, Operation::Change(change));
+        match self.call(call.clone()) {
+            Err(Refusal::NewEra(era)) => {
+                (self.era, call.id.era) = (era, era);
+                self.call(call)
+            }
+            result => result,
+        }
     }
 
     pub fn run_for(&mut self, time: Duration) {
@@ -295,7 +304,7 @@ impl Trio {
                 };
                 (node, Input::Coordinator(Some(reply)))
             }
-            Output::Action(_) => return,
+            Output::Action(_) | Output::Renewed(..) => return,
         };
         self.inputs.push_back(input);
     }

@@ -67,7 +67,7 @@ impl From<Refusal> for Failure {
 
 fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
-        Refusal::NotActive { .. } | Refusal::Unavailable => "UNAVAILABLE",
+        Refusal::NotActive { .. } | Refusal::Unavailable | Refusal::NewEra(_) => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",
         Refusal::FolderExists => "ALREADYEXISTS",
         Refusal::NoSuchMessage => "EXPUNGEISSUED",

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
+use candor_mail::{Call, CallId, Era, Operation, Refusal, Reply, Request};
 use candor_replica::NodeId;
 use candor_store::sabotage::Sabotage;
 use rand::RngExt;
@@ -34,6 +34,7 @@ struct Pending {
     asked: Option<NodeId>,
     hint: Option<NodeId>,
     went_unanswered: bool,
+    was_sent_twice: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +42,7 @@ pub(super) struct Router {
     pending: BTreeMap<usize, Pending>,
     changes: u64,
     attempts: u64,
+    era: Era,
 }
 
 impl Router {
@@ -76,6 +78,7 @@ impl Cluster {
             number: router.changes,
             settled_below: 0,
             is_retry: false,
+            era: router.era,
         };
         let pending = Pending {
             errand,
@@ -85,6 +88,7 @@ impl Cluster {
             asked: None,
             hint: None,
             went_unanswered: false,
+            was_sent_twice: false,
         };
         router.pending.insert(client, pending);
         self.attempt(node, client);
@@ -107,7 +111,7 @@ impl Cluster {
         pending.went_unanswered |= pending.asked.replace(target).is_some();
         (pending.attempt, pending.call.id.settled_below) = (router.attempts, settled_below);
         let (call, time_left) = (Box::new(pending.call.clone()), pending.deadline - now);
-        pending.call.id.is_retry = true;
+        pending.was_sent_twice = std::mem::replace(&mut pending.call.id.is_retry, true);
 
         let attempt = Attempt {
             origin,
@@ -169,9 +173,17 @@ impl Cluster {
     pub(super) fn take_reply(&mut self, attempt: Attempt, result: Result<Reply, Refusal>) {
         let node = attempt.origin.node;
         let router = &mut self.process(node).router;
+        if let Err(Refusal::NewEra(era)) = result {
+            router.era = router.era.max(era);
+        }
         let Some(pending) = router.current(attempt) else {
             return;
         };
+        if let Err(Refusal::NewEra(era)) = result
+            && !pending.was_sent_twice
+        {
+            (pending.call.id.era, pending.call.id.is_retry) = (era, false);
+        }
         if let Err(refusal) = &result
             && refusal.is_temporary()
         {

@@ -80,6 +80,10 @@ impl Bitmap {
         bit - start
     }
 
+    pub fn free_count(&self) -> u32 {
+        self.0.iter().map(|word| word.get().count_ones()).sum()
+    }
+
     pub fn is_free(&self, bit: u32) -> bool {
         self.0[bit as usize / 64].get() >> (bit % 64) & 1 == 1
     }

@@ -4,12 +4,14 @@
 //! last owner left, so the new owner starts with `overwrite`.
 
 mod bitmap;
+mod salvage;
 mod summary;
 
 use candor_store::{PageId, ReadPages, WritePages};
 
 use crate::error::{Result, TreeError, malformed, unless_damaged};
 use bitmap::Bitmap;
+pub use salvage::{forget_bitmap, rebuild_summary};
 pub(crate) use summary::{DRAFTS_ROOT, FIXED_ROOTS};
 use summary::{FIRST_ALLOCATABLE, Group, Summary};
 pub use summary::{GROUP_PAGES, MAX_PAGES, SUMMARY_PAGE};

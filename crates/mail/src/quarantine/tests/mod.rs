@@ -1,3 +1,5 @@
+mod renewal;
+
 use std::time::Duration;
 
 use candor_replica::NodeId;
@@ -12,6 +14,7 @@ const TRY_AGAIN: Result<Answer, Refusal> = Err(Refusal::Unavailable);
 const BODY_BYTES: usize = 10_000;
 const SUMMARY: PageId = PageId(0);
 const BITMAP: PageId = PageId(1);
+const DRAFTS: PageId = PageId(2);
 const DIRECTORY: PageId = PageId(3);
 const RECEIPTS: PageId = PageId(4);
 const LEDGER: PageId = PageId(6);
@@ -276,11 +279,7 @@ fn accounts_on_a_lost_directory_page_are_told_to_try_again() {
 
 #[test]
 fn mail_is_read_when_a_shared_page_is_lost_and_nobody_is_blamed() {
-    for (page, owner, takes_mail) in [
-        (SUMMARY, Owner::SpaceSummary, false),
-        (BITMAP, Owner::SpaceBitmap, true),
-        (RECEIPTS, Owner::Receipts, false),
-    ] {
+    for (page, owner) in [(BITMAP, Owner::SpaceBitmap), (DRAFTS, Owner::Drafts)] {
         let (mut trio, inbox) = with_mail();
         trio.change(BOB, add(inbox, set(1..=1), Flags::DELETED))
             .unwrap();
@@ -292,10 +291,11 @@ fn mail_is_read_when_a_shared_page_is_lost_and_nobody_is_blamed() {
             },
         )
         .unwrap();
+        trio.change(BOB, upload(0)).unwrap();
         trio.lose(&[page]);
         trio.scrub_until_named(1);
         let asked = trio.now;
-        assert_eq!(trio.change(ANN, letter(b'd')).is_ok(), takes_mail);
+        trio.change(ANN, letter(b'd')).unwrap();
         assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
         assert_eq!((trio.owners(), trio.now), (vec![Some(owner)], asked));
         assert_eq!(

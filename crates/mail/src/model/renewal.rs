@@ -1,0 +1,54 @@
+//! Makes a lost page anew, if every mailbox needs it and it holds nothing of any.
+
+use candor_store::{PageId, WritePages};
+use candor_tree::{Tree, space};
+
+use super::owners::is_damaged;
+use super::{Result, receipts};
+use crate::{Era, Owner};
+
+/// What the store knows, whatever is lost.
+#[derive(Clone, Copy)]
+pub(crate) struct Certainties {
+    pub page_count: u32,
+    /// Later than any that a sender has heard of.
+    pub next_era: Era,
+}
+
+/// False if the page is sound, or is no longer its owner's.
+pub(crate) fn renew(
+    pages: &mut dyn WritePages,
+    page: PageId,
+    owner: &Owner,
+    known: Certainties,
+) -> Result<bool> {
+    if !is_damaged(pages, page)? {
+        return Ok(false);
+    }
+    match owner {
+        Owner::SpaceSummary => space::rebuild_summary(pages, known.page_count)?,
+        Owner::SpaceBitmap => space::forget_bitmap(pages, page, known.page_count)?,
+        Owner::Drafts => return empty(pages, Tree::DRAFTS, page),
+        Owner::Receipts if empty(pages, receipts::TREE, page)? => {
+            receipts::begin_era(pages, known.next_era)?;
+        }
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// Empties the tree if `lost` is one of its nodes. The few other nodes stay allocated, since
+/// freeing them could need another page that is lost.
+fn empty(pages: &mut dyn WritePages, tree: Tree, lost: PageId) -> Result<bool> {
+    let mut next = Some(Vec::new());
+    while let Some(from) = next {
+        let stretch = tree.survey(pages, &from, |_| {})?;
+        if stretch.path.contains(&lost) {
+            pages.overwrite(lost)?;
+            pages.overwrite(tree.root())?;
+            return Ok(true);
+        }
+        next = stretch.end;
+    }
+    Ok(false)
+}
