@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::block::Span;
 use crate::handle::Handle;
-use crate::{Buffer, DatabaseId, Disk, DiskError, FileId, Operation};
+use crate::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation};
 
 /// Real files below one folder, with direct I/O where the file system allows it.
 pub struct FileDisk {
@@ -150,14 +150,21 @@ impl Disk for FileDisk {
     }
 
     fn sync(&self, file: FileId) -> Result<(), DiskError> {
-        self.run(file, Operation::Sync, |open| {
+        let synced = self.run(file, Operation::Sync, |open| {
             open.handle.sync()?;
+            // Not for the log, whose syncs commits wait for. The next checkpoint will tell.
+            if file.kind != FileKind::Log && !open.handle.is_at(&self.path(file))? {
+                return Err(io::Error::other("it was deleted or replaced while in use"));
+            }
             if !open.entries_are_durable.load(Ordering::Acquire) {
                 self.sync_entries(file)?;
                 open.entries_are_durable.store(true, Ordering::Release);
             }
             Ok(())
-        })
+        });
+        // The copy will be opened again. It must not find the old descriptors, which may be dead,
+        // nor the kernel's cache of what was never written.
+        synced.inspect_err(|_| self.close(file.database))
     }
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -87,6 +88,15 @@ impl Handle {
 
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    /// A file that has lost its name still takes writes and syncs, but no restart will find it.
+    pub fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let (open, named) = match std::fs::metadata(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            named => (self.file.metadata()?, named?),
+        };
+        Ok((open.dev(), open.ino()) == (named.dev(), named.ino()))
     }
 
     pub fn length(&self) -> io::Result<u64> {

@@ -113,6 +113,41 @@ fn closing_a_database_drops_only_its_handles() {
 }
 
 #[test]
+fn a_file_whose_sync_failed_is_opened_afresh() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(PAGES.to_string());
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    // It takes every write, and cannot be synced.
+    std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    put(&disk, PAGES, 0, 7);
+    assert_eq!(disk.sync(PAGES).unwrap_err().operation, Operation::Sync);
+    fs::remove_file(&path).unwrap();
+    put(&disk, PAGES, 0, 8);
+    disk.sync(PAGES).unwrap();
+    assert_eq!(fs::read(path).unwrap(), page(8));
+}
+
+#[test]
+fn a_file_that_was_deleted_or_replaced_does_not_pass_for_synced() {
+    for replacement in [None, Some(page(9))] {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap();
+        for file in [PAGES, FOREIGN] {
+            put(&disk, file, 0, 7);
+            disk.sync(file).unwrap();
+            let path = folder.path().join(file.to_string());
+            fs::remove_file(&path).unwrap();
+            (replacement.iter()).for_each(|bytes| fs::write(&path, bytes).unwrap());
+        }
+        assert_eq!(disk.sync(PAGES).unwrap_err().operation, Operation::Sync);
+        assert_eq!(get(&disk, PAGES, 0), replacement.unwrap_or(page(0)));
+        // Another database must hear of it too, and not just find its file changed.
+        assert_eq!(get(&disk, FOREIGN, 0), page(7));
+    }
+}
+
+#[test]
 fn a_cloned_memory_disk_is_independent() {
     let disk = MemoryDisk::new();
     put(&disk, PAGES, 0, 1);
