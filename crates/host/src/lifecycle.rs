@@ -68,7 +68,7 @@ async fn run(host: &Host, copy: &Arc<HostedCopy>) -> String {
 }
 
 /// Files that belong to something else are left alone. The node exits if it has the wrong program
-/// or the wrong folder, but not for one foreign copy, which a misdirected write can cause.
+/// or the wrong folder, but not for one foreign copy: the others can still serve.
 fn is_not_ours(host: &Host, error: &StoreError) -> bool {
     let must_exit = match error {
         StoreError::Damaged(finding) if finding.damage == Damage::Foreign => {

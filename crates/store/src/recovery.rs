@@ -11,7 +11,7 @@ use crate::map::{self, MapBuilder, MapImage};
 use crate::root::{self, Root};
 use crate::routine::{Io, Routine, Step};
 use crate::{
-    Config, Damage, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError,
+    Config, Damage, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError, envelope,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,7 +141,9 @@ async fn find_root(
         });
         return Ok(Some(root));
     }
-    if let Some(foreign) = with(|damage| *damage == Damage::Foreign) {
+    if let Some(foreign) = with(|damage| *damage == Damage::Foreign)
+        && !(mode == OpenMode::Salvage && has_own_file(io, config).await)
+    {
         return Err(foreign.into());
     }
     match (has_files || written.is_some(), mode) {
@@ -157,6 +159,18 @@ async fn find_root(
         }
         (true, _) => Err(written.unwrap_or_else(|| bad.swap_remove(0)).into()),
     }
+}
+
+/// Tells a neighbour's root, which a misdirected write has left here, from another's whole copy.
+async fn has_own_file(io: &Io, config: &Config) -> bool {
+    for kind in FileKind::ALL {
+        if let Ok((bytes, _)) = io.read(config.file(kind), 0, BLOCK_BYTES).await
+            && envelope::peek(&bytes).is_some_and(|it| it.identity == config.identity.0)
+        {
+            return true;
+        }
+    }
+    false
 }
 
 /// The map that the root names, or else the newest earlier one, which the log may bring forward.

@@ -211,7 +211,7 @@ fn a_root_file_beyond_use_is_named_and_left_alone() {
     for (harm, modes) in [
         (Harm::Damaged, &ALL_MODES[..2]),
         (Harm::Truncated, &ALL_MODES[..2]),
-        (Harm::Foreign, &ALL_MODES),
+        (Harm::Foreign, &ALL_MODES[..2]),
         (Harm::Newer, &ALL_MODES),
     ] {
         let mut node = Node::leader();
@@ -223,6 +223,32 @@ fn a_root_file_beyond_use_is_named_and_left_alone() {
         assert_refused(&mut node, modes, &expected);
         harm.assert_named(FileKind::Root, &StoreError::from(expected));
     }
+}
+
+#[test]
+fn a_foreign_copy_is_left_alone_however_little_of_it_there_is() {
+    for keeps_files in [true, false] {
+        let mut node = Node::leader();
+        for kind in FileKind::ALL {
+            match keeps_files || kind == FileKind::Root {
+                true => drop(Harm::Foreign.strike(&node, kind, 0)),
+                false => node.truncate(kind, 0),
+            }
+        }
+        let foreign = finding(FileKind::Root, 0, Damage::Foreign);
+        assert_refused(&mut node, &ALL_MODES, &foreign);
+    }
+}
+
+#[test]
+fn a_stray_root_among_our_own_files_is_salvaged() {
+    let mut node = Node::leader();
+    Harm::Foreign.strike(&node, FileKind::Root, 0);
+    node.reopen(OpenMode::Salvage).unwrap();
+    let foreign = finding(FileKind::Root, 0, Damage::Foreign);
+    assert!(node.findings().contains(&foreign));
+    node.commit_all();
+    node.assert_sound();
 }
 
 #[test]
