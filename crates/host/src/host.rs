@@ -184,6 +184,7 @@ impl Host {
         }
         let request = Request {
             account: "anyone@invalid".parse().expect("a sound address"),
+            incarnation: None,
             operation: Operation::Query(Query::Accounts { after }),
             watch: None,
         };

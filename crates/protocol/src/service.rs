@@ -1,4 +1,4 @@
-use candor_mail::{Address, Refusal, Reply, Request};
+use candor_mail::{Address, Incarnation, Refusal, Reply, Request};
 
 /// The way to every user's mail.
 pub trait MailService: Clone + Send + Sync + 'static {
@@ -9,10 +9,10 @@ pub trait MailService: Clone + Send + Sync + 'static {
 }
 
 pub trait Login: Clone + Send + Sync + 'static {
-    /// False for a wrong password and for an unknown account alike. Errors are temporary.
+    /// `None` for a wrong password and for an unknown account alike. Errors are temporary.
     fn check(
         &self,
         account: &Address,
         password: &[u8],
-    ) -> impl Future<Output = Result<bool, Refusal>> + Send;
+    ) -> impl Future<Output = Result<Option<Incarnation>, Refusal>> + Send;
 }

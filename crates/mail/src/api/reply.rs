@@ -14,7 +14,7 @@ pub struct Reply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    Account(Account),
+    Account(Account, Incarnation),
     Usage {
         messages: u64,
         bytes: u64,

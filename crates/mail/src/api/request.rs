@@ -8,6 +8,8 @@ use super::*;
 pub struct Request {
     /// For requests about a whole database, any address of that database.
     pub account: Address,
+    /// If present, any other account with that address counts as `NoSuchAccount`.
+    pub incarnation: Option<Incarnation>,
     pub operation: Operation,
     /// Asks for the news of one folder as well, as it is just after the operation.
     pub watch: Option<Watch>,

@@ -27,6 +27,10 @@ pub struct UidValidity(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FolderId(pub u32);
 
+/// Tells an account from those that had its address before it, or will after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation(pub u32);
+
 /// Random, and chosen by whoever sends a message in pieces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadId(pub [u8; 16]);

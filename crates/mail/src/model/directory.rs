@@ -7,7 +7,7 @@ use candor_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Result, Stop, records};
-use crate::{Account, Address, FolderId, Refusal};
+use crate::{Account, Address, FolderId, Incarnation, Refusal, Request};
 
 pub(super) const TREE: Tree = Tree::fixed(0);
 const MAX_LISTED: usize = 1000;
@@ -18,6 +18,22 @@ pub(super) struct Listing {
     /// Fixed at creation, so that an account shows the same INBOX before and after it has a tree.
     pub inbox: FolderId,
     pub root: Option<PageId>,
+}
+
+impl Listing {
+    /// A new account's INBOX has a higher id than any folder of a deleted one.
+    pub fn incarnation(&self) -> Incarnation {
+        Incarnation(self.inbox.0)
+    }
+}
+
+pub(super) fn check_incarnation(pages: &mut dyn ReadPages, request: &Request) -> Result<()> {
+    match request.incarnation {
+        Some(meant) if meant != require(pages, &request.account)?.incarnation() => {
+            Err(Refusal::NoSuchAccount.into())
+        }
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Listing>> {

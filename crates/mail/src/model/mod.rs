@@ -52,13 +52,18 @@ pub(crate) fn query(
     query: &Query,
     is_quarantined: bool,
 ) -> Result<Reply> {
+    directory::check_incarnation(pages, request)?;
     let address = &request.account;
     let mut opened = None;
     let mut open = |pages: &mut dyn ReadPages| {
         Mailbox::open(pages, address).inspect(|&mailbox| opened = Some(mailbox))
     };
     let answer = match query {
-        Query::Account => Answer::Account(directory::require(pages, address)?.account),
+        Query::Account => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation();
+            Answer::Account(listing.account, incarnation)
+        }
         Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
         Query::Quarantined => Answer::Quarantined(is_quarantined),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
@@ -177,6 +182,7 @@ fn apply(
     change: &Change,
     now: Time,
 ) -> Result<Option<Answer>> {
+    directory::check_incarnation(pages, &call.request)?;
     let address = &call.request.account;
     let open = |pages: &mut dyn WritePages| Mailbox::open(pages, address);
     match change {

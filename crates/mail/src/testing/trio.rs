@@ -170,6 +170,7 @@ impl Trio {
         let (account, watch) = (address(who), None);
         let request = Request {
             account,
+            incarnation: None,
             operation,
             watch,
         };

@@ -92,7 +92,7 @@ impl Wanted<'_> {
         let Self {
             admin, password, ..
         } = self;
-        let stored = read_account(&admin.service, address).await?.password_hash;
+        let stored = read_account(&admin.service, address).await?.0.password_hash;
         if !admin.passwords.verify(&stored, password.as_bytes()).await? {
             let hash = self.hash.clone();
             admin.change(address, Change::SetPassword { hash }).await?;

@@ -68,6 +68,7 @@ impl Admin {
     async fn ask(&self, account: &Address, operation: Operation) -> Result<Answer, Refusal> {
         let request = Request {
             account: account.clone(),
+            incarnation: None,
             operation,
             watch: None,
         };
@@ -131,7 +132,9 @@ pub(super) async fn show(
         )
     };
     let details = match tokio::time::timeout(SHOW_PATIENCE, details).await {
-        Ok(Ok((account, Answer::Usage { messages, bytes }))) => Some((account, messages, bytes)),
+        Ok(Ok(((account, _), Answer::Usage { messages, bytes }))) => {
+            Some((account, messages, bytes))
+        }
         Ok(Err(refusal)) if !refusal.is_temporary() => return Err(refusal.into()),
         _ => None,
     };

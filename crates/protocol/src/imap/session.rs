@@ -223,10 +223,15 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
     async fn log_in(&mut self, user: &[u8], password: &[u8]) -> Outcome {
         let account = str::from_utf8(user).ok().map(str::parse::<Address>);
         if let Some(Ok(account)) = account
-            && (self.login.check(&account, password).await).map_err(Failure::Refused)?
+            && let Some(incarnation) =
+                (self.login.check(&account, password).await).map_err(Failure::Refused)?
         {
             let service = self.service.clone();
-            self.user = Some(User { service, account });
+            self.user = Some(User {
+                service,
+                account,
+                incarnation,
+            });
             return Ok(Done::With(CAPABILITY.to_owned()));
         }
         tracing::info!(peer = %self.peer, "an IMAP login failed");

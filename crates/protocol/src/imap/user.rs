@@ -1,4 +1,4 @@
-use candor_mail::{Address, Answer, Operation, Refusal, Request};
+use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Request};
 
 use super::output::Output;
 use super::view::View;
@@ -8,6 +8,7 @@ use crate::MailService;
 pub struct User<S> {
     pub service: S,
     pub account: Address,
+    pub incarnation: Incarnation,
 }
 
 impl<S: MailService> User<S> {
@@ -34,6 +35,7 @@ impl<S: MailService> User<S> {
     fn request(&self, operation: Operation, view: Option<&View>) -> Request {
         Request {
             account: self.account.clone(),
+            incarnation: Some(self.incarnation),
             operation,
             watch: view.map(View::watch),
         }

@@ -136,6 +136,7 @@ impl Delivery {
     fn request(&self, change: Change, watch: Option<Watch>) -> Request {
         Request {
             account: self.target.account.clone(),
+            incarnation: self.target.incarnation,
             operation: Operation::Change(change),
             watch,
         }

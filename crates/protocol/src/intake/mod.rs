@@ -8,7 +8,8 @@ use std::mem;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Flags, InternalDate, MAX_STRUCTURE_BYTES, News, Refusal, Uid, UidValidity, Watch,
+    Address, Flags, Incarnation, InternalDate, MAX_STRUCTURE_BYTES, News, Refusal, Uid,
+    UidValidity, Watch,
 };
 use candor_mime::Scanner;
 use tokio::task::JoinHandle;
@@ -24,6 +25,8 @@ const _: () = assert!(candor_mime::MAX_ENCODED_BYTES <= MAX_STRUCTURE_BYTES);
 #[derive(Clone, Debug)]
 pub struct Target {
     pub account: Address,
+    /// Absent if the message is for whoever has the address.
+    pub incarnation: Option<Incarnation>,
     pub folder: String,
     /// Whole header lines to put in front, at most [`candor_mail::MAX_PREFIX_BYTES`].
     pub prefix: Bytes,

@@ -169,6 +169,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
         if known.is_none() {
             let request = Request {
                 account: address.clone(),
+                incarnation: None,
                 operation: Operation::Query(Query::Account),
                 watch: None,
             };
@@ -242,6 +243,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
         };
         let target = |account: &Address| Target {
             account: account.clone(),
+            incarnation: None,
             folder: INBOX.into(),
             prefix: trace.fields(account),
             flags: Flags::default(),

@@ -16,6 +16,7 @@ fn intake(
     users: impl Iterator<Item = usize>,
 ) -> Intake<Service> {
     let target = |number| Target {
+        incarnation: None,
         account: user(number),
         folder: INBOX.into(),
         prefix: prefix(number).into(),

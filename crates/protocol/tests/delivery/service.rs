@@ -54,6 +54,7 @@ impl Service {
     pub fn ask(&self, number: usize, operation: Operation) -> Answer {
         let request = Request {
             account: user(number),
+            incarnation: None,
             operation,
             watch: None,
         };

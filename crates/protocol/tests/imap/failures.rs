@@ -1,6 +1,7 @@
 //! When the store says to try again.
 
 use candor_mail::{Answer, Change, Operation, Query, Refusal, Reply};
+use candor_protocol::MailService;
 use candor_protocol::imap::Settings;
 
 use crate::support::{USER, World, change, filler};
@@ -123,4 +124,25 @@ async fn a_deleted_account_ends_its_sessions() {
         mail.call(request)
     });
     client.check("NOOP", &["* BYE"]).await;
+}
+
+#[tokio::test]
+async fn a_session_of_a_deleted_account_never_reaches_the_next_owner_of_its_address() {
+    for command in [
+        "SELECT INBOX",
+        "STATUS INBOX (MESSAGES)",
+        "LIST \"\" *",
+        "CREATE Mine",
+        "APPEND INBOX {1+}\r\nx",
+    ] {
+        let world = World::new();
+        let mut former = world.logged_in().await;
+        world.call(change(Change::DeleteAccount)).await.unwrap();
+        world.create_account();
+        let mut next = world.logged_in().await;
+        next.append("INBOX", "mine").await;
+        former.check(command, &["* BYE"]).await;
+        let status = ["* STATUS INBOX (MESSAGES 1)", "a OK"];
+        next.check("STATUS INBOX (MESSAGES)", &status).await;
+    }
 }

@@ -1,7 +1,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use candor_mail::{Account, Address, Change, LocalMail, Operation, Refusal, Reply, Request};
+use candor_mail::{
+    Account, Address, Answer, Change, Incarnation, LocalMail, Operation, Refusal, Reply, Request,
+};
 use candor_protocol::imap::{Settings, serve};
 use candor_protocol::intake::Budget;
 use candor_protocol::{Login, MailService};
@@ -22,18 +24,23 @@ pub struct World {
 
 impl World {
     pub fn new() -> Self {
-        let mail = LocalMail::new();
+        let world = Self {
+            mail: LocalMail::new(),
+            calls: Arc::default(),
+            meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
+        };
+        world.create_account();
+        world
+    }
+
+    pub fn create_account(&self) {
         let account = Account {
             password_hash: "hash".to_owned(),
             quota_bytes: None,
         };
         let accounts = vec![(USER.parse().unwrap(), account)];
-        mail.call(change(Change::CreateAccounts(accounts))).unwrap();
-        Self {
-            mail,
-            calls: Arc::default(),
-            meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
-        }
+        let creation = change(Change::CreateAccounts(accounts));
+        self.mail.call(creation).unwrap();
     }
 
     /// With a selected INBOX of `count` short messages.
@@ -113,16 +120,23 @@ impl MailService for World {
 }
 
 impl Login for World {
-    async fn check(&self, account: &Address, password: &[u8]) -> Result<bool, Refusal> {
+    async fn check(
+        &self,
+        account: &Address,
+        password: &[u8],
+    ) -> Result<Option<Incarnation>, Refusal> {
         let operation = Operation::Query(candor_mail::Query::Account);
-        self.call(request(operation)).await?;
-        Ok(account.as_str() == USER && password == b"secret")
+        let Answer::Account(_, incarnation) = self.call(request(operation)).await?.answer else {
+            panic!("no account");
+        };
+        Ok((account.as_str() == USER && password == b"secret").then_some(incarnation))
     }
 }
 
 fn request(operation: Operation) -> Request {
     Request {
         account: USER.parse().unwrap(),
+        incarnation: None,
         operation,
         watch: None,
     }

@@ -39,6 +39,7 @@ pub(super) fn creation() -> Request {
     let accounts = (0..ACCOUNTS).map(|number| (address(number), account.clone()));
     Request {
         account: address(0),
+        incarnation: None,
         operation: Operation::Change(Change::CreateAccounts(accounts.collect())),
         watch: None,
     }
@@ -110,6 +111,7 @@ impl Account {
         };
         Request {
             account: self.address.clone(),
+            incarnation: None,
             operation,
             watch: None,
         }

@@ -68,7 +68,8 @@ fn a_password_and_a_quota_can_be_changed() {
         password_hash: "new".into(),
         quota_bytes: Some(5),
     };
-    assert_eq!(lone.ask(ANN, Query::Account), Ok(Answer::Account(account)));
+    let answer = lone.ask(ANN, Query::Account);
+    assert!(matches!(answer, Ok(Answer::Account(found, _)) if found == account));
     assert_eq!(
         lone.ask("no@one", Query::Account),
         Err(Refusal::NoSuchAccount)
@@ -134,6 +135,7 @@ fn local_mail_is_shared_between_threads() {
     let mail = LocalMail::new();
     let request = |operation| Request {
         account: address(ANN),
+        incarnation: None,
         operation,
         watch: None,
     };

@@ -134,6 +134,7 @@ impl Lone {
     pub fn new_call(&mut self, who: &str, operation: Operation) -> Call {
         let request = Request {
             account: address(who),
+            incarnation: None,
             operation,
             watch: None,
         };

@@ -25,6 +25,7 @@ pub async fn append(
     }
     let target = Target {
         account: user.account.clone(),
+        incarnation: Some(user.incarnation),
         folder: stored_name(&command.folder)?,
         prefix: Bytes::new(),
         flags: command.flags,
