@@ -1,7 +1,7 @@
 //! Single blocks, and runs of them.
 
 use std::ops::{Deref, Range};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use crate::{BLOCK_BYTES, Buffer, Cause, DiskError, FileId, Operation};
 
@@ -9,13 +9,13 @@ pub(crate) const BLOCK_STRIDE: u64 = BLOCK_BYTES as u64;
 
 /// One block of a buffer that someone wrote. Keeping it copies nothing.
 #[derive(Clone)]
-pub(crate) struct SharedBlock {
+pub struct SharedBlock {
     buffer: Arc<Buffer>,
     start: usize,
 }
 
 impl SharedBlock {
-    pub fn split(buffers: &[Arc<Buffer>]) -> impl Iterator<Item = Self> {
+    pub(crate) fn split(buffers: &[Arc<Buffer>]) -> impl Iterator<Item = Self> {
         buffers.iter().flat_map(|buffer| {
             (0..buffer.len()).step_by(BLOCK_BYTES).map(|start| Self {
                 buffer: buffer.clone(),
@@ -24,7 +24,15 @@ impl SharedBlock {
         })
     }
 
-    pub fn copy_of(bytes: &[u8]) -> Self {
+    pub(crate) fn zeros() -> Self {
+        static ZEROS: LazyLock<Arc<Buffer>> = LazyLock::new(|| Buffer::zeroed(BLOCK_BYTES).into());
+        Self {
+            buffer: ZEROS.clone(),
+            start: 0,
+        }
+    }
+
+    pub(crate) fn copy_of(bytes: &[u8]) -> Self {
         assert!(!bytes.is_empty() && bytes.len() <= BLOCK_BYTES);
         Self {
             buffer: Arc::new(Buffer::padded(bytes)),

@@ -1,14 +1,17 @@
 use std::fmt;
 use std::ops::{Deref, DerefMut};
+use std::slice;
 
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// The unit of every read and write, and the alignment that direct I/O needs.
 pub const BLOCK_BYTES: usize = 4096;
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C, align(4096))]
 struct Block([u8; BLOCK_BYTES]);
+
+static ZEROS: Block = Block([0; BLOCK_BYTES]);
 
 /// A whole number of blocks, aligned for direct I/O.
 #[derive(Clone)]
@@ -26,6 +29,16 @@ impl Buffer {
         buffer[..bytes.len()].copy_from_slice(bytes);
         buffer
     }
+
+    /// A copy of whole, aligned blocks, which is not zeroed first. `None` is a block of zeros.
+    pub(crate) fn of_blocks<'a>(blocks: impl ExactSizeIterator<Item = Option<&'a [u8]>>) -> Self {
+        let mut all = Vec::with_capacity(blocks.len());
+        for block in blocks {
+            let block = block.map_or(Ok(&ZEROS), Block::ref_from_bytes);
+            all.extend_from_slice(slice::from_ref(block.expect("it lies in a buffer")));
+        }
+        Self(all.into())
+    }
 }
 
 impl Deref for Buffer {
@@ -33,6 +46,12 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         self.0.as_bytes()
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
     }
 }
 

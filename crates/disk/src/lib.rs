@@ -13,6 +13,7 @@ mod request;
 
 use std::sync::Arc;
 
+pub use block::SharedBlock;
 pub use buffer::{BLOCK_BYTES, Buffer};
 pub use counting::{CountingDisk, IoCounts};
 pub use error::{Cause, DiskError, Operation};
@@ -32,6 +33,30 @@ pub trait Disk: Send + Sync {
     /// Fills the buffers in order, with zeros past the end of the file.
     /// Returns how many of those bytes lay inside the file.
     fn read(&self, file: FileId, offset: u64, into: &mut [Buffer]) -> Result<usize, DiskError>;
+
+    /// Like [`Disk::read`], into new buffers. A disk in memory saves zeroing them first.
+    fn read_new(
+        &self,
+        file: FileId,
+        offset: u64,
+        pieces: usize,
+        piece_bytes: usize,
+    ) -> Result<(Vec<Buffer>, usize), DiskError> {
+        let mut pieces: Vec<_> = (0..pieces).map(|_| Buffer::zeroed(piece_bytes)).collect();
+        let present = self.read(file, offset, &mut pieces)?;
+        Ok((pieces, present))
+    }
+
+    /// Blocks to keep, and never to change. A disk in memory saves copying them.
+    fn read_shared(
+        &self,
+        file: FileId,
+        offset: u64,
+        blocks: usize,
+    ) -> Result<Vec<SharedBlock>, DiskError> {
+        let (mut pieces, _) = self.read_new(file, offset, 1, blocks * BLOCK_BYTES)?;
+        Ok(SharedBlock::split(&[Arc::new(pieces.swap_remove(0))]).collect())
+    }
 
     /// Writes the buffers in order. After an error, any part of them may have been written.
     fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError>;

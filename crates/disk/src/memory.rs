@@ -4,7 +4,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::block::{BLOCK_STRIDE, SharedBlock, Span, blocks_mut};
-use crate::{Buffer, Disk, DiskError, FileId};
+use crate::{BLOCK_BYTES, Buffer, Disk, DiskError, FileId, Operation};
 
 /// An honest, sparse disk in memory. It keeps the buffers that it is given instead of copying them.
 ///
@@ -59,6 +59,37 @@ impl Disk for MemoryDisk {
             }
         }
         Ok(contents.map_or(0, |contents| span.bytes_within(contents.length)))
+    }
+
+    fn read_new(
+        &self,
+        file: FileId,
+        offset: u64,
+        pieces: usize,
+        piece_bytes: usize,
+    ) -> Result<(Vec<Buffer>, usize), DiskError> {
+        let each = piece_bytes.div_ceil(BLOCK_BYTES);
+        let span = Span::new(file, Operation::Read, offset, pieces * each * BLOCK_BYTES)?;
+        let files = self.files.read();
+        let contents = files.get(&file);
+        let block = |index| Some(&contents?.blocks.get(&(span.first + index as u64))?[..]);
+        let piece = |piece| Buffer::of_blocks((piece * each..(piece + 1) * each).map(block));
+        let present = contents.map_or(0, |contents| span.bytes_within(contents.length));
+        Ok(((0..pieces).map(piece).collect(), present))
+    }
+
+    fn read_shared(
+        &self,
+        file: FileId,
+        offset: u64,
+        blocks: usize,
+    ) -> Result<Vec<SharedBlock>, DiskError> {
+        let span = Span::new(file, Operation::Read, offset, blocks * BLOCK_BYTES)?;
+        let files = self.files.read();
+        let contents = files.get(&file);
+        let stored = |number| contents?.blocks.get(&number).cloned();
+        let block = |number| stored(number).unwrap_or_else(SharedBlock::zeros);
+        Ok(span.blocks().map(block).collect())
     }
 
     fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError> {

@@ -57,10 +57,9 @@ impl Request {
                 pieces,
                 piece_bytes,
             } => {
-                let mut pieces: Vec<_> = (0..pieces).map(|_| Buffer::zeroed(piece_bytes)).collect();
-                let mut read = || disk.read(file, offset, &mut pieces);
+                let read = || disk.read_new(file, offset, pieces, piece_bytes);
                 // Most read errors pass. One that comes three times in a row is taken as damage.
-                let present = read().or_else(|_| read()).or_else(|_| read())?;
+                let (pieces, present) = read().or_else(|_| read()).or_else(|_| read())?;
                 Ok(Outcome::Read { pieces, present })
             }
             Self::Write {

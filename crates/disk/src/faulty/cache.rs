@@ -148,29 +148,35 @@ impl<D: Disk> FaultyDisk<D> {
         Ok(())
     }
 
-    pub(super) fn read_through_cache(
-        &self,
-        span: Span,
-        into: &mut [Buffer],
-    ) -> Result<usize, DiskError> {
+    pub(super) fn cached_part(&self, span: Span) -> Option<CachedPart> {
         let state = self.state.lock();
-        let Some(spill) = state.spill_for(span.file) else {
-            drop(state);
-            return self.inner.read(span.file, span.offset(), into);
-        };
-        let cached: Vec<_> = span
-            .blocks()
-            .map(|block| state.records.is_cached(span.file, block))
-            .collect();
-        let cached_length = state.records.cached_length(span.file);
-        drop(state);
+        let is_cached = |block| state.records.is_cached(span.file, block);
+        Some(CachedPart {
+            spill: state.spill_for(span.file)?,
+            span,
+            is_cached: span.blocks().map(is_cached).collect(),
+            length: state.records.cached_length(span.file),
+        })
+    }
+}
 
-        let present = self.inner.read(span.file, span.offset(), into)?;
-        for ((block, bytes), cached) in span.blocks().zip(blocks_mut(into)).zip(cached) {
-            if cached {
-                spill.read(span.file, block, bytes)?;
+/// The blocks of one read that the cache answers.
+pub(super) struct CachedPart {
+    spill: Arc<Spill>,
+    span: Span,
+    is_cached: Vec<bool>,
+    length: u64,
+}
+
+impl CachedPart {
+    /// Takes what the inner disk gave, and returns how many bytes lie inside the file.
+    pub fn lay_over(self, read: &mut [Buffer], present: usize) -> Result<usize, DiskError> {
+        let blocks = self.span.blocks().zip(blocks_mut(read));
+        for ((block, bytes), is_cached) in blocks.zip(self.is_cached) {
+            if is_cached {
+                self.spill.read(self.span.file, block, bytes)?;
             }
         }
-        Ok(present.max(span.bytes_within(cached_length)))
+        Ok(present.max(self.span.bytes_within(self.length)))
     }
 }

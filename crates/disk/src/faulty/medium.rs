@@ -24,7 +24,7 @@ impl<D: Disk> FaultyDisk<D> {
         let before = self
             .options
             .track_unsynced
-            .then(|| self.read_inner(span))
+            .then(|| self.inner.read_shared(span.file, span.offset(), span.count))
             .transpose()?;
         self.inner.write(span.file, span.offset(), from)?;
         let state = &mut *self.state.lock();
@@ -64,7 +64,7 @@ impl<D: Disk> FaultyDisk<D> {
         assert_eq!(changes.len(), span.count);
         let tracked = self.options.track_unsynced;
         let mut content = self.read_inner(span)?;
-        let before = tracked.then(|| content.clone());
+        let before = tracked.then(|| SharedBlock::split(&[Arc::new(content.clone())]).collect());
         let mut truths: Vec<_> = {
             let state = self.state.lock();
             span.blocks()

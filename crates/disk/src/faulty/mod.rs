@@ -32,7 +32,7 @@ pub use sectors::SECTOR_BYTES;
 pub use unsynced::CutWrite;
 
 use crate::block::{SharedBlock, Span};
-use crate::{Buffer, Cause, Disk, DiskError, FileId, Operation};
+use crate::{BLOCK_BYTES, Buffer, Cause, Disk, DiskError, FileId, Operation};
 use cache::Cache;
 use change::WriteId;
 use chooser::Chooser;
@@ -152,6 +152,14 @@ impl<D: Disk> FaultyDisk<D> {
         DiskError::new(file, operation, cause)
     }
 
+    fn begin_read(&self, span: Span) -> Result<(), DiskError> {
+        self.stall(Operation::Read, span);
+        let strike = (self.state.lock().chooser).strike(Operation::Read, span, false);
+        strike.map_or(Ok(()), |strike| {
+            Err(self.admit(strike.fault, span.file, Operation::Read))
+        })
+    }
+
     fn write_past_gate(&self, span: Span, from: &[Arc<Buffer>]) -> Result<(), DiskError> {
         let mut state = self.state.lock();
         let id = state.next_write_id();
@@ -191,16 +199,26 @@ impl<D: Disk> FaultyDisk<D> {
 impl<D: Disk> Disk for FaultyDisk<D> {
     fn read(&self, file: FileId, offset: u64, into: &mut [Buffer]) -> Result<usize, DiskError> {
         let span = Span::of_read(file, offset, into)?;
-        self.stall(Operation::Read, span);
-        let strike = self
-            .state
-            .lock()
-            .chooser
-            .strike(Operation::Read, span, false);
-        match strike {
-            Some(strike) => Err(self.admit(strike.fault, file, Operation::Read)),
-            None => self.read_through_cache(span, into),
-        }
+        self.begin_read(span)?;
+        let cached = self.cached_part(span);
+        let present = self.inner.read(file, offset, into)?;
+        cached.map_or(Ok(present), |cached| cached.lay_over(into, present))
+    }
+
+    fn read_new(
+        &self,
+        file: FileId,
+        offset: u64,
+        pieces: usize,
+        piece_bytes: usize,
+    ) -> Result<(Vec<Buffer>, usize), DiskError> {
+        let bytes = pieces * piece_bytes.next_multiple_of(BLOCK_BYTES);
+        let span = Span::new(file, Operation::Read, offset, bytes)?;
+        self.begin_read(span)?;
+        let cached = self.cached_part(span);
+        let (mut pieces, present) = self.inner.read_new(file, offset, pieces, piece_bytes)?;
+        let present = cached.map_or(Ok(present), |cached| cached.lay_over(&mut pieces, present))?;
+        Ok((pieces, present))
     }
 
     fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError> {

@@ -51,15 +51,14 @@ impl Unsynced {
         &mut self,
         write: WriteId,
         span: Span,
-        before: Buffer,
+        before: Vec<SharedBlock>,
         changes: Vec<Change>,
         records: &Records,
     ) {
         if changes.iter().any(|change| change.intended.is_some()) {
             self.writes.push((write, span));
         }
-        let before = [Arc::new(before)];
-        let blocks = span.blocks().zip(SharedBlock::split(&before));
+        let blocks = span.blocks().zip(before);
         for (index, ((block, before), change)) in blocks.zip(changes).enumerate() {
             let history = self.blocks.entry(block).or_insert_with(|| History {
                 before,

@@ -1,7 +1,7 @@
 //! Reading records back from the ring. Every record names its own place, so it can be checked
 //! without its neighbours.
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use candor_disk::{BLOCK_BYTES, FileKind};
 
 use super::record::{ALIGNMENT, HEADER_BYTES};
@@ -17,7 +17,9 @@ pub(super) struct Cursor<'a> {
     io: &'a Io,
     config: &'a Config,
     pub at: Position,
-    window: BytesMut,
+    window: Bytes,
+    /// The latest read, and where it starts. Only what straddles two reads is copied.
+    latest: (Position, Bytes),
     /// Reads go at least this far, if that keeps them under the maximum.
     read_ahead_to: Position,
     /// The first position that was found to lie past the end of the file.
@@ -32,7 +34,8 @@ impl<'a> Cursor<'a> {
             io,
             config,
             at,
-            window: BytesMut::new(),
+            window: Bytes::new(),
+            latest: (at, Bytes::new()),
             read_ahead_to,
             file_end: None,
             suspect_until: Position(0),
@@ -42,6 +45,17 @@ impl<'a> Cursor<'a> {
     async fn fill(&mut self, bytes: usize) -> Result<(), Finding> {
         while self.window.len() < bytes {
             let next = self.at + self.window.len() as u64;
+            let (from, latest) = &self.latest;
+            if next < *from + latest.len() as u64 {
+                self.window = if self.at >= *from {
+                    latest.slice((self.at - *from) as usize..)
+                } else {
+                    let more = &latest[(next - *from) as usize..];
+                    let needed = more.len().min(bytes - self.window.len());
+                    [&self.window, &more[..needed]].concat().into()
+                };
+                continue;
+            }
             let (start, ring) = (next.block_start(), self.config.log_bytes);
             let wanted = self.read_ahead_to.max(self.at + bytes as u64) - start;
             let length = match start < self.suspect_until {
@@ -59,8 +73,7 @@ impl<'a> Cursor<'a> {
             if present < more.len() {
                 self.file_end.get_or_insert(start + present as u64);
             }
-            self.window
-                .extend_from_slice(&more[(next - start) as usize..]);
+            self.latest = (start, Bytes::from_owner(more));
         }
         Ok(())
     }
