@@ -7,6 +7,10 @@ use std::time::Instant;
 use candor_sim::{Paths, Simulation, Totals};
 use clap::Parser;
 
+/// The system's allocator is slow with buffers that are aligned for direct I/O.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// The first seed.

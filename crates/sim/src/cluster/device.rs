@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_disk::{FaultOptions, FaultRates, FaultyDisk, MemoryDisk, Request};
+use candor_disk::{FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request};
 use candor_replica::NodeId;
 use candor_store::IoId;
 use rand::RngExt;
@@ -55,6 +55,11 @@ impl Cluster {
         let device = &mut self.nodes[run.node].device;
         if let Some(hung) = &mut device.hung {
             return hung.push(Event::Disk(run, id, request));
+        }
+        if let Request::Write { file, data, .. } = &request
+            && file.kind == FileKind::Pages
+        {
+            (data.iter()).for_each(|image| self.logs.check_page_write(run.node, image));
         }
         // The power can fail between a write and its sync.
         let then_sync = match &mut request {

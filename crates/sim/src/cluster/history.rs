@@ -5,8 +5,9 @@
 //! after its start, once, or never. Lost or doubled mail, a reused UID, the return of expunged mail
 //! and a stale read each leave no such order.
 
-use std::collections::HashSet;
 use std::time::Duration;
+
+use rustc_hash::FxHashSet;
 
 use super::mailbox::{Deed, Mailbox, Place, Told};
 
@@ -38,7 +39,7 @@ pub(super) fn check(account: usize, entries: &mut [Entry]) -> usize {
         next: 0,
         unplaced: Vec::new(),
     };
-    let (mut stack, mut seen) = (vec![start.clone()], HashSet::new());
+    let (mut stack, mut seen) = (vec![start.clone()], FxHashSet::default());
     let mut furthest = (Duration::ZERO, start);
     while let Some(mut partial) = stack.pop() {
         let Some(deadline) = partial.admit(entries) else {

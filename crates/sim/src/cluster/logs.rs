@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use candor_replica::NodeId;
-use candor_store::{LogPoint, Position, Store};
+use candor_store::{LogPoint, Lsn, Position, Store, claimed_version};
 
 use super::world::{Cluster, PerNode};
 
@@ -52,6 +52,17 @@ impl Logs {
         ends.take_while(|end| end.position <= to)
             .map(|end| end.last.position)
             .collect()
+    }
+
+    /// A page may go to a disk only at the version of a committed record (I3).
+    pub fn check_page_write(&self, node: NodeId, image: &[u8]) {
+        let version = claimed_version(image).expect("pages are written whole");
+        let record = self.history.range(version.position + 1..).next();
+        let is_committed = record.is_some_and(|(_, end)| end.last == version);
+        assert!(
+            is_committed || version == Lsn::NEVER || self.is_blind,
+            "uncommitted page: node {node} wrote version {version}"
+        );
     }
 
     /// Called whenever the store may have changed. A new record needs I/O before it is applied, so

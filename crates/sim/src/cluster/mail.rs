@@ -29,12 +29,15 @@ impl Mail {
     pub fn content(self, offset: u64, length: u64) -> Bytes {
         let end = (offset + length).min(self.bytes);
         let start = offset.min(end);
-        let words = (start / 8..end.div_ceil(8)).map(|index| match index {
-            0 => self.number,
-            1 => self.bytes,
-            _ => (self.number << 32 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15),
-        });
-        let words: Vec<_> = words.map(u64::to_le_bytes).collect();
+        let indexes = start / 8..end.div_ceil(8);
+        let word = |index: u64| ((self.number << 32) + index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut words: Vec<_> = indexes.clone().map(word).map(u64::to_le_bytes).collect();
+        let head = [self.number, self.bytes]
+            .into_iter()
+            .skip(indexes.start as usize);
+        for (word, value) in words.iter_mut().zip(head) {
+            *word = value.to_le_bytes();
+        }
         let skipped = (start % 8) as usize;
         Bytes::from(words.into_flattened()).slice(skipped..skipped + (end - start) as usize)
     }
