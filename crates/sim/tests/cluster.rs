@@ -50,9 +50,9 @@ fn a_seed_always_gives_the_same_run() {
 }
 
 /// Some seed must fail with a message that starts with `kind`, and pass when nothing is broken.
-fn assert_caught(sabotage: Option<Sabotage>, prepare: fn(&mut Cluster), kind: &str) {
+fn assert_caught(sabotage: Sabotage, prepare: fn(&mut Cluster), kind: &str) {
     for seed in 0..SEEDS {
-        Sabotage::set(sabotage);
+        Sabotage::set(Some(sabotage));
         let result = panic::catch_unwind(|| {
             let mut cluster = Cluster::stormy(seed);
             prepare(&mut cluster);
@@ -72,13 +72,13 @@ fn assert_caught(sabotage: Option<Sabotage>, prepare: fn(&mut Cluster), kind: &s
 
 #[test]
 fn acknowledging_before_a_passive_has_synced_is_seen_in_the_logs() {
-    assert_caught(Some(Sabotage::AckBeforePassive), |_| {}, "early commit");
+    assert_caught(Sabotage::AckBeforePassive, |_| {}, "early commit");
 }
 
 #[test]
 fn acknowledging_before_a_passive_has_synced_is_seen_by_clients() {
     assert_caught(
-        Some(Sabotage::AckBeforePassive),
+        Sabotage::AckBeforePassive,
         Cluster::judge_by_clients_alone,
         "impossible",
     );
@@ -86,13 +86,13 @@ fn acknowledging_before_a_passive_has_synced_is_seen_by_clients() {
 
 #[test]
 fn trusting_a_restarted_disk_is_seen_in_the_logs() {
-    assert_caught(Some(Sabotage::TrustRestartedDisk), |_| {}, "forked log");
+    assert_caught(Sabotage::TrustRestartedDisk, |_| {}, "forked log");
 }
 
 #[test]
 fn trusting_a_restarted_disk_is_seen_by_clients() {
     assert_caught(
-        Some(Sabotage::TrustRestartedDisk),
+        Sabotage::TrustRestartedDisk,
         Cluster::judge_by_clients_alone,
         "impossible",
     );
@@ -100,10 +100,40 @@ fn trusting_a_restarted_disk_is_seen_by_clients() {
 
 #[test]
 fn reading_without_proof_gives_a_stale_read() {
-    assert_caught(Some(Sabotage::ReadWithoutProof), |_| {}, "impossible read");
+    assert_caught(Sabotage::ReadWithoutProof, |_| {}, "impossible read");
+}
+
+#[test]
+fn reading_pages_of_any_version_gives_wrong_bytes() {
+    assert_caught(Sabotage::NoVersionCheck, |_| {}, "wrong bytes");
+}
+
+#[test]
+fn taking_patches_of_any_version_gives_wrong_bytes() {
+    assert_caught(Sabotage::NoPatchCheck, |_| {}, "wrong bytes");
+}
+
+#[test]
+fn acknowledging_before_the_sync_is_seen_in_the_logs() {
+    assert_caught(Sabotage::AckBeforeSync, |_| {}, "forked log");
+}
+
+#[test]
+fn acknowledging_before_the_sync_is_seen_by_clients() {
+    assert_caught(
+        Sabotage::AckBeforeSync,
+        Cluster::judge_by_clients_alone,
+        "impossible",
+    );
+}
+
+/// Clients never see it: such a page fails its check, and is repaired.
+#[test]
+fn writing_uncommitted_pages_is_seen_at_the_disk() {
+    assert_caught(Sabotage::FlushUncommitted, |_| {}, "uncommitted page");
 }
 
 #[test]
 fn retrying_under_a_new_id_repeats_a_change() {
-    assert_caught(Some(Sabotage::RetryWithoutId), |_| {}, "impossible");
+    assert_caught(Sabotage::RetryWithoutId, |_| {}, "impossible");
 }

@@ -59,6 +59,10 @@ impl Cluster {
         self.coordinator.backup = self.coordinator.state.clone();
     }
 
+    pub(super) fn backed_up_version(&self) -> u64 {
+        self.coordinator.backup.assignment.version
+    }
+
     pub fn restore_coordinator(&mut self) {
         self.totals.hit(Path::CoordinatorRestored);
         self.coordinator.state = self.coordinator.backup.clone();

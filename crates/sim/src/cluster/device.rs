@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_disk::{FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request};
+use candor_disk::{Disk, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request};
 use candor_replica::NodeId;
 use candor_store::IoId;
 use rand::RngExt;
@@ -88,6 +88,20 @@ impl Cluster {
     pub fn hang_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::HungDisk);
         self.nodes[node].device.hung.get_or_insert_default();
+    }
+
+    pub fn fill_disk(&mut self, node: NodeId) {
+        self.totals.hit(Path::FullDisk);
+        self.disk(node).full(true);
+    }
+
+    /// Flips a bit, if the file is that long.
+    pub(super) fn rot(&self, node: NodeId, kind: FileKind, offset: u64) {
+        let (disk, file) = (self.disk(node), self.file(kind));
+        if disk.inner().length(file).expect("memory does not fail") > offset {
+            disk.flip_bit_at(file, offset)
+                .expect("memory does not fail");
+        }
     }
 
     /// The disk is no longer slow, hung or full.

@@ -83,6 +83,8 @@ impl Cluster {
         for node in NODES {
             self.end_lies(node);
             self.free_disk(node);
+            self.disk(node).clear_script();
+            self.calm_clock(node);
             self.resume(node);
             self.start(node);
         }

@@ -10,30 +10,42 @@ use rand::RngExt;
 use super::Path;
 use super::process::Local;
 use super::swarm::millis;
+use super::traps::Trap;
 use super::world::{Cluster, Event, NODES, others};
-use crate::chance::rates;
+use crate::chance::{rates, spread};
+
+const DAY_SECONDS: u32 = 24 * 60 * 60;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Harm {
     Kill,
     PowerCut,
     PowerCutOfAll,
+    PowerCutWithLostDisk,
     Pause,
     /// No fault, but the others then meet an idle database.
     Lull,
     ClockJump,
+    ClockRace,
+    CalendarShift,
     Switchover,
     Isolation,
     PartialPartition,
     OneWayPartition,
+    /// One node hears nobody, or nobody hears it.
+    OneWayIsolation,
     CoordinatorDown,
     CoordinatorCutOff,
     DiskErrors,
+    FailedSync,
     FullDisk,
     HungDisk,
     SlowDisk,
     CoordinatorRestored,
+    RestoreBehindPausedActive,
     DiskLies,
+    ActiveKeepsRotting,
+    RotAheadOfLaggard,
     LostDisk,
     Ambush,
     LogHoles,
@@ -43,7 +55,7 @@ pub(super) enum Harm {
 
 impl Harm {
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 35] = [
         Self::Kill,
         Self::PowerCut,
         Self::PowerCutOfAll,
@@ -63,11 +75,22 @@ impl Harm {
         Self::CoordinatorRestored,
         Self::DiskLies,
         Self::DiskLies,
+        Self::DiskLies,
+        Self::DiskLies,
         Self::LostDisk,
         Self::Ambush,
         Self::LogHoles,
         Self::SameWritesLost,
         Self::SamePageRots,
+        Self::SamePageRots,
+        Self::PowerCutWithLostDisk,
+        Self::ClockRace,
+        Self::CalendarShift,
+        Self::OneWayIsolation,
+        Self::FailedSync,
+        Self::RestoreBehindPausedActive,
+        Self::ActiveKeepsRotting,
+        Self::RotAheadOfLaggard,
     ];
 }
 
@@ -81,10 +104,8 @@ pub(super) enum Relief {
     FreeDisk(NodeId),
     EndErrors(NodeId),
     EndLies(NodeId),
-    /// The third copy is stale by now. It may come back, since the rest of the trap is sprung.
-    SpringAmbush {
-        stale: NodeId,
-    },
+    CalmClock(NodeId),
+    Spring(Trap),
 }
 
 impl Cluster {
@@ -151,14 +172,8 @@ impl Cluster {
                 self.cut_power(node);
                 Relief::Start(node)
             }
-            Harm::PowerCutOfAll => {
-                self.totals.hit(Path::PowerCutOfAll);
-                for node in NODES {
-                    self.cut_power(node);
-                    self.relieve_later(Relief::Start(node));
-                }
-                return;
-            }
+            Harm::PowerCutOfAll => return self.cut_all_power(None),
+            Harm::PowerCutWithLostDisk => return self.cut_all_power(Some(node)),
             Harm::Pause => {
                 self.pause(node);
                 Relief::Resume(node)
@@ -168,8 +183,19 @@ impl Cluster {
                 Relief::Load
             }
             Harm::ClockJump => {
-                self.nodes[node].clock_offset += millis(&mut self.random, 100, 100_000);
-                return self.totals.hit(Path::ClockJump);
+                let longest = [100_000, DAY_SECONDS * 1_000][self.random.random_range(0..2)];
+                let by = millis(&mut self.random, 100, longest);
+                return self.jump_clock(node, by);
+            }
+            Harm::ClockRace => {
+                let rate = 8f64.powf(self.random.random_range(-1.0..1.0));
+                self.race_clock(node, rate);
+                Relief::CalmClock(node)
+            }
+            Harm::CalendarShift => {
+                let seconds = i64::from(spread(&mut self.random, 60, 1_000 * DAY_SECONDS));
+                let sign = [1, -1][self.random.random_range(0..2)];
+                return self.shift_calendar(node, sign * seconds);
             }
             Harm::Switchover => return self.switch_over(peer),
             Harm::Isolation => {
@@ -192,6 +218,17 @@ impl Cluster {
                 self.block(from, to);
                 Relief::Network
             }
+            Harm::OneWayIsolation => {
+                self.totals.hit(Path::OneWayPartition);
+                let is_deaf = self.random.random();
+                for peer in others(node) {
+                    match is_deaf {
+                        true => self.block(peer, node),
+                        false => self.block(node, peer),
+                    }
+                }
+                Relief::Network
+            }
             Harm::CoordinatorDown => {
                 self.stop_coordinator();
                 Relief::Coordinator
@@ -208,9 +245,9 @@ impl Cluster {
                 self.nodes[node].device.set_rates(rates);
                 Relief::EndErrors(node)
             }
+            Harm::FailedSync => return self.fail_next_sync(node),
             Harm::FullDisk => {
-                self.totals.hit(Path::FullDisk);
-                self.nodes[node].device.disk.full(true);
+                self.fill_disk(node);
                 Relief::FreeDisk(node)
             }
             Harm::HungDisk => {
@@ -228,10 +265,14 @@ impl Cluster {
             Harm::LogHoles => return self.lie_with_log_holes(),
             Harm::SameWritesLost => return self.lose_same_writes(node, peer),
             Harm::SamePageRots => return self.rot_same_page(node),
-            Harm::Ambush => {
-                self.isolate(peer);
-                let delay = millis(&mut self.random, 200, 4_000);
-                return self.after(delay, Event::Relief(Relief::SpringAmbush { stale: peer }));
+            Harm::Ambush => return self.lay_ambush(peer),
+            Harm::RestoreBehindPausedActive => {
+                return self.pause_until_restore(self.assignment().candidate);
+            }
+            Harm::ActiveKeepsRotting => return self.start_rotting(self.assignment().candidate),
+            Harm::RotAheadOfLaggard => {
+                let passives = others(self.assignment().candidate);
+                return self.make_laggard(if passives.contains(&node) { node } else { peer });
             }
         };
         self.relieve_later(relief);
@@ -251,10 +292,8 @@ impl Cluster {
             Relief::EndErrors(node) if self.liars.is_lying(node) => {}
             Relief::EndErrors(node) => self.nodes[node].device.set_rates(FaultRates::default()),
             Relief::EndLies(node) => self.end_lies(node),
-            Relief::SpringAmbush { stale } => {
-                self.spring_ambush(stale);
-                self.heal_network();
-            }
+            Relief::CalmClock(node) => self.calm_clock(node),
+            Relief::Spring(trap) => self.spring(trap),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The faults that lose acknowledged data without a word, kept within the promise.
 //!
 //! One copy at a time may have lost log. It stays a suspect until it has caught up, and has written
-//! out and read back everything. A restored coordinator takes the same turn. Beyond that, all disks
+//! out and read back everything. A restored coordinator takes the same turn, unless both other copies
+//! have logged a version that it lacks: no two copies can then agree to forget. Beyond that, all disks
 //! may have holes in different records, and in some runs all may lie about pages at once.
 //! Any two may lose the same page writes, and so may all three if the log can rebuild them.
 
@@ -30,11 +31,18 @@ enum Suspect {
     Verifying,
 }
 
+/// The coordinator went from one version of its record back to another.
+#[derive(Clone, Copy)]
+struct Restore {
+    from: u64,
+    to: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Liars {
     suspects: BTreeMap<NodeId, Suspect>,
-    /// The version that a restored coordinator has lost, until the copies have got over that.
-    lost_version: Option<u64>,
+    /// Until the copies have got over it.
+    restore: Option<Restore>,
     /// The copy that has to keep the writes which the two suspects have lost.
     keeper: Option<NodeId>,
     /// Keepers that fell so far behind that they may never have been given those writes.
@@ -54,12 +62,15 @@ impl Liars {
         }
     }
 
-    fn is_turn_of(&self, node: NodeId) -> bool {
-        self.lost_version.is_none() && self.suspects.keys().all(|&suspect| suspect == node)
+    /// Its disk has just been harmed, so a verification that is under way proves nothing.
+    pub fn suspect(&mut self, node: NodeId) {
+        if !self.is_lying(node) {
+            self.suspects.insert(node, Suspect::Unverified);
+        }
     }
 
     fn is_empty(&self) -> bool {
-        self.lost_version.is_none() && self.suspects.is_empty()
+        self.restore.is_none() && self.suspects.is_empty()
     }
 }
 
@@ -83,8 +94,14 @@ impl Cluster {
     }
 
     /// A copy that lacks pages is not a whole second copy yet.
-    fn may_lose_data(&self, node: NodeId) -> bool {
-        self.liars.is_turn_of(node) && others(node).iter().all(|&it| !self.nodes[it].lacked_pages)
+    pub(super) fn may_lose_data(&self, node: NodeId) -> bool {
+        let is_whole = |it| !self.liars.suspects.contains_key(&it) && !self.nodes[it].lacked_pages;
+        others(node).into_iter().all(is_whole)
+            && (self.liars.restore).is_none_or(|restore| self.others_would_notice(node, restore))
+    }
+
+    fn others_would_notice(&self, node: NodeId, restore: Restore) -> bool {
+        (others(node).iter()).all(|&it| self.nodes[it].logged_version > restore.to)
     }
 
     pub(super) fn start_lies(&mut self, node: NodeId) {
@@ -162,22 +179,9 @@ impl Cluster {
         self.story(format_args!("page {page} rots on every disk"));
         self.totals.hit(Path::SamePageRotted);
         self.liars.rotted.insert(page);
-        let file = self.file(FileKind::Pages);
         for node in NODES {
-            let disk = self.disk(node);
-            if disk.inner().length(file).expect("memory does not fail") > page.offset() {
-                disk.flip_bit_at(file, page.offset())
-                    .expect("memory does not fail");
-            }
-            self.liars
-                .suspects
-                .entry(node)
-                .and_modify(|it| {
-                    if *it == Suspect::Verifying {
-                        *it = Suspect::Unverified
-                    }
-                })
-                .or_insert(Suspect::Unverified);
+            self.rot(node, FileKind::Pages, page.offset());
+            self.liars.suspect(node);
         }
     }
 
@@ -200,18 +204,17 @@ impl Cluster {
         }
     }
 
-    /// Of the two copies that hold the newest mail, one forgets it and the other dies.
-    pub(super) fn spring_ambush(&mut self, stale: NodeId) {
-        let mut pair = others(stale);
-        pair.rotate_left(self.random.random_range(0..2));
-        if self.restart_on_lost_disk(pair[0]) {
-            self.totals.hit(Path::Ambush);
-            self.kill(pair[1]);
-            self.relieve_later(Relief::Start(pair[1]));
+    pub(super) fn restart_on_lost_disk(&mut self, node: NodeId) -> bool {
+        let is_lost = self.swap_in_lost_disk(node);
+        if is_lost {
+            let delay = millis(&mut self.random, 1, 1_000);
+            self.after(delay, Event::Relief(Relief::Start(node)));
         }
+        is_lost
     }
 
-    fn restart_on_lost_disk(&mut self, node: NodeId) -> bool {
+    /// Returns false, and does nothing, if it is not this disk's turn.
+    pub(super) fn swap_in_lost_disk(&mut self, node: NodeId) -> bool {
         if !self.may_lose_data(node) {
             return false;
         }
@@ -220,14 +223,26 @@ impl Cluster {
             false => self.wipe_disk(node),
         }
         self.liars.suspects.insert(node, Suspect::Unverified);
-        let delay = millis(&mut self.random, 1, 1_000);
-        self.after(delay, Event::Relief(Relief::Start(node)));
+        let meets_restore = self.liars.restore.is_some();
+        self.totals
+            .add(Path::RestoreMetLyingDisk, meets_restore.into());
         true
     }
 
     pub(super) fn lie_about_assignment(&mut self) {
-        if self.liars.is_empty() {
-            self.liars.lost_version = Some(self.assignment().version);
+        let restore = Restore {
+            from: self.assignment().version,
+            to: self.backed_up_version(),
+        };
+        let is_survivable = match self.liars.suspects.keys().collect::<Vec<_>>()[..] {
+            [] => true,
+            [&suspect] => self.others_would_notice(suspect, restore),
+            _ => false,
+        };
+        if is_survivable && self.liars.restore.is_none() {
+            self.totals
+                .add(Path::RestoreMetLyingDisk, self.liars.suspects.len());
+            self.liars.restore = Some(restore);
             self.restore_coordinator();
         }
     }
@@ -281,7 +296,9 @@ impl Cluster {
         }
         if self.is_healthy() {
             let version = self.assignment().version;
-            self.liars.lost_version.take_if(|lost| version >= *lost);
+            self.liars
+                .restore
+                .take_if(|restore| version >= restore.from);
         }
         for (node, suspect) in self.liars.suspects.clone() {
             if suspect != Suspect::Lying && self.nodes[node].is_awake() {

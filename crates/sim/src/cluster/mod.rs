@@ -7,7 +7,8 @@
 //! ```
 //!
 //! The copies are the product's own code. Everything around them is simulated, on one agenda of
-//! timed events (`world.rs`). `faults.rs` does the harm, and `liars.rs` keeps it within what the
+//! timed events (`world.rs`). `faults.rs` and `traps.rs` do the harm, and
+//! `liars.rs` keeps it within what the
 //! product promises to survive. The promises are held in `history.rs` (what clients were told),
 //! `logs.rs` (one log, on two disks), `repairs.rs` (pages come from the sources allowed) and
 //! `ending.rs` (it recovers, and goes quiet). The first words of a failure say which was broken.
@@ -15,6 +16,7 @@
 //! [`SIMULATION`] draws its faults from the seed. A test can also script a [`Cluster`].
 
 mod account;
+mod clock;
 mod coordinator;
 mod device;
 mod ending;
@@ -32,6 +34,7 @@ mod quarantine;
 mod repairs;
 mod router;
 mod swarm;
+mod traps;
 mod workload;
 mod world;
 

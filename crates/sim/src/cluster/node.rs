@@ -6,6 +6,7 @@ use candor_replica::{NodeId, PATROL, Replica};
 use rand::RngExt;
 
 use super::Path;
+use super::clock::Clock;
 use super::device::Device;
 use super::process::{Local, Process};
 use super::swarm::{Swarm, micros};
@@ -15,8 +16,9 @@ use crate::chance::Random;
 pub(super) struct Node {
     pub device: Device,
     pub process: Option<Process>,
-    pub clock_rate: f64,
-    pub clock_offset: Duration,
+    pub clock: Clock,
+    /// The latest version of the assignment that its copy has applied from the log.
+    pub logged_version: u64,
     /// Whether its copy lacked pages when it was last open.
     pub lacked_pages: bool,
 }
@@ -26,18 +28,9 @@ impl Node {
         Self {
             device: Device::new(random),
             process: None,
-            clock_rate: 1.0 + swarm.clock_drift * random.random_range(-1.0..1.0),
-            clock_offset: Duration::from_secs(random.random_range(0..3) * 1000),
+            clock: Clock::new(random, swarm.clock_drift),
+            logged_version: 0,
             lacked_pages: false,
-        }
-    }
-
-    pub fn clock(&self, now: Duration) -> candor_mail::Clock {
-        let monotonic = now.mul_f64(self.clock_rate) + self.clock_offset;
-        let unix_seconds = 1_800_000_000 + monotonic.as_secs();
-        candor_mail::Clock {
-            monotonic,
-            unix_seconds,
         }
     }
 

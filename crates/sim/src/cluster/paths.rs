@@ -15,10 +15,15 @@ crate::totals::paths! {
     PowerCutOfAll,
     Pause,
     ClockJump,
+    ClockRaced,
+    CalendarShifted,
     OldDisk,
     EmptyDisk,
     /// One of the last two, while the third copy is stale and the other dies.
     Ambush,
+    DiskLostInPowerCut,
+    /// A disk lies or is lost while the coordinator lacks what its restore took.
+    RestoreMetLyingDisk,
     LogHoles,
     /// Two copies lose the same writes.
     SameWritesLostTwice,

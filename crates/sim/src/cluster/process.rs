@@ -143,7 +143,7 @@ impl Cluster {
             }
             Local::Patrol => {
                 self.input(node, Input::Patrol);
-                let delay = PATROL.div_f64(self.nodes[node].clock_rate);
+                let delay = PATROL.div_f64(self.nodes[node].clock.rate);
                 self.tell(node, delay, Local::Patrol);
             }
             Local::Input(input) => self.input(node, input),
@@ -189,7 +189,7 @@ impl Cluster {
     }
 
     pub(super) fn input(&mut self, node: NodeId, input: Input) {
-        let clock = self.nodes[node].clock(self.now);
+        let clock = self.nodes[node].clock.read(self.now);
         if let Some(database) = self.process(node).database() {
             database.handle(clock, input);
             self.drive(node);
@@ -197,7 +197,7 @@ impl Cluster {
     }
 
     fn take_call(&mut self, node: NodeId, attempt: Attempt, call: Call) {
-        let clock = self.nodes[node].clock(self.now);
+        let clock = self.nodes[node].clock.read(self.now);
         let process = self.process(node);
         let Copy::Open(database) = &mut process.copy else {
             let refusal = Refusal::NotActive { try_instead: None };
@@ -224,7 +224,7 @@ impl Cluster {
     }
 
     fn drive(&mut self, node: NodeId) {
-        let clock = self.nodes[node].clock(self.now);
+        let clock = self.nodes[node].clock.read(self.now);
         while let Some(output) = self
             .process(node)
             .database()
@@ -248,6 +248,7 @@ impl Cluster {
         };
         let store = database.replica().store();
         self.logs.inspect(node, store);
+        machine.logged_version = store.applied().mark;
         machine.lacked_pages = store.is_seeding() || !store.pending().is_empty();
         if store.failure().is_some() && process.io_in_flight == 0 {
             assert!(process.tickets.is_empty(), "hang: a failed copy kept calls");
@@ -255,7 +256,7 @@ impl Cluster {
             self.totals.hit(Path::CopyReopened);
             self.tell(node, REOPEN_AFTER, Local::Open);
         } else if database.wants_ticks() && !std::mem::replace(&mut process.is_tick_due, true) {
-            let delay = TICK.div_f64(machine.clock_rate);
+            let delay = TICK.div_f64(machine.clock.rate);
             self.tell(node, delay, Local::Tick);
         }
     }

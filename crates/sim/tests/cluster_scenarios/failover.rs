@@ -4,16 +4,8 @@ use candor_replica::{NodeId, RoleName, WaitReason};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::Position;
 
-use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows, scenario};
-
-#[track_caller]
-fn assert_nothing_is_answered(cluster: &mut Cluster, through: NodeId) {
-    cluster.run_for(PROMPT);
-    let answers = |it: &Cluster| it.count(Path::ChangeAcknowledged) + it.count(Path::ReadAnswered);
-    let before = answers(cluster);
-    assert_eq!(cluster.deliver(through), None);
-    assert_eq!(answers(cluster), before);
-}
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_mail_flows};
+use crate::{assert_nothing_is_answered, scenario};
 
 #[test]
 fn mail_is_taken_within_three_seconds_of_killing_the_active() {

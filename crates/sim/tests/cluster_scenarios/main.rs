@@ -1,7 +1,10 @@
 //! Named faults, each with what must happen next. Times are simulated, so they are exact.
 
+mod clocks;
 mod damage;
 mod failover;
+mod overlaps;
+mod partitions;
 mod patrols;
 mod restores;
 mod sources;
@@ -11,7 +14,7 @@ use std::panic;
 use std::time::Duration;
 
 use candor_replica::NodeId;
-use candor_sim::cluster::{Cluster, NODES};
+use candor_sim::cluster::{Cluster, NODES, Path};
 
 const SEEDS: u64 = 8;
 const SECOND: Duration = Duration::from_secs(1);
@@ -21,17 +24,19 @@ const PROMPT: Duration = Duration::from_millis(50);
 /// Runs a script on clusters under load, given the active and then the passives. Each run ends
 /// with all the checks of the simulation.
 fn scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
-    for seed in 0..SEEDS {
-        let run = panic::catch_unwind(|| {
-            let mut cluster = Cluster::calm(seed);
-            let mut nodes = NODES;
-            nodes.rotate_left(cluster.active().unwrap().0 as usize);
-            nodes[1..].rotate_left(seed as usize % 2);
-            script(&mut cluster, nodes);
-            cluster.finish();
-        });
-        assert!(run.is_ok(), "seed {seed} failed");
-    }
+    (0..SEEDS).for_each(|seed| scenario_of(seed, &script));
+}
+
+fn scenario_of(seed: u64, script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
+    let run = panic::catch_unwind(|| {
+        let mut cluster = Cluster::calm(seed);
+        let mut nodes = NODES;
+        nodes.rotate_left(cluster.active().unwrap().0 as usize);
+        nodes[1..].rotate_left(seed as usize % 2);
+        script(&mut cluster, nodes);
+        cluster.finish();
+    });
+    assert!(run.is_ok(), "seed {seed} failed");
 }
 
 #[track_caller]
@@ -50,4 +55,13 @@ fn assert_mail_flows(cluster: &mut Cluster, through: NodeId, time: Duration) {
         assert_delivers_within(cluster, through, PROMPT);
         cluster.run_for(PROMPT);
     }
+}
+
+#[track_caller]
+fn assert_nothing_is_answered(cluster: &mut Cluster, through: NodeId) {
+    cluster.run_for(PROMPT);
+    let answers = |it: &Cluster| it.count(Path::ChangeAcknowledged) + it.count(Path::ReadAnswered);
+    let before = answers(cluster);
+    assert_eq!(cluster.deliver(through), None);
+    assert_eq!(answers(cluster), before);
 }

@@ -69,6 +69,39 @@ fn newer_patches_alone_repair_a_lagging_passive() {
     });
 }
 
+/// The read-back holds up the log until a bad page is repaired, and this patch needs that log.
+#[test]
+fn a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch() {
+    scenario(|cluster, [active, passive, _]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        cluster.deliver_to(active, COLD, 1_000).unwrap();
+        lap_the_ring(cluster);
+        stop_clients(cluster);
+        let changed = changed_by(cluster, |it| {
+            _ = it.deliver_to(active, COLD, 1_000).unwrap()
+        });
+        cluster.save(&NODES);
+        // Too little for the read-back to begin. With the rest, too much for the log to pass it.
+        add_log(cluster, MIN_LOG_BYTES / 4);
+        cluster.save(&NODES);
+        cluster.kill(passive);
+        for &(page, _) in &changed {
+            rot_page(cluster, passive, page);
+        }
+        add_log(cluster, MIN_LOG_BYTES * 9 / 16);
+        cluster.deliver_to(active, COLD, 1_000).unwrap();
+
+        cluster.start(passive);
+        assert!(cluster.run_until(2 * SECOND, |it| {
+            it.status(passive).is_some_and(|it| it.caught_up)
+        }));
+        assert_eq!(cluster.count(Path::Seeding), 0);
+        assert_mended_within(cluster, &[passive], 2 * SECOND);
+        assert!(counts(cluster, passive).from_newer_patches > 0);
+    });
+}
+
 #[test]
 fn a_lagging_peers_older_page_is_rolled_forward_on_an_active_and_a_passive() {
     for is_active in [true, false] {

@@ -1,0 +1,45 @@
+//! Clocks decide when things are tried, and never what is true.
+
+use candor_sim::cluster::{NODES, Path};
+
+use crate::{SECOND, assert_delivers_within, assert_mail_flows};
+use crate::{assert_nothing_is_answered, scenario};
+
+const DAY_SECONDS: u32 = 24 * 60 * 60;
+
+#[test]
+fn mail_flows_while_calendars_are_set_years_apart() {
+    scenario(|cluster, [active, one, other]| {
+        for (node, days) in [(active, 1_000), (one, -1_000), (active, -2_000)] {
+            cluster.shift_calendar(node, days * i64::from(DAY_SECONDS));
+            assert_mail_flows(cluster, other, SECOND);
+        }
+        assert_eq!(cluster.count(Path::Activation), 1);
+    });
+}
+
+#[test]
+fn mail_is_taken_soon_after_any_clock_jumps_a_day() {
+    scenario(|cluster, _| {
+        for node in NODES {
+            cluster.jump_clock(node, DAY_SECONDS * SECOND);
+            assert_delivers_within(cluster, node, 3 * SECOND);
+            cluster.await_health();
+        }
+    });
+}
+
+#[test]
+fn a_deposed_active_whose_clock_stands_almost_still_answers_nothing() {
+    scenario(|cluster, [active, one, other]| {
+        cluster.race_clock(active, 0.01);
+        cluster.race_clock(one, 4.0);
+        cluster.cut_off_coordinator(active);
+        cluster.isolate(active);
+        assert_delivers_within(cluster, other, 3 * SECOND);
+        cluster.kill(one);
+        cluster.kill(other);
+        assert!(cluster.replica(active).serving().is_some());
+        assert_nothing_is_answered(cluster, active);
+    });
+}
