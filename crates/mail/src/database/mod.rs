@@ -348,6 +348,9 @@ impl Database {
         job.progressed = now.monotonic;
         let new_end = self.replica.store().end().position;
         self.upkeep.wants_tidying |= new_end > end;
+        let operation = &job.call.request.operation;
+        let expunged =
+            new_end > end && matches!(operation, Operation::Change(Change::Expunge { .. }));
         if let Stage::Answered(result) = &job.stage {
             job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
             self.reply_bytes += job.reply_bytes;
@@ -355,6 +358,10 @@ impl Database {
             if new_end == end && job.proof.is_none() {
                 job.proof = self.replica.request_proof();
             }
+        }
+        // At once, or new mail would grow the file while large bodies wait to be freed.
+        if expunged {
+            self.start_tidy(now.monotonic);
         }
         if wrote {
             self.awaiting_commit.push_back((new_end, id));

@@ -72,9 +72,13 @@ impl Database {
                 self.ready.push_back(job.id);
             }
         }
-        let upkeep = &self.upkeep;
-        let is_due = upkeep.wants_tidying && now >= upkeep.tidied + TIDY_EVERY;
-        if is_due && upkeep.tidy.is_none() && self.quarantine.is_loaded() {
+        if self.upkeep.wants_tidying && now >= self.upkeep.tidied + TIDY_EVERY {
+            self.start_tidy(now);
+        }
+    }
+
+    pub(super) fn start_tidy(&mut self, now: Duration) {
+        if self.upkeep.tidy.is_none() && self.quarantine.is_loaded() {
             (self.upkeep.wants_tidying, self.upkeep.tidied) = (false, now);
             self.upkeep.tidy = Some(self.start_own_job());
         }
