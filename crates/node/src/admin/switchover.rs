@@ -9,7 +9,7 @@ use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::status::{CopyState, DatabaseStatus, Survey};
+use super::status::{CopyState, CopySummary, DatabaseStatus, Survey};
 use super::{ApiError, Shared};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -53,13 +53,20 @@ pub(super) async fn run(
 fn successor(status: &DatabaseStatus, wanted: Option<NodeId>) -> Result<NodeId, ApiError> {
     let (id, mut copies) = (status.id, status.copies.iter());
     let active = status.active.ok_or(ApiError::Offline(id))?;
+    let is_healthy = |copy: &CopySummary| copy.state == CopyState::Healthy;
+    let has_honest_copy = (status.copies.iter()).any(|copy| is_healthy(copy) && !copy.disk_lies);
+    let would_hand_back = |copy: &CopySummary| copy.disk_lies && has_honest_copy;
     let chosen = match wanted {
         None => copies
-            .find(|copy| copy.node != active && copy.state == CopyState::Healthy)
+            .find(|copy| copy.node != active && is_healthy(copy) && !would_hand_back(copy))
             .map(|copy| copy.node)
-            .ok_or_else(|| format!("database {id} has no healthy passive")),
+            .ok_or_else(|| format!("database {id} has no healthy passive on an honest disk")),
+        Some(node) if node == active => Ok(node),
         Some(node) => match copies.find(|copy| copy.node == node) {
-            Some(copy) if node == active || copy.state == CopyState::Healthy => Ok(node),
+            Some(copy) if would_hand_back(copy) => Err(format!(
+                "the disk of node {node} keeps lying, so it would hand the database straight back"
+            )),
+            Some(copy) if is_healthy(copy) => Ok(node),
             Some(copy) => Err(format!("the copy on node {node} is {}", copy.state)),
             None => Err(format!("node {node} has no copy of database {id}")),
         },
