@@ -6,6 +6,7 @@ from pathlib import Path
 
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD
+from harness.network_cluster import NetworkCluster
 
 
 class LoadCommand(ClusterCase):
@@ -30,6 +31,23 @@ class LoadCommand(ClusterCase):
         for node in nodes:
             node.kill()
         for node in nodes:
+            node.start()
+        self.assert_ends(0, "PASSED")
+
+    def test_passes_when_all_machines_fall_silent_and_return(self):
+        self.cluster = NetworkCluster(self.folder, databases=2)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.start()
+        nodes, router = self.cluster.nodes, self.cluster.network.router
+        self.assertIn("started", self.begin("--seconds=20", "--disruptions=1", "--failovers=2"))
+        time.sleep(4)
+        for node in nodes:
+            router.run(f"ip link set {node.host.cable} down")
+        for node in nodes:
+            node.kill()
+        time.sleep(5)
+        for node in nodes:
+            router.run(f"ip link set {node.host.cable} up")
             node.start()
         self.assert_ends(0, "PASSED")
 

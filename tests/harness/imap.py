@@ -76,7 +76,7 @@ class ImapError(Exception):
 
 
 class Imap:
-    def __init__(self, address, timeout=90):
+    def __init__(self, address, timeout=90, connect=connect):
         self.socket = connect(address, timeout)
         self.input = self.socket.makefile("rb")
         self.tags = 0

@@ -16,7 +16,7 @@ class LmtpError(Exception):
 
 
 class Lmtp:
-    def __init__(self, address, timeout=90):
+    def __init__(self, address, timeout=90, connect=connect):
         self.socket = connect(address, timeout)
         self.input = self.socket.makefile("rb")
         self.expect(220)

@@ -2,14 +2,30 @@
 
 import contextlib
 import http.client
+import json
+import socket
 
 from .client import SHARED_FOLDER, Client
 from .cluster import Cluster, Node
 from .load import FOLDERS, Load
+from .system import connect
 
 # Longer than a node holds a request before it answers "try again".
 ANSWER_SECONDS = 40
+VERIFY_SECONDS = 600
+SILENCE_SECONDS = 3
 UNREACHABLE = (OSError, http.client.HTTPException, AssertionError)
+
+
+def connect_warily(address, timeout):
+    """Soon gives up on a machine that has vanished, so that the load is back when the machine is."""
+    connection = connect(address, SILENCE_SECONDS)
+    connection.settimeout(timeout)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, SILENCE_SECONDS * 1000)
+    return connection
 
 
 class RemoteNode(Node):
@@ -21,10 +37,20 @@ class RemoteNode(Node):
         self.up = True
 
     def lmtp(self):
-        return super().lmtp(timeout=ANSWER_SECONDS)
+        return super().lmtp(timeout=ANSWER_SECONDS, connect=connect_warily)
 
     def imap(self, user):
-        return super().imap(user, self.password, timeout=ANSWER_SECONDS)
+        return super().imap(user, self.password, timeout=ANSWER_SECONDS, connect=connect_warily)
+
+    def admin(self, method, path):
+        seconds = ANSWER_SECONDS if method == "GET" else VERIFY_SECONDS
+        with contextlib.closing(http.client.HTTPConnection(self.entry["admin"])) as connection:
+            connection.sock = connect_warily(self.entry["admin"], seconds)
+            connection.request(method, path, headers={"Authorization": f"Bearer {self.token}"})
+            reply = connection.getresponse()
+            body = reply.read()
+        assert reply.status == 200, f"{method} {path} on node {self.id}: {reply.status} {body}"
+        return json.loads(body)
 
 
 class RemoteCluster(Cluster):
