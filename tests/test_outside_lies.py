@@ -1,4 +1,4 @@
-"""One disk lies from outside the process. No request may get "try again" unless its node is down."""
+"""One disk lies from outside the process. Only a node that is down may say "try again"."""
 
 from harness.fuse import COPIES, WRITE_LIES
 from harness.mounted import MountedCase

@@ -61,7 +61,7 @@ class Power(Blackouts, MountedCase):
             for disk in self.disks:
                 disk.lie("hang_sync", files)
             threading.Thread(target=checkpoint, args=(self.victim,), daemon=True).start()
-            held = lambda: [disk for disk in before if disk.count("hang_sync", files) > before[disk]]
+            held = lambda: any(disk.count("hang_sync", files) > n for disk, n in before.items())
             wait_until(held, f"a sync of {files}")
             self.blackout(stall_seconds=0.3)
             self.start_nodes(*self.cluster.nodes)
@@ -125,7 +125,7 @@ class Power(Blackouts, MountedCase):
         self.finish()
 
     def test_all_nodes_and_one_disk_is_gone_for_good(self):
-        """Nobody is trusted, so by I7 the databases wait, until the node is back with a new disk."""
+        """Nobody is trusted, so by I7 the databases wait until the node has a new disk."""
         self.blackout(stall_seconds=0.3)
         self.start_nodes(*self.others)
 

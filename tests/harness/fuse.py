@@ -107,7 +107,7 @@ class Disk:
         return sum(n for file, n in self.ledger().get(fault, {}).items() if fnmatch(file, files))
 
     def await_count(self, fault, least=1, files="*"):
-        what = lambda: f"{least} of {fault} in {files}, without which nothing is shown: {self.ledger()}"
+        what = lambda: f"{least} of {fault} in {files}, or the test is vacuous: {self.ledger()}"
         wait_until(lambda: self.count(fault, files) >= least, what, pause=0.1)
 
     def copy(self, target):
