@@ -204,10 +204,10 @@ class Restored(NetworkCase):
 
     def finish(self, served_by):
         self.recover()
+        self.wait_for_all_ackers()
         for id, epoch in self.epochs().items():
             self.assertGreaterEqual(epoch, self.newest[id]["epoch"])
         # A failover has to work again.
-        self.wait_for_all_ackers()
         victim = self.leader()
         self.load.excuse(victim)
         self.do(victim.kill)

@@ -58,11 +58,11 @@ class NetworkCase(FaultCase):
         }
 
     def wait_for_records(self, condition, what):
-        wait_until(
-            lambda: all(map(condition, self.records().values())),
-            lambda: f"{what}: {self.records()}",
-            pause=0.2,
-        )
+        def all_there_and_right():
+            records = self.records().values()
+            return len(records) == self.cluster.options["databases"] and all(map(condition, records))
+
+        wait_until(all_there_and_right, lambda: f"{what}: {self.records()}", pause=0.2)
 
     def wait_for_all_ackers(self):
         self.wait_for_records(lambda record: len(record["ackers"]) == 2, "two ackers each")
@@ -86,8 +86,9 @@ class NetworkCase(FaultCase):
         return max(self.nodes, key=lambda node: len(self.led_by(node)))
 
     def do(self, action, *arguments):
-        owner = getattr(action.__self__, "id", type(action.__self__).__name__)
-        self.note(f"{action.__name__} of {owner} {arguments or ''}")
+        owner = action.__self__
+        name = f"node {owner.id}" if owner in self.nodes else type(owner).__name__
+        self.note(f"{action.__name__} of {name} {arguments or ''}")
         return action(*arguments)
 
     def cut(self, *sides, how=SILENCE):
