@@ -12,4 +12,4 @@ The log's syncs skip that look, to spare commits, so it is the next checkpoint t
 untrusted, and its peers fill it.
 
 **Tests.** `a_file_whose_sync_failed_is_opened_afresh` and `a_file_that_was_deleted_or_replaced_does_not_pass_for_synced`,
-in `crates/disk/tests/disk/honest.rs`.
+in `crates/disk/tests/disk/honest.rs`; `tests/test_shared_pages.py` on real nodes.

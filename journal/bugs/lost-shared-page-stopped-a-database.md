@@ -23,4 +23,4 @@ first sent it, and a database refuses any other. The sender goes again in the ne
 
 A lost page of the directory or the graveyard still waits for a source: nothing else knows what they hold.
 
-**Tests.** `crates/mail/src/quarantine/tests/renewal.rs`.
+**Tests.** `crates/mail/src/quarantine/tests/renewal.rs`, and `tests/test_shared_pages.py` on real nodes.
