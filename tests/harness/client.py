@@ -130,7 +130,8 @@ class Client:
                 self.lmtp.send(b"MAIL FROM:<sender@client.test>\r\n")
                 self.lmtp.expect(250)
                 self.lmtp.send("".join(f"RCPT TO:<{user}>\r\n" for user in users).encode())
-            users = [user for user in users if await_reply(self.record(Exchange, user))]
+            recipients = [self.record(Exchange, user) for user in users]
+            users = [entry.user for entry in recipients if await_reply(entry)]
             if not users:
                 return
             with self.recording(Exchange):

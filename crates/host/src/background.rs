@@ -23,11 +23,26 @@ pub(crate) async fn watch_assignments(host: Host) {
     }
 }
 
+/// A coordinator that comes back may have been wiped. Each copy then finds out, and the actives put
+/// their records back.
+pub(crate) async fn recheck_coordinator(host: Host) {
+    let mut starts = host.0.coordinator.fresh_starts();
+    while starts.changed().await.is_ok() {
+        host.tell_copies(|| Input::CoordinatorBack);
+        if let Err(error) = host.0.coordinator.check_layout().await {
+            tracing::warn!(%error, "cannot check the coordinator's layout");
+        }
+    }
+}
+
 /// With these notes, even three disks that roll back together are noticed, but for the last seconds.
 pub(crate) async fn note_commits(host: Host) {
     let mut noted = BTreeMap::new();
+    let mut starts = host.0.coordinator.fresh_starts();
+    let mut is_in_doubt = false;
     loop {
         tokio::time::sleep(NOTE_EVERY).await;
+        is_in_doubt |= starts.borrow_and_update().has_changed();
         let mut commits = noted.clone();
         for (&id, copy) in &host.0.copies {
             let commit = copy.inspect(|database| {
@@ -36,9 +51,9 @@ pub(crate) async fn note_commits(host: Host) {
             });
             commits.extend(commit.ok().flatten().map(|commit| (id, commit)));
         }
-        if commits != noted && (host.0.coordinator.note_commits(host.me(), &commits).await).is_ok()
-        {
-            noted = commits;
+        let is_due = is_in_doubt || commits != noted;
+        if is_due && (host.0.coordinator.note_commits(host.me(), &commits).await).is_ok() {
+            (noted, is_in_doubt) = (commits, false);
         }
     }
 }

@@ -131,6 +131,7 @@ impl Host {
         for copy in host.0.copies.values() {
             tokio::spawn(lifecycle::keep_running(host.clone(), copy.clone()));
         }
+        tokio::spawn(background::recheck_coordinator(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));

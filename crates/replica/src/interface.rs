@@ -32,6 +32,8 @@ pub enum Input {
     AssignmentSeen {
         version: u64,
     },
+    /// The coordinator is in reach again, and may hold anything or nothing.
+    CoordinatorBack,
     /// Hands the database over to another copy. Only the active acts on it.
     Switchover {
         to: NodeId,

@@ -84,6 +84,7 @@ impl Replica {
                     cx.coordinator.refresh();
                 }
             }
+            Input::CoordinatorBack => cx.coordinator.refresh(),
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {
                     active.hand_over(cx, to);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId};
 use candor_store::Position;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::backend::{Backend, Entry, HEARTBEAT, Swap, Transaction, Values};
@@ -32,6 +32,7 @@ struct Shared {
     layout: Layout,
     keys: Keys,
     reachable: AtomicBool,
+    watch_began: watch::Sender<()>,
 }
 
 impl Coordinator {
@@ -42,6 +43,7 @@ impl Coordinator {
             keys: Keys::new(&layout),
             layout,
             reachable: AtomicBool::new(false),
+            watch_began: watch::Sender::new(()),
         })))
     }
 
@@ -187,6 +189,12 @@ impl Coordinator {
         receiver
     }
 
+    /// Changes whenever a watch starts afresh. Anything may have been lost meanwhile, and a record
+    /// that is gone shows in no watch.
+    pub fn fresh_starts(&self) -> watch::Receiver<()> {
+        self.0.watch_began.subscribe()
+    }
+
     /// As of the last request, or the last event or heartbeat of a watch. False before the first.
     pub fn is_reachable(&self) -> bool {
         self.0.reachable.load(Ordering::Relaxed)
@@ -199,6 +207,7 @@ impl Coordinator {
         let prefix = self.0.keys.databases();
         let opening = self.0.backend.list_and_watch(&prefix);
         let mut watch = self.call(Instant::now() + PATIENCE, opening).await?;
+        self.0.watch_began.send_replace(());
         loop {
             let deadline = Instant::now() + HEARTBEAT + PATIENCE;
             for Entry { key, value } in self.call(deadline, watch.next()).await? {
