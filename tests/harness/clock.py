@@ -39,7 +39,7 @@ class Clock:
         self.offsets.wall = int(seconds * SECOND)
 
     def jump_monotonic(self, seconds):
-        """Forward only, as when a virtual machine's clock catches up. Every timer is due at once."""
+        """Forward only, as when a virtual machine wakes. Timers fall due all at once."""
         assert seconds >= 0
         with self.jumping:
             self.offsets.monotonic += int(seconds * SECOND)

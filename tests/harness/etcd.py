@@ -79,7 +79,7 @@ class Etcd:
         return {decoded(item["key"]): decoded(item.get("value", "")) for item in found}
 
     def fill_up(self):
-        """Starts again over its quota: it answers reads, and refuses every write until `make_room`."""
+        """Starts again over its quota: it answers reads, and refuses writes until `make_room`."""
         self.kill()
         self.launch("--quota-backend-bytes=1")
 

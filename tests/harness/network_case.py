@@ -43,7 +43,7 @@ class NetworkCase(FaultCase):
 
     def setUp(self):
         super().setUp()
-        # The load's other clients soon hang in a change, so these are the ones to meet a stale read.
+        # The other clients soon hang in a change, so these are the ones to meet a stale read.
         for user in self.load.users.values():
             for node in self.nodes:
                 self.load.spawn(self.load.repeat, only_read, self.load.client(user, node))
@@ -60,7 +60,8 @@ class NetworkCase(FaultCase):
     def wait_for_records(self, condition, what):
         def all_there_and_right():
             records = self.records().values()
-            return len(records) == self.cluster.options["databases"] and all(map(condition, records))
+            complete = len(records) == self.cluster.options["databases"]
+            return complete and all(map(condition, records))
 
         wait_until(all_there_and_right, lambda: f"{what}: {self.records()}", pause=0.2)
 
