@@ -157,3 +157,38 @@ class ThenAnotherDies(FaultCase):
 
         self.liar.fault("rates", rates={"drop": 1.0}, files=["log"])
         self.lose_the_only_witness(restart)
+
+
+class Switchover(FaultCase):
+    prepare = ThenAnotherDies.prepare
+
+    def test_it_passes_over_a_disk_that_has_lied(self):
+        active, *passives = self.cluster.nodes
+        for liar, honest in (passives, reversed(passives)):
+            self.make_active(active, self.load.users)
+            liar.fault("rates", rates={"drop": 0.5}, files=["pages"])
+
+            def is_known():
+                self.cluster.verify(0)
+                return liar.count("disk_lies")
+
+            wait_until(is_known, "the lies to be noticed", pause=0.3)
+            liar.fault("clear")
+            self.verify_everything()
+            epoch = self.cluster.databases()[0]["epoch"]
+            result = self.cluster.command("switchover", 0)
+            self.assertEqual(result.returncode, 0, result.stderr)
+            self.run_load(1)
+            database = self.cluster.databases()[0]
+            self.assertEqual((database["active"], database["epoch"]), (honest.id, epoch + 1))
+            # A restart clears its name.
+            self.load.excuse(liar)
+            liar.kill()
+            liar.start()
+            self.recover()
+        self.check_history()
+
+    def verify_everything(self):
+        for database in self.load.users:
+            self.cluster.verify(database)
+        self.cluster.wait_healthy()

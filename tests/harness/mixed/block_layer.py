@@ -129,23 +129,3 @@ def two_disks_lie_about_pages(stage, step, dice):
 def two_disks_lose_their_pages(stage, step, dice):
     injectors = [with_a_cache(stage, node, ["pages"]) for node in stage.nodes_of(step)]
     return keep(stage, step, dice, *injectors)
-
-
-@kind(Reach.ANYONE, Liar.ONE_NODE)
-def lying_passive_then_dead_active(stage, step, dice):
-    """Mail is saved on an honest node and a liar that drops its log. Then the honest one dies."""
-    liar, honest = stage.nodes_of(step)
-    away = [node for node in stage.cluster.nodes if node not in (liar, honest)]
-    if len(away) > 1:
-        away = dice.sample(away, 1)
-    with stage.turn("block layer", liar), stage.turn("process", liar, honest, *away):
-        with stage.paused(away[0]):
-            with at_rates(stage, liar, {"drop": 1.0}, dice.choice([[], ["log"]])) as injector:
-                effect = stage.hold_until(2 + step.seconds / 2, lambda: injector.took_effect)
-                stage.kill(honest)
-            if dice.random() < 0.5:
-                stage.kill(liar)
-                stage.start(liar)
-        time.sleep(step.seconds)
-        stage.start(honest)
-    return effect

@@ -2,7 +2,10 @@
 
 import contextlib
 import os
+import re
 import signal
+import subprocess
+from pathlib import Path
 from types import SimpleNamespace
 
 from ..cluster import Cluster
@@ -40,11 +43,19 @@ class Ground:
                 stack.callback(self.cluster.destroy)
             self.cluster.start()
             self.cluster.wait_healthy()
+            if not plan.scrubs:
+                self.stop_scrubbers()
             self.cleanup = stack.pop_all()
         return self
 
     def __exit__(self, *_):
         self.cleanup.close()
+
+    def stop_scrubbers(self):
+        for node in self.cluster.nodes:
+            node.set_repair(scrub_mib_per_second=0)
+            config = Path(node.entry["config"])
+            config.write_text(re.sub(r"(scrub_mib_per_second =).*", r"\1 0", config.read_text()))
 
     def files_of(self, node):
         """Beneath any FUSE layer, whose faults are not meant for the test."""
@@ -64,3 +75,6 @@ class Ground:
                 os.kill(node.pid, signal.SIGKILL)
         for disk in self.disks or ():
             disk.heal()
+            # Unmounting deletes the files, and they are evidence.
+            kept = disk.backing.with_name(f"kept-{disk.backing.name}")
+            subprocess.run(["cp", "--archive", "--link", disk.backing, kept])

@@ -100,6 +100,8 @@ class Plan:
         self.nodes = dice.choice([3, 3, 3, 5])
         self.databases = 3 if self.nodes == 5 else dice.choice([1, 2, 2, 3])
         self.cache_mib = dice.choice([4, 4, 8])
+        # Without the scrubber, damage lies in wait for later faults.
+        self.scrubs = dice.random() < 0.5
         if not names:
             offered = {None} | {need for need, share in NEEDS.items() if dice.random() < share}
             possible = sorted(name for name, kind in KINDS.items() if kind.needs in offered)
@@ -114,6 +116,7 @@ class Plan:
 
     def __str__(self):
         shape = f"{self.nodes} nodes, {self.databases} databases, cache of {self.cache_mib} MiB"
+        shape += "" if self.scrubs else ", no scrubber"
         return f"{shape}: {' '.join(sorted(kind.name for kind in self.kinds))}"
 
     def next_episode(self):
@@ -123,7 +126,7 @@ class Plan:
         first = self.untried[0] if self.untried else dice.choice(self.kinds)
         alone = first.reach != Reach.ANYONE and dice.random() < 0.35
         kinds = [first]
-        for _ in range(dice.randint(0, 2) if alone else dice.randint(2, 6)):
+        for _ in range(dice.randint(0, 2) if alone else dice.choice([2, 3, 3, 4, 5, 6, 8, 11])):
             fitting = [kind for kind in self.kinds if fits(kind, kinds, alone)]
             if fitting:
                 kinds.append(dice.choice(fitting))

@@ -13,6 +13,7 @@ from .shifts import settled
 from .stage import EFFECT_LIMIT_SECONDS
 
 FLOOD_MESSAGE_BYTES = 2_500_000
+PATIENCE_SECONDS = 10
 
 
 @kind(Reach.ONE_NODE)
@@ -99,7 +100,7 @@ def kill_each_new_active(stage, step, dice):
 def until_done(seconds, attempt):
     """Repeats an operator's call for that long, and then until it has worked once."""
     began, done = time.monotonic(), False
-    while time.monotonic() - began < (seconds if done else EFFECT_LIMIT_SECONDS):
+    while time.monotonic() - began < seconds + (0 if done else PATIENCE_SECONDS):
         done |= bool(attempt())
         time.sleep(0.3)
     return done

@@ -12,12 +12,13 @@ from ..checker import KINDS_OF_REQUEST
 from ..disk import Pages
 from ..system import wait_until
 from .ground import Ground
-from .plan import Plan
+from .plan import Plan, Reach
 from .shifts import Shifts
 from .stage import NO_ANSWER, OUTAGE_LIMIT_SECONDS, Stage
 
 EPISODE_LIMIT_SECONDS = 240
 HEALING_LIMIT_SECONDS = 60
+MOST_AMBUSHES = 4
 FAST_SCRUBBING = {"scrub_mib_per_second": 64, "scrub_every_seconds": 1}
 
 
@@ -31,6 +32,7 @@ class Run:
         self.effective = Counter()
         self.figures = Counter()
         self.failures = []
+        self.second_chances = 3
 
     def perform(self):
         """Returns the run's figures. It has passed if their list of failures is empty."""
@@ -67,7 +69,18 @@ class Run:
             self.liars = episode.liars or self.liars
             self.shifts.change_if_due()
             self.perform_episode(episode)
+            if not self.plan.untried and self.figures["seconds"] >= self.seconds:
+                self.try_again_what_had_no_effect()
             assert not self.shifts.violations, "the history of an earlier shift broke a promise"
+
+    def without_effect(self):
+        return [kind for kind in self.plan.kinds if not self.effective[kind.name]]
+
+    def try_again_what_had_no_effect(self):
+        """Other faults may have left it nothing to strike."""
+        if self.second_chances:
+            self.second_chances -= 1
+            self.plan.untried = self.without_effect()
 
     def perform_episode(self, episode):
         stage, load, nodes = self.stage, self.shifts.load, self.cluster.nodes
@@ -76,9 +89,14 @@ class Run:
         self.figures["episodes"] += 1
         lines = [f"episode {self.figures['episodes']}: liars {self.liars}, disturbed {disturbed}"]
         stage.note("\n    ".join(lines + [*map(str, episode.steps), self.cluster.summary()]))
+        ambushes = self.lay_ambushes(episode.steps)
         began = time.monotonic()
         load.excuse(*(node for node in nodes if node not in stage.survivors))
-        spans = self.perform_steps(episode.steps, began)
+        for ambush in ambushes:
+            ambush.start()
+        spans = self.perform_steps(episode.steps)
+        for ambush in ambushes:
+            ambush.join()
 
         stage.note("all faults have ended")
         stage.await_healthy()
@@ -97,10 +115,19 @@ class Run:
             what = f"database {database} saved nothing through node {node.id} for {seconds:.1f} s"
             assert seconds <= OUTAGE_LIMIT_SECONDS, f"{what} from {since:.3f}"
 
+    def lay_ambushes(self, steps):
+        """The load's clients soon hang in a fault. These send their requests in the midst of it."""
+        timers = []
+        for step in steps[:MOST_AMBUSHES]:
+            delay = random.Random(step.seed).uniform(0.1, 0.2 + min(step.seconds, 3))
+            send_requests = self.shifts.load.ambush(self.cluster.node(step.node))
+            timers.append(threading.Timer(step.at + delay, send_requests))
+        return timers
+
     def record_most(self, figure, value):
         self.figures[figure] = max(self.figures[figure], value)
 
-    def perform_steps(self, steps, began):
+    def perform_steps(self, steps):
         """Returns when each was in force."""
         spans, errors = [], []
 
@@ -115,7 +142,8 @@ class Run:
             self.stage.note(f"end of {step.kind.name}{'' if effect else ', WITHOUT EFFECT'}")
             if effect:
                 self.effective.update([step.kind.name])
-            spans.append((since, time.monotonic()))
+            harmful = effect and step.kind.reach != Reach.NOBODY
+            spans.append((since, time.monotonic() if harmful else since))
 
         for step in steps:
             threading.Thread(target=perform, args=[step], daemon=True).start()
@@ -155,22 +183,24 @@ class Run:
         self.mend_disks()
         self.shifts.stop()
         self.shifts.read_everything()
-        for database, status in self.cluster.databases().items():
+        for database in self.shifts.databases:
             report = self.cluster.verify(database)
             found = [report[name] for name in ("bad", "unrepairable", "copies_identical")]
             assert found == [0, 0, True], f"last verify of database {database}: {report}"
-            files = [Pages(self.cluster.node(copy["node"]), database) for copy in status["copies"]]
-
-            def same():
-                self.cluster.checkpoint()
-                return len({file.digest() for file in files}) == 1
-
-            unlike = lambda: [file.unlike(files[0].all())[:10] for file in files]
             # The active may still be tidying.
-            wait_until(same, lambda: f"the same pages in database {database}: {unlike()}", 20, 1)
+            what = lambda: f"the same pages in database {database}: {self.unlike_pages(database)}"
+            wait_until(lambda: not self.unlike_pages(database), what, 20, pause=1)
         self.stage.assert_alive()
-        idle = sorted(kind.name for kind in self.plan.kinds if not self.effective[kind.name])
+        idle = [kind.name for kind in self.without_effect()]
         assert not idle, f"vacuous: {idle} never took effect"
+
+    def unlike_pages(self, database):
+        """By the files themselves. A misdirected write may lie beyond the last page."""
+        self.cluster.checkpoint()
+        copies = self.cluster.databases()[database]["copies"]
+        first, *others = (Pages(self.cluster.node(copy["node"]), database) for copy in copies)
+        images = first.get(range(max(copy["pages"] for copy in copies)))
+        return [number for other in others for number in other.unlike(images)]
 
     def break_off(self):
         """Saves what the nodes say, and stops them so that their disks stay as they are."""

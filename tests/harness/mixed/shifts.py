@@ -78,6 +78,9 @@ class Shifts:
 
     def begin_shift(self):
         load = self.new_load()
+        if self.load and len(self.databases) > 1 and self.dice.random() < 0.3:
+            # An idle database has no later message to make up for a lost one.
+            del load.users[self.dice.choice(self.databases)]
         load.longest_rest_seconds = 2 * len(self.cluster.nodes) / DELIVERIES_PER_SECOND
         load.start()
         self.load, self.began = load, time.monotonic()
@@ -179,7 +182,7 @@ class Shifts:
         return times
 
     def await_mail(self, since, nodes, seconds):
-        wanted = {(database, node.id) for database in self.databases for node in nodes}
+        wanted = {(database, node.id) for database in self.load.users for node in nodes}
         missing = lambda: sorted(wanted - self.saves(since).keys())
         what = lambda: f"mail since {since:.3f} for (database, node) {missing()}"
         wait_until(lambda: not missing(), what, seconds, pause=0.2)
@@ -187,7 +190,7 @@ class Shifts:
     def longest_gap(self, since, nodes):
         """The longest that a database has gone without saving mail through any of these nodes."""
         saves, now, gaps = self.saves(since), time.monotonic(), []
-        for database in self.databases:
+        for database in self.load.users:
             times = [since, *sorted(at for n in nodes for at in saves[database, n.id]), now]
             gaps += [(later - at, at, database) for at, later in zip(times, times[1:])]
         return max(gaps)
