@@ -7,7 +7,7 @@ from ..clock import HOUR, YEAR, wall_error_seconds
 from ..cluster import address
 from ..imap import ImapError
 from ..lmtp import LmtpError
-from ..network import NO_CALLS, RESET, SILENCE, lose
+from ..network import NO_CALLS, NO_LARGE_PACKETS, RESET, SILENCE, lose
 from .plan import Liar, Reach, kind
 from .processes import switch_over, until_done
 
@@ -54,6 +54,13 @@ def one_way_partition(stage, step, dice):
 def partial_partition(stage, step, dice):
     node, other = stage.nodes_of(step)
     return keep(stage, step, cut(stage, between([node], [other]), any_way(dice)))
+
+
+@kind(Reach.ONE_NODE, needs="network")
+def large_packets_lost(stage, step, dice):
+    node, other = stage.nodes_of(step)
+    hosts = dice.choice([[other], stage.cluster.others(node)])
+    return keep(stage, step, cut(stage, between([node], hosts), NO_LARGE_PACKETS))
 
 
 @kind(Reach.ANYONE, needs="network")
