@@ -4,7 +4,6 @@ import contextlib
 import threading
 import time
 
-from ..system import is_running
 from .plan import KINDS, Kind, Liar, Reach, kind
 
 LIES = ("drop", "misdirect", "reorder", "tear", "flip-bit")
@@ -33,7 +32,7 @@ class Injector:
         if not error:
             self.thread.join()
             while self.pid == self.node.pid and self.send(self.undo) is None:
-                assert is_running(self.node.pid) or not self.node.up, f"node {self.node.id} died"
+                self.stage.assert_alive_unless_struck(self.node)
                 time.sleep(0.1)
             self.stage.note(f"  node {self.node.id} got {self.undo}")
 

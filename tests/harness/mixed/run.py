@@ -29,6 +29,9 @@ class Run:
         self.seconds = seconds
         self.plan = Plan(seed, **plan_options)
         self.liars = ()
+        # The nodes whose disks have lied or failed since they were last mended.
+        self.harmed = set()
+        self.accusations = Counter()
         self.effective = Counter()
         self.figures = Counter()
         self.failures = []
@@ -67,6 +70,8 @@ class Run:
             if len(self.liars) > 1 or (self.liars and episode.liars not in ((), self.liars)):
                 self.mend_disks()
             self.liars = episode.liars or self.liars
+            self.harmed |= {step.node for step in episode.steps if "error" in step.kind.name}
+            self.harmed |= set(episode.liars)
             self.shifts.change_if_due()
             self.perform_episode(episode)
             if not self.plan.untried and self.figures["seconds"] >= self.seconds:
@@ -105,6 +110,7 @@ class Run:
         time.sleep(load.longest_rest_seconds)
         load.end_outages()
         stage.note("healthy")
+        self.assert_no_sound_disk_is_accused()
 
         self.figures["seconds"] += time.monotonic() - began
         self.figures["seconds_in_force"] += covered(spans)
@@ -114,6 +120,13 @@ class Run:
             self.record_most("longest_outage_of_one_fault", seconds)
             what = f"database {database} saved nothing through node {node.id} for {seconds:.1f} s"
             assert seconds <= OUTAGE_LIMIT_SECONDS, f"{what} from {since:.3f}"
+
+    def assert_no_sound_disk_is_accused(self):
+        """Repair would hide a write that the node itself had lost."""
+        for node in self.cluster.nodes:
+            lines = [line for line in node.logged().splitlines() if "write was lost" in line]
+            new, self.accusations[node.id] = lines[self.accusations[node.id] :], len(lines)
+            assert node.id in self.harmed or not new, f"node {node.id}'s disk is sound: {new[0]}"
 
     def lay_ambushes(self, steps):
         """The load's clients soon hang in a fault. These send their requests in the midst of it."""
@@ -163,7 +176,8 @@ class Run:
             report = self.cluster.verify(database)
             assert not report["unrepairable"], f"verify of database {database}: {report}"
         self.stage.await_healthy()
-        self.liars = ()
+        self.assert_no_sound_disk_is_accused()
+        self.liars, self.harmed = (), set()
 
     def scrub(self, node):
         def passes():

@@ -138,9 +138,17 @@ class Stage:
         self.closed = True
         self.ground.halt()
 
+    def assert_alive_unless_struck(self, node):
+        if not self.locks["process", node.id].acquire(blocking=False):
+            return
+        try:
+            assert is_running(node.pid), f"node {node.id} died by itself: {node.logged()[-600:]}"
+        finally:
+            self.locks["process", node.id].release()
+
     def assert_alive(self):
         for node in self.cluster.nodes:
-            assert is_running(node.pid), f"node {node.id} died by itself: {node.logged()[-600:]}"
+            self.assert_alive_unless_struck(node)
 
     def await_healthy(self):
         def healthy():
