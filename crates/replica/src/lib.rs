@@ -21,7 +21,7 @@ mod status;
 
 /// The decisions of a failover, as pure functions, so that a model checker can search with them.
 pub mod decisions {
-    pub use crate::failover::{Heard, Permit, claim, judge, outdates};
+    pub use crate::failover::{Heard, Permit, claim, judge, outdates, outranks};
     pub use crate::standing::{Standing, common_end};
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use candor_store::Position;
 
-use super::Active;
+use super::{Active, Feed};
 use crate::context::Context;
 use crate::{Assignment, NodeId, Notice};
 
@@ -36,6 +36,9 @@ impl Active {
         if !self.is_published() {
             cx.trusted = true;
             cx.notice(Notice::Published(assignment.epoch));
+            // A copy with a better log has been kept waiting for this.
+            let waiting = self.feeds.values_mut().filter(|it| it.session().is_none());
+            waiting.for_each(Feed::greet_now);
         } else if assignment.ackers != self.assignment.ackers {
             cx.notice(Notice::Ackers(assignment.ackers.clone()));
         }

@@ -16,6 +16,7 @@ use feed::{Feed, News};
 use lag::LagClock;
 
 use crate::context::Context;
+use crate::failover::outranks;
 use crate::message::Ack;
 use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
 
@@ -110,7 +111,20 @@ impl Active {
                 session,
                 standing,
             } if epoch == self.assignment.epoch => {
-                feed.follow(cx, session, &standing);
+                // A better log than the adopted one mostly ends in a tail that was never committed.
+                // But if the coordinator was restored, a fenced copy may have restarted, forgotten
+                // its promise and saved mail since. Only publishing rules that out.
+                let published = self.assignment.published_epoch;
+                let may_cut = published == epoch
+                    || !outranks(
+                        &standing.runs,
+                        &cx.store.runs_from(Position::START),
+                        published,
+                    );
+                match may_cut {
+                    true => feed.follow(cx, session, &standing),
+                    false => feed.restart(),
+                }
             }
             Message::Ack(ack) if ack.probe <= self.probe => feed.acknowledged(cx, ack),
             Message::SeedTaken { session, index } => feed.seed_taken(cx, session, Some(index)),

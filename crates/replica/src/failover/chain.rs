@@ -18,13 +18,20 @@ use super::Heard;
 pub(super) fn best(heard: &Heard, published: Epoch) -> Vec<Run> {
     let reached = reach(heard);
     let chains = reached.values().map(|&tip| ancestry(&reached, tip));
-    let rank = |chain: &Vec<Run>| {
-        let counts = |run: &&Run| run.epoch <= published || !is_only_opened(run);
-        let last = chain.iter().rfind(counts);
-        last.map(|run| (run.epoch, run.end))
-    };
     // Among equals the last wins, so an opening record is cut only for a log that has more.
-    chains.max_by_key(rank).unwrap_or_default()
+    chains
+        .max_by_key(|chain| rank(chain, published))
+        .unwrap_or_default()
+}
+
+/// Whether one log would be adopted before another.
+pub fn outranks(one: &[Run], other: &[Run], published: Epoch) -> bool {
+    rank(one, published) > rank(other, published)
+}
+
+fn rank(log: &[Run], published: Epoch) -> Option<(Epoch, Position)> {
+    let counts = |run: &&Run| run.epoch <= published || !is_only_opened(run);
+    log.iter().rfind(counts).map(|run| (run.epoch, run.end))
 }
 
 fn is_only_opened(run: &Run) -> bool {

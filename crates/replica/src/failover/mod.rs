@@ -15,6 +15,7 @@ mod rule;
 pub(crate) use candidate::{Candidate, Outcome};
 pub(crate) use canvass::Canvass;
 pub use canvass::claim;
+pub use chain::outranks;
 pub use rule::{Permit, WaitReason, Waiting, judge, outdates};
 
 use std::collections::BTreeMap;

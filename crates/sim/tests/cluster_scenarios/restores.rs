@@ -1,6 +1,6 @@
 //! Ways through a restored coordinator that the model found.
 
-use crate::{PROMPT, SECOND, scenario};
+use crate::{PROMPT, SECOND, assert_delivers_within, scenario};
 
 #[test]
 fn a_copy_that_promised_a_reused_epoch_to_another_rejoins() {
@@ -23,5 +23,44 @@ fn a_copy_that_promised_a_reused_epoch_to_another_rejoins() {
         );
         cluster.heal_network();
         cluster.await_health();
+    });
+}
+
+/// The opener is out of everyone's reach for less time than it takes to give up.
+#[test]
+fn an_opener_that_the_coordinator_forgot_does_not_cut_mail_saved_since() {
+    scenario(|cluster, [active, opener, other]| {
+        cluster.set_load(false);
+        cluster.run_for(5 * SECOND);
+        cluster.back_up_coordinator();
+        let (epoch, end) = (
+            cluster.assignment().epoch,
+            cluster.status(active).unwrap().log_end,
+        );
+        cluster.cut_off_coordinator(active);
+        cluster.switch_over(opener);
+        assert!(cluster.run_until(SECOND, |it| it.assignment().epoch > epoch));
+        cluster.sever(active, opener);
+        assert!(cluster.run_until(SECOND, |it| it.status(opener).unwrap().log_end > end));
+        cluster.isolate(opener);
+        cluster.kill(other);
+        cluster.stop_coordinator();
+        cluster.run_for(PROMPT);
+        cluster.restore_coordinator();
+        cluster.reconnect_coordinator();
+        cluster.cut_off_coordinator(opener);
+        cluster.start(other);
+        assert_delivers_within(cluster, active, SECOND);
+        // Neither has had time to write down that the message is committed.
+        for node in [active, other] {
+            cluster.kill(node);
+        }
+        cluster.heal_network();
+        for node in [active, other] {
+            cluster.start(node);
+        }
+        cluster.run_for(2 * SECOND);
+        cluster.reconnect_coordinator();
+        assert_delivers_within(cluster, active, 8 * SECOND);
     });
 }
