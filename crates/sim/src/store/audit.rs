@@ -154,6 +154,10 @@ impl World {
             "false alarm: {in_log:?}"
         );
 
+        let wrong = records.iter().chain(&expected).map(|(file, _)| file.kind);
+        self.device
+            .audited(wrong.chain(pages.first().map(|_| FileKind::Pages)));
+
         self.totals.add(Path::AuditedBadPage, pages.len());
         self.totals.add(Path::AuditedBadLog, in_log.len());
         self.totals.add(Path::AuditedBadMap, map.iter().count());

@@ -104,6 +104,7 @@ impl World {
     pub fn restart(&mut self, mode: OpenMode) {
         self.cache = PageCache::new(self.swarm.cache_bytes);
         self.subject = self.open(mode);
+        self.device.begin_run();
         self.jobs.clear();
         (self.evidence.undone).extend(std::mem::take(&mut self.device.undone_pages).keys());
         self.evidence.reported.clear();

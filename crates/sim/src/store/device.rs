@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, Disk, DiskError, FaultOptions, FaultyDisk, FileId, FileKind};
 use candor_disk::{Buffer, MemoryDisk, Outcome, Request};
-use candor_store::{IoId, PAGE_BYTES, PageId};
+use candor_store::{Config, Finding, IoId, PAGE_BYTES, PageId};
 use rand::RngExt;
 
 use super::Random;
@@ -33,8 +33,13 @@ pub(super) struct Device {
     /// The file and end of the last map frame that was written.
     pub map_end: Option<(FileId, u64)>,
     pub root_offset: u64,
-    /// The files that ever gave a reader wrong bytes or none, or were damaged at a crash.
-    pub harmed: BTreeSet<FileKind>,
+    /// The files that gave a reader wrong bytes or none, or were damaged at a crash, since the
+    /// last audit.
+    harmed: BTreeSet<FileKind>,
+    /// Those of them that were harmed before this run of the store, or before the last audit.
+    inherited: BTreeSet<FileKind>,
+    /// The blocks that this run of the store has read wrong, or failed to read, since the last audit.
+    misread: BTreeSet<(FileKind, u64)>,
     /// Bad map blocks that the store loaded, and has not written since. It has built on what it
     /// read, so they can be wrong later on although the ledger no longer lists them.
     pub map_built_on: BTreeSet<(FileKind, u64)>,
@@ -79,6 +84,8 @@ impl Device {
             map_end: None,
             root_offset: 0,
             harmed: BTreeSet::new(),
+            inherited: BTreeSet::new(),
+            misread: BTreeSet::new(),
             map_built_on: BTreeSet::new(),
             unsynced_pages: BTreeMap::new(),
             undone_pages: BTreeMap::new(),
@@ -170,6 +177,8 @@ impl Device {
         }
         if !bad_blocks.is_empty() {
             self.harmed.insert(file.kind);
+            self.misread
+                .extend(bad_blocks.iter().map(|&at| (file.kind, at)));
         }
         Executed {
             reverted: self.reverted_pages(&request, &result),
@@ -225,16 +234,43 @@ impl Device {
         self.harmed.extend(files.iter().map(|file| file.kind));
     }
 
-    /// Whether the disk has given cause for a finding in this kind of file. A bad root names the
-    /// wrong map, and the wrong map needs log that has been recycled.
-    pub fn explains(&self, kind: FileKind) -> bool {
-        use FileKind::{Log, MapA, MapB, Pages, Root};
-        let causes: &[_] = match kind {
-            Root => &[Root],
-            MapA | MapB => &[Root, MapA, MapB],
-            Log => &[Root, MapA, MapB, Log],
-            Pages => &FileKind::ALL,
-        };
-        causes.iter().any(|cause| self.harmed.contains(cause))
+    /// An audit has compared every byte, so only the files that it found wrong excuse anything now.
+    pub fn audited(&mut self, wrong: impl IntoIterator<Item = FileKind>) {
+        self.harmed = wrong.into_iter().collect();
+        self.begin_run();
     }
+
+    /// Whatever the store has recovered from may trouble it later.
+    pub fn begin_run(&mut self) {
+        self.inherited = self.harmed.clone();
+        self.misread.clear();
+    }
+
+    /// A running store needs to have misread that very file, and in the log that very record.
+    pub fn explains_while_running(&self, finding: &Finding, config: &Config) -> bool {
+        let kind = finding.file.kind;
+        let first_block = finding.offset - finding.offset % BLOCK_BYTES as u64;
+        let is_cause = |&(misread, at): &(FileKind, u64)| {
+            let past = (at + config.log_bytes - first_block % config.log_bytes) % config.log_bytes;
+            misread == kind && (kind != FileKind::Log || past <= config.max_record_bytes())
+        };
+        self.misread.iter().any(is_cause) || has_cause(&self.inherited, kind)
+    }
+
+    /// Whether the disk has given cause for a finding in this kind of file.
+    pub fn explains(&self, kind: FileKind) -> bool {
+        has_cause(&self.harmed, kind)
+    }
+}
+
+/// A bad root names the wrong map, and the wrong map needs log that has been recycled.
+fn has_cause(harmed: &BTreeSet<FileKind>, kind: FileKind) -> bool {
+    use FileKind::{Log, MapA, MapB, Pages, Root};
+    let causes: &[_] = match kind {
+        Root => &[Root],
+        MapA | MapB => &[Root, MapA, MapB],
+        Log => &[Root, MapA, MapB, Log],
+        Pages => &FileKind::ALL,
+    };
+    causes.iter().any(|cause| harmed.contains(cause))
 }

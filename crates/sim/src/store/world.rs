@@ -177,7 +177,9 @@ impl World {
             Event::Missing(page) => self.evidence.page_reported(page, true, &event),
             Event::Repaired(page) => self.repaired(page),
             Event::Finding(finding) => {
-                let is_justified = self.device.explains(finding.file.kind);
+                let is_justified = self
+                    .device
+                    .explains_while_running(&finding, &self.swarm.config);
                 assert!(is_justified, "false alarm: {finding}");
                 if finding.file.kind == FileKind::Log
                     && matches!(finding.damage, Damage::Unreadable(_))
@@ -194,7 +196,10 @@ impl World {
                 self.totals.hit(Path::LogReadChecked);
             }
             Event::LogRead(ReadId(from), Err(finding)) => assert!(
-                Position(from) < self.subject.log_start() || self.device.explains(FileKind::Log),
+                Position(from) < self.subject.log_start()
+                    || self
+                        .device
+                        .explains_while_running(&finding, &self.swarm.config),
                 "false alarm: reading the log at {from}, {finding}"
             ),
             Event::Checkpointed(number) => {
@@ -203,7 +208,9 @@ impl World {
             }
             Event::Checked(report) => {
                 for finding in &report.findings {
-                    let is_justified = self.device.explains(finding.file.kind);
+                    let is_justified = self
+                        .device
+                        .explains_while_running(finding, &self.swarm.config);
                     assert!(is_justified, "false alarm: in a check, {finding}");
                 }
                 for fault in &report.bad_pages {
