@@ -1,5 +1,6 @@
 //! A node's disk, and the time that its requests take.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use candor_disk::{Disk, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request};
@@ -19,8 +20,9 @@ pub(super) struct Device {
     pub backup: MemoryDisk,
     /// Added to every request.
     slowness: Duration,
-    /// While it hangs, the requests that it sits on.
-    hung: Option<Vec<Event>>,
+    /// The files that hang, and the requests that it sits on.
+    hung_files: BTreeSet<FileKind>,
+    hung: Vec<Event>,
 }
 
 impl Device {
@@ -29,7 +31,8 @@ impl Device {
             disk: faulty(MemoryDisk::new(), random),
             backup: MemoryDisk::new(),
             slowness: Duration::ZERO,
-            hung: None,
+            hung_files: BTreeSet::new(),
+            hung: Vec::new(),
         }
     }
 
@@ -53,8 +56,8 @@ impl Cluster {
             return;
         }
         let device = &mut self.nodes[run.node].device;
-        if let Some(hung) = &mut device.hung {
-            return hung.push(Event::Disk(run, id, request));
+        if device.hung_files.contains(&request.file().kind) {
+            return device.hung.push(Event::Disk(run, id, request));
         }
         if let Request::Write { file, data, .. } = &request
             && file.kind == FileKind::Pages
@@ -87,7 +90,13 @@ impl Cluster {
 
     pub fn hang_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::HungDisk);
-        self.nodes[node].device.hung.get_or_insert_default();
+        self.nodes[node].device.hung_files.extend(FileKind::ALL);
+    }
+
+    /// The rest of the disk goes on working, as when one stripe of an array is stuck.
+    pub fn hang_file(&mut self, node: NodeId, kind: FileKind) {
+        self.totals.hit(Path::HungFile);
+        self.nodes[node].device.hung_files.insert(kind);
     }
 
     pub fn fill_disk(&mut self, node: NodeId) {
@@ -109,7 +118,8 @@ impl Cluster {
         let device = &mut self.nodes[node].device;
         device.slowness = Duration::ZERO;
         device.disk.full(false);
-        for event in device.hung.take().into_iter().flatten() {
+        device.hung_files.clear();
+        for event in std::mem::take(&mut device.hung) {
             let delay = micros(&mut self.random, 50, 2_000);
             self.after(delay, event);
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use candor_disk::FaultRates;
+use candor_disk::{FaultRates, FileKind};
 use candor_replica::{Input, NodeId};
 use rand::RngExt;
 
@@ -40,6 +40,7 @@ pub(super) enum Harm {
     FailedSync,
     FullDisk,
     HungDisk,
+    HungFile,
     SlowDisk,
     CoordinatorRestored,
     RestoreBehindPausedActive,
@@ -55,7 +56,7 @@ pub(super) enum Harm {
 
 impl Harm {
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 35] = [
+    pub const ALL: [Self; 36] = [
         Self::Kill,
         Self::PowerCut,
         Self::PowerCutOfAll,
@@ -71,6 +72,7 @@ impl Harm {
         Self::DiskErrors,
         Self::FullDisk,
         Self::HungDisk,
+        Self::HungFile,
         Self::SlowDisk,
         Self::CoordinatorRestored,
         Self::DiskLies,
@@ -252,6 +254,11 @@ impl Cluster {
             }
             Harm::HungDisk => {
                 self.hang_disk(node);
+                Relief::FreeDisk(node)
+            }
+            Harm::HungFile => {
+                let kind = FileKind::ALL[self.random.random_range(0..FileKind::ALL.len())];
+                self.hang_file(node, kind);
                 Relief::FreeDisk(node)
             }
             Harm::SlowDisk => {

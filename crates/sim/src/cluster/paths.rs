@@ -31,6 +31,7 @@ crate::totals::paths! {
     SamePageRotted,
     FullDisk,
     HungDisk,
+    HungFile,
     Switchover,
     Isolation,
     PartialPartition,

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod damage;
+mod failing_disks;
 mod failover;
 mod overlaps;
 mod partitions;
