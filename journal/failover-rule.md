@@ -49,6 +49,9 @@ when restarted disks are trusted.
   the first copy returned, its epoch 2 was the "best" log, and the mail was cut. No disk had lied.
   8,000 simulated runs with 9,810 restores missed it; a review by hand found it. Now an unpublished
   epoch with only its opening record ranks as the log under it (`failover/chain.rs`).
+- **A forgotten opener cut saved mail**, and **a reused epoch left a copy out**. A second model, of the
+  protocol as built, found both (`model.md`). Until it is published, an active now cuts no log that
+  outranks its own.
 - **Two ways to stay stuck with two good copies**, from the same review: a hung active only ever asked
   its first passive to take over, and an active cut off from the coordinator kept a database whose only
   acker had died. It now asks its passives in turn, in both cases.

@@ -1,0 +1,115 @@
+//! Whose acknowledgements count, and the changes that an active makes to its record
+//! (`active/ackers.rs`).
+
+use crate::log::Content;
+use crate::record::{Node, Nodes, Record, Swap};
+use crate::world::World;
+use crate::{Mutation, Scenario};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Publish,
+    AddAcker(Node),
+    DropAcker(Node),
+    BeginMove,
+    FinishMove,
+}
+
+impl World {
+    pub fn counted(&self, scenario: &Scenario, me: Node) -> Nodes {
+        let Some(active) = self[me].active() else {
+            return Nodes::default();
+        };
+        let proposal = self[me]
+            .proposal
+            .filter(|_| !scenario.has(Mutation::CountLeavingAcker));
+        let counts = |node: &Node| {
+            let feed = active.feeds[node.index()];
+            proposal.is_none_or(|swap| swap.new.ackers.has(*node))
+                && feed.mark.is_some_and(|mark| {
+                    feed.ack.durable >= mark && self.is_jointly_held(scenario, me, mark)
+                })
+        };
+        active.record.ackers.iter().filter(counts).collect()
+    }
+
+    /// The record after `change`, if the active may propose that now.
+    pub fn revised(&self, scenario: &Scenario, me: Node, change: Change) -> Option<Record> {
+        let copy = &self[me];
+        let active = copy.active().filter(|_| copy.proposal.is_none())?;
+        let (record, ack) = (active.record, |node: Node| active.feeds[node.index()].ack);
+        if record.is_published() == (change == Change::Publish) {
+            return None;
+        }
+        let passives = record.stage.copies().without(me);
+        let ackers = match change {
+            Change::Publish => {
+                let ready = passives
+                    .iter()
+                    .filter(|&node| ack(node).durable >= active.opened);
+                let ready: Nodes = ready.collect();
+                (ready.count() > 0 && self.is_jointly_held(scenario, me, active.opened))
+                    .then_some(ready)?
+            }
+            Change::AddAcker(node) => {
+                let may = passives.has(node) && !record.ackers.has(node) && ack(node).caught_up;
+                may.then(|| record.ackers.with(node))?
+            }
+            Change::DropAcker(node) => {
+                let staying = record.ackers.without(node);
+                let needed = if scenario.has(Mutation::DropAckerEarly) {
+                    0
+                } else {
+                    copy.committed
+                };
+                let has_all = |node| ack(node).caught_up && ack(node).durable >= needed;
+                (record.ackers.has(node) && staying.iter().any(has_all)).then_some(staying)?
+            }
+            Change::BeginMove => return self.with_move_begun(scenario, me),
+            Change::FinishMove => return self.with_move_finished(scenario, me),
+        };
+        Some(Record {
+            published: record.epoch,
+            active: me,
+            ackers,
+            doubted: false,
+            ..record.successor()
+        })
+    }
+
+    pub fn propose(&mut self, me: Node, new: Record) {
+        if let Some(active) = self[me].active_mut() {
+            active.synced = active.synced.max(active.opened);
+            let expected = active.record;
+            self[me].proposal = Some(Swap { expected, new });
+        }
+    }
+
+    pub fn swapped(&mut self, scenario: &Scenario, me: Node, record: Record) {
+        let copy = &mut self[me];
+        let mut needs_mark = copy.log().mark().1 != record.stage;
+        let marked_at = copy.log().end() + 1;
+        let Some(active) = copy.active_mut() else {
+            return;
+        };
+        active.record = record;
+        for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
+            needs_mark |= record.ackers.has(node) && feed.mark.is_none();
+            feed.mark = record
+                .ackers
+                .has(node)
+                .then(|| feed.mark.unwrap_or(marked_at));
+        }
+        if needs_mark {
+            let Record {
+                epoch,
+                version,
+                stage,
+                ..
+            } = record;
+            copy.write(epoch, Content::Mark { version, stage });
+        }
+        copy.earn_trust();
+        self.settle(scenario, me);
+    }
+}

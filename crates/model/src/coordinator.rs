@@ -1,0 +1,79 @@
+//! The coordinator, and what a copy makes of its answers (`coordinator.rs` and `roles.rs`).
+
+use crate::copy::{Candidate, Role};
+use crate::network::{Fate, Message, Reply};
+use crate::record::{Node, Record, Swap};
+use crate::world::World;
+use crate::{Mutation, Scenario};
+
+impl World {
+    /// Sends the copy's proposal, or else a read.
+    pub fn ask(&mut self, scenario: &Scenario, me: Node, fate: Fate) {
+        self.exchange(scenario, me, me, Message::Ask(self[me].proposal), fate);
+        // An active must learn how its swap ended. A claim can simply be made again.
+        let insists = self[me].active().is_some() && !scenario.has(Mutation::ForgetUnansweredSwap);
+        if matches!(fate, Fate::AnswerLost | Fate::RequestHeld) && !insists {
+            self[me].proposal = None;
+        }
+    }
+
+    pub fn serve(&mut self, asked: Option<Swap>) -> Message {
+        if let Some(swap) = asked.filter(|swap| swap.expected == self.record) {
+            self.replace_record(swap.new);
+        }
+        Message::Reply(Reply {
+            asked,
+            record: self.record,
+            noted_commit: self.noted_commit,
+        })
+    }
+
+    pub fn replace_record(&mut self, new: Record) {
+        let old = std::mem::replace(&mut self.record, new);
+        match self.left.restores {
+            0 => self.backups.clear(),
+            _ => self.backups.push(old),
+        }
+    }
+
+    pub fn take_reply(&mut self, scenario: &Scenario, me: Node, reply: Reply) {
+        let (copy, record) = (&mut self[me], reply.record);
+        copy.highest_version = copy.highest_version.max(record.version);
+        let asked = reply.asked.map(|swap| swap.new);
+        let ours = copy.proposal.take_if(|swap| Some(swap.new) == asked);
+        let is_swapped = ours.is_some_and(|swap| swap.new == record);
+        if is_swapped && copy.active().is_some() {
+            self.swapped(scenario, me, record);
+        } else if is_swapped && record.epoch > copy.promised.0 {
+            copy.promise(record.epoch, me);
+            copy.change_role(Role::Candidate(Candidate {
+                claim: record,
+                noted_commit: reply.noted_commit,
+                heard: Default::default(),
+            }));
+        } else {
+            self.observe(scenario, me, record);
+        }
+    }
+
+    pub fn observe(&mut self, scenario: &Scenario, me: Node, current: Record) {
+        let copy = &mut self[me];
+        copy.highest_version = copy.highest_version.max(current.version);
+        copy.obey(current.candidate, current.epoch);
+        let Some(ours) = copy.leading().filter(|&ours| ours != current) else {
+            return;
+        };
+        if scenario.has(Mutation::IgnoreRollback) {
+            return;
+        }
+        let is_rival = current.epoch == ours.epoch && current.candidate != me;
+        if !ours.is_published() || is_rival || current.version > ours.version {
+            return copy.change_role(Role::Idle);
+        }
+        // A working active puts its own record back.
+        copy.proposal.get_or_insert(Swap {
+            expected: current,
+            new: ours.successor(),
+        });
+    }
+}

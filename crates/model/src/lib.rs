@@ -1,0 +1,31 @@
+//! A model of one database's replication and failover, searched exhaustively within small bounds.
+//!
+//! Who may activate, which log wins, where two logs part and what a claim says are decided by the
+//! product's own functions (`product`). The exchanges around them are restated, function by
+//! function, from `candor-replica`. There is no clock: any timeout may strike at any moment.
+//! `journal/model.md` lists what is assumed, and the results.
+
+mod ackers;
+mod coordinator;
+mod copy;
+mod disk;
+mod failover;
+mod faults;
+mod log;
+mod moving;
+mod network;
+mod product;
+mod properties;
+mod record;
+mod reduction;
+mod replication;
+mod resumption;
+mod scenario;
+pub mod scenarios;
+mod search;
+mod steps;
+mod world;
+
+pub use properties::{Promise, Sight};
+pub use scenario::{Budget, Mutation, Scenario};
+pub use search::Report;

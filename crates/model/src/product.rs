@@ -1,0 +1,172 @@
+//! Puts the model's questions to the product's own decision functions.
+
+use candor_replica::decisions::{self, Heard};
+use candor_replica::{Assignment, NodeId};
+use candor_store::{Epoch, Position, Run};
+
+use crate::copy::Standing;
+use crate::log::Log;
+use crate::record::{Node, Nodes, Record};
+use crate::{Mutation, Scenario};
+
+/// The log to adopt, as the epoch of each position.
+pub struct Permit {
+    pub epochs: Vec<u8>,
+    /// How much of it the candidate has already.
+    pub shared: u8,
+    pub wants_third: bool,
+}
+
+impl Scenario {
+    pub(crate) fn claim(&self, me: Node, known: Record, heard: &[(Node, Standing)]) -> Record {
+        let heard = if self.has(Mutation::IgnoreRollback) {
+            &[]
+        } else {
+            heard
+        };
+        let standings: Vec<_> = heard.iter().map(|(_, its)| self.standing(its)).collect();
+        let claim = decisions::claim(id(me), &assignment(known), standings.iter())
+            .expect("the numbers are small");
+        let claim = Record {
+            version: claim.version as u8,
+            epoch: claim.epoch.0 as u8,
+            candidate: me,
+            doubted: claim.doubted,
+            ..known
+        };
+        heard
+            .iter()
+            .fold(claim, |claim, (_, its)| claim.recalling_move(its))
+    }
+
+    pub(crate) fn outdates(&self, standing: &Standing, claim: Record) -> bool {
+        !self.has(Mutation::IgnoreRollback)
+            && (decisions::outdates(&self.standing(standing), &assignment(claim))
+                || claim.recalling_move(standing) != claim)
+    }
+
+    /// Islands end at the `dead_ends`: epochs and positions that no copy could produce.
+    pub(crate) fn judge(
+        &self,
+        claim: Record,
+        noted_commit: u8,
+        heard: &[(Node, Standing)],
+        dead_ends: &[(u8, u8)],
+    ) -> Option<Permit> {
+        let mut heard: Heard = (heard.iter())
+            .map(|(node, its)| (id(*node), self.standing(its)))
+            .collect();
+        for islands in heard.values_mut().map(|standing| &mut standing.islands) {
+            for &(epoch, at) in dead_ends {
+                let (epoch, at) = (Epoch(epoch.into()), self.position(at));
+                let is_hit =
+                    |run: &&mut Run| run.epoch == epoch && (run.start..run.end).contains(&at);
+                islands
+                    .iter_mut()
+                    .filter(is_hit)
+                    .for_each(|run| run.end = at);
+            }
+            islands.retain(|island| island.start < island.end);
+        }
+        let noted = if self.has(Mutation::IgnoreNotedCommit) {
+            0
+        } else {
+            noted_commit
+        };
+        let permit = decisions::judge(&assignment(claim), self.position(noted), &heard).ok()?;
+        let mut epochs = Vec::new();
+        for run in &permit.chain {
+            epochs.resize(self.index(run.end).into(), run.epoch.0 as u8);
+        }
+        let shared = decisions::common_end(&permit.chain, &heard[&id(claim.candidate)].runs);
+        Some(Permit {
+            epochs,
+            shared: self.index(shared),
+            wants_third: permit.wants_third,
+        })
+    }
+
+    /// Whether an active has to keep a copy waiting, because that copy's log is the better one.
+    pub(crate) fn defers(&self, record: Record, ours: Log, theirs: Log) -> bool {
+        let published = Epoch(record.published.into());
+        !record.is_published()
+            && !self.has(Mutation::CutBeforePublishing)
+            && decisions::outranks(&self.unbroken(theirs), &self.unbroken(ours), published)
+    }
+
+    pub(crate) fn common_end(&self, ours: Log, theirs: Log) -> u8 {
+        self.index(decisions::common_end(
+            &self.unbroken(ours),
+            &self.unbroken(theirs),
+        ))
+    }
+
+    fn standing(&self, standing: &Standing) -> decisions::Standing {
+        decisions::Standing {
+            promised: Epoch(standing.promised.into()),
+            version: standing.version.into(),
+            trusted: standing.trusted,
+            runs: self.unbroken(standing.disk.log),
+            islands: self.runs(standing.disk.islands()),
+            known_commit: self.position(standing.known_commit),
+            ..Default::default()
+        }
+    }
+
+    fn unbroken(&self, log: Log) -> Vec<Run> {
+        self.runs((1..=log.end()).map(|end| log.until(end)))
+    }
+
+    /// Each entry is given as the log that ends with it.
+    fn runs(&self, entries: impl Iterator<Item = Log>) -> Vec<Run> {
+        let mut runs = Vec::<Run>::new();
+        for log in entries {
+            let before = log.until(log.end() - 1);
+            let run = Run {
+                epoch: Epoch(log.epoch().into()),
+                start: self.position(before.end()),
+                end: self.position(log.end()),
+                parent: Epoch(before.epoch().into()),
+            };
+            match runs.last_mut() {
+                Some(last) if (last.epoch, last.end) == (run.epoch, run.start) => {
+                    last.end = run.end
+                }
+                _ => runs.push(run),
+            }
+        }
+        runs
+    }
+
+    /// The product knows an epoch that has only its opening record by its size.
+    fn entry_bytes(&self) -> u64 {
+        candor_store::Record::EMPTY_BYTES + u64::from(self.has(Mutation::RankEmptyEpochs))
+    }
+
+    fn position(&self, index: u8) -> Position {
+        Position::START + u64::from(index) * self.entry_bytes()
+    }
+
+    fn index(&self, position: Position) -> u8 {
+        ((position - Position::START) / self.entry_bytes()) as u8
+    }
+}
+
+fn id(node: Node) -> NodeId {
+    NodeId(node.0.into())
+}
+
+fn assignment(record: Record) -> Assignment {
+    let ids = |nodes: Nodes| nodes.iter().map(id).collect();
+    let (copies, ackers) = record.whom_to_hear();
+    Assignment {
+        version: record.version.into(),
+        epoch: Epoch(record.epoch.into()),
+        candidate: id(record.candidate),
+        published_epoch: Epoch(record.published.into()),
+        active: id(record.active),
+        ackers: ids(ackers),
+        doubted: record.doubted,
+        ..Assignment::new(ids(copies))
+    }
+}

@@ -1,0 +1,121 @@
+//! The bounds of one search.
+
+use crate::Sight;
+
+/// How often each thing may still happen. All else may happen any number of times, and any
+/// message may be lost and any copy be paused or cut off for free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    pub deliveries: u8,
+    /// Of a new epoch, by any copy at any time.
+    pub claims: u8,
+    /// An acker is added or dropped.
+    pub acker_changes: u8,
+    /// With an honest disk.
+    pub restarts: u8,
+    /// A restart with an old or empty disk, a lost tail or a hole.
+    pub lies: u8,
+    /// A message between copies is held, and arrives at any later time.
+    pub delays: u8,
+    /// The same for a request to the coordinator, or its answer.
+    pub coordinator_delays: u8,
+    /// The coordinator goes back to any earlier record.
+    pub restores: u8,
+}
+
+impl Budget {
+    pub const NONE: Self = Self {
+        deliveries: 0,
+        claims: 0,
+        acker_changes: 0,
+        restarts: 0,
+        lies: 0,
+        delays: 0,
+        coordinator_delays: 0,
+        restores: 0,
+    };
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub budget: Budget,
+    /// A passive is sent all that it lacks at once, and learns of commits only from the entries.
+    /// No answer between copies is lost. That leaves room for more faults.
+    pub is_coarse: bool,
+    /// A disk may lie, or the coordinator be restored, before the last such harm is made good.
+    /// Then less is promised: see `World::excuse`.
+    pub liars_overlap: bool,
+    /// A copy that is given time to answer does so.
+    pub third_answers: bool,
+    /// Nodes note their commit positions in the coordinator.
+    pub notes_commits: bool,
+    pub moves_a_copy: bool,
+    /// A swap that was sent before a restore may be applied after it.
+    pub swaps_outlive_restores: bool,
+    pub mutation: Option<Mutation>,
+    /// What the search must come across, or it has shown nothing.
+    pub sights: &'static [Sight],
+}
+
+/// One rule broken on purpose. The search must find what that costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    AckBeforePassive,
+    AckBeforeSync,
+    TrustRestartedDisk,
+    /// A restarted copy does not take the epoch from the coordinator.
+    EpochFromDisk,
+    ReadWithoutProof,
+    /// An acker counts until the coordinator confirms that it is dropped.
+    CountLeavingAcker,
+    /// An acker is dropped although the other lacks some commits.
+    DropAckerEarly,
+    /// A swap that is not answered is taken to have failed.
+    ForgetUnansweredSwap,
+    /// Nobody compares the coordinator's record with what the copies have seen.
+    IgnoreRollback,
+    /// An unpublished epoch with only its opening record outranks older ones.
+    RankEmptyEpochs,
+    /// An active that is not published yet cuts logs that are better than its own.
+    CutBeforePublishing,
+    /// A log ends at its first hole, and what lies beyond says nothing.
+    CutAtHole,
+    IgnoreNotedCommit,
+    /// A passive never cuts a tail that its leader lacks.
+    KeepDivergedTail,
+    /// The old copy goes before the new one has verified its pages.
+    DropCopyUnverified,
+    /// The old copy goes while it is an acker.
+    DropCopyWhileAcker,
+    /// The move finishes before both staying copies have logged that it began.
+    FinishMoveUnlogged,
+    /// During a move, an opening record or an acker's mark needs only two of the old copies.
+    MoveWithoutJointMarks,
+}
+
+impl Scenario {
+    pub const PLAIN: Self = Self {
+        name: "",
+        budget: Budget::NONE,
+        is_coarse: false,
+        liars_overlap: false,
+        third_answers: false,
+        notes_commits: false,
+        moves_a_copy: false,
+        swaps_outlive_restores: false,
+        mutation: None,
+        sights: &[],
+    };
+
+    pub fn mutated(self, mutation: Mutation) -> Self {
+        Self {
+            mutation: Some(mutation),
+            ..self
+        }
+    }
+
+    pub(crate) fn has(&self, mutation: Mutation) -> bool {
+        self.mutation == Some(mutation)
+    }
+}

@@ -1,0 +1,221 @@
+//! The searches that the tests run. `examples/deep.rs` has larger ones.
+
+use crate::Sight::*;
+use crate::{Budget, Scenario};
+
+pub const TWO_FAILOVERS_AND_RESTART: Scenario = Scenario {
+    name: "two failovers and a restart",
+    budget: Budget {
+        deliveries: 1,
+        claims: 2,
+        restarts: 1,
+        ..Budget::NONE
+    },
+    sights: &[MailOutlivesItsActive, TwoActivesServe, StaleReadWaits],
+    ..Scenario::PLAIN
+};
+
+pub const ACKER_CHANGE_AND_LIAR: Scenario = Scenario {
+    name: "an acker change and a liar",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        acker_changes: 1,
+        lies: 1,
+        ..Budget::NONE
+    },
+    sights: &[MailOutlivesItsActive, SwapOutcomeUnknown],
+    ..Scenario::PLAIN
+};
+
+pub const LATE_SWAP_AND_LIAR: Scenario = Scenario {
+    name: "a late swap and a liar",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        acker_changes: 1,
+        lies: 1,
+        coordinator_delays: 1,
+        ..Budget::NONE
+    },
+    sights: &[MailOutlivesItsActive, SwapOutcomeUnknown],
+    ..Scenario::PLAIN
+};
+
+pub const LATE_MESSAGE_AND_LIAR: Scenario = Scenario {
+    name: "a late message and a liar",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        lies: 1,
+        delays: 1,
+        ..Budget::NONE
+    },
+    sights: &[MailOutlivesItsActive, MessageOutlivesItsSession],
+    ..Scenario::PLAIN
+};
+
+pub const POWER_CUT_AND_LIAR: Scenario = Scenario {
+    name: "a power cut and a liar",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        restarts: 1,
+        lies: 1,
+        ..Budget::NONE
+    },
+    sights: &[MailOutlivesItsActive],
+    ..Scenario::PLAIN
+};
+
+pub const TWO_LIARS_IN_TURN: Scenario = Scenario {
+    name: "two liars in turn",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        lies: 2,
+        ..Budget::NONE
+    },
+    sights: &[MailOutlivesItsActive],
+    ..Scenario::PLAIN
+};
+
+pub const TWO_LIARS_AND_ANSWERING_THIRD: Scenario = Scenario {
+    name: "two liars and an answering third",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        lies: 2,
+        ..Budget::NONE
+    },
+    liars_overlap: true,
+    third_answers: true,
+    sights: &[LostMailIsFetched, HolesAreJoined],
+    ..Scenario::PLAIN
+};
+
+pub const TWO_LIARS_AND_NOTED_COMMITS: Scenario = Scenario {
+    name: "two liars and noted commits",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        lies: 2,
+        ..Budget::NONE
+    },
+    liars_overlap: true,
+    notes_commits: true,
+    sights: &[LostMailIsFetched],
+    ..Scenario::PLAIN
+};
+
+pub const RESTORE_AND_THREE_RESTARTS: Scenario = Scenario {
+    name: "a restore and three restarts",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        restarts: 3,
+        restores: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    sights: &[ActivePutsRecordBack, StaleReadWaits],
+    ..Scenario::PLAIN
+};
+
+pub const RESTORE_AND_TWO_FAILOVERS: Scenario = Scenario {
+    name: "a restore and two failovers",
+    budget: Budget {
+        deliveries: 1,
+        claims: 2,
+        restarts: 1,
+        restores: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    sights: &[DoubtedClaimOpens, EpochGivenOutTwice],
+    ..Scenario::PLAIN
+};
+
+pub const RESTORE_AND_ACKER_CHANGE: Scenario = Scenario {
+    name: "a restore and an acker change",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        acker_changes: 1,
+        restarts: 2,
+        restores: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    sights: &[ActivePutsRecordBack, DoubtedClaimOpens],
+    ..Scenario::PLAIN
+};
+
+pub const RESTORE_AND_LATE_SWAP: Scenario = Scenario {
+    name: "a restore and a late swap",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        restarts: 2,
+        coordinator_delays: 1,
+        restores: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    swaps_outlive_restores: true,
+    sights: &[ActivePutsRecordBack, DoubtedClaimOpens],
+    ..Scenario::PLAIN
+};
+
+pub const RESTORE_AND_LIAR_IN_TURN: Scenario = Scenario {
+    name: "a restore and a liar in turn",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        lies: 1,
+        restores: 1,
+        ..Budget::NONE
+    },
+    sights: &[ActivePutsRecordBack, MailOutlivesItsActive],
+    ..Scenario::PLAIN
+};
+
+pub const MOVE_AND_LIAR: Scenario = Scenario {
+    name: "a move and a liar",
+    budget: Budget {
+        claims: 1,
+        acker_changes: 1,
+        lies: 1,
+        ..Budget::NONE
+    },
+    moves_a_copy: true,
+    is_coarse: true,
+    sights: &[MovedCopyServes],
+    ..Scenario::PLAIN
+};
+
+pub const MOVE_MAIL_AND_LIAR: Scenario = Scenario {
+    name: "a move, mail and a liar",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        lies: 1,
+        ..Budget::NONE
+    },
+    sights: &[MailOutlivesItsActive],
+    ..MOVE_AND_LIAR
+};
+
+pub const MOVE_AND_RESTORE: Scenario = Scenario {
+    name: "a move and a restore",
+    budget: Budget {
+        claims: 1,
+        acker_changes: 2,
+        restores: 1,
+        ..Budget::NONE
+    },
+    moves_a_copy: true,
+    is_coarse: true,
+    sights: &[MovedCopyServes, DoubtedClaimOpens],
+    ..Scenario::PLAIN
+};

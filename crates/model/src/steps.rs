@@ -1,0 +1,183 @@
+//! Everything that may happen next.
+
+use crate::Scenario;
+use crate::ackers::Change;
+use crate::copy::Role;
+use crate::disk::Disk;
+use crate::moving::{JOINING, LEAVING, Stage};
+use crate::network::Fate;
+use crate::record::{Node, Nodes, Record};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// After a canvass of those copies.
+    Claim(Node, Nodes, Fate),
+    Fence(Node, Node, Fate),
+    Adopt(Node),
+    Greet(Node, Node),
+    Ship(Node, Node, Fate),
+    Propose(Node, Change),
+    Ask(Node, Fate),
+    Deliver(Node),
+    Read(Node),
+    NoteCommit(Node),
+    VerifyPages,
+    Retire,
+    Release(usize),
+    Restart(Node, Disk),
+    Lie(Node, Disk),
+    Restore(Record),
+}
+
+impl World {
+    pub fn steps(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
+        let nodes = if scenario.moves_a_copy {
+            Stage::Moving
+        } else {
+            Stage::Before
+        }
+        .peers();
+        for me in nodes.iter() {
+            self.claims(me, nodes, steps);
+            self.leading_steps(scenario, me, steps);
+            // A candidate reads the notes as it claims, so it is too late for one after that.
+            let may_note = scenario.notes_commits && self.record.is_published();
+            if may_note && self[me].committed > self.noted_commit {
+                steps.push(Step::NoteCommit(me));
+            }
+            if self.left.restarts > 0 {
+                steps.extend(self.honest_disks(me).map(|disk| Step::Restart(me, disk)));
+            }
+            let is_overlap = self.is_coordinator_harmed || self.are_others_harmed(me);
+            if self.left.lies > 0 && (scenario.liars_overlap || !is_overlap) {
+                steps.extend(self.lying_disks(me).map(|disk| Step::Lie(me, disk)));
+            }
+        }
+        steps.extend((0..self.held.len()).map(Step::Release));
+        if scenario.liars_overlap || self.copies.iter().all(|copy| !copy.is_harmed) {
+            steps.extend(self.backups.iter().copied().map(Step::Restore));
+        }
+        if self[JOINING].trusted && !self[JOINING].has_pages {
+            steps.push(Step::VerifyPages);
+        }
+        if self.record.stage == Stage::After && self[LEAVING].has_pages {
+            steps.push(Step::Retire);
+        }
+    }
+
+    fn claims(&self, me: Node, nodes: Nodes, steps: &mut Vec<Step>) {
+        if self.left.claims == 0 || self.awaits_coordinator(me) {
+            return;
+        }
+        // A canvass changes the claim only if a copy has seen more than the coordinator holds.
+        let knows_more = |&node: &Node| {
+            let its = self[node].standing();
+            its.version > self.record.version
+                || its.promised > self.record.epoch
+                || its.disk.log.mark().1 > self.record.stage
+        };
+        let peers = nodes.without(me).iter().filter(knows_more);
+        for node in peers.chain([me]) {
+            let canvassed = Nodes::from_iter([node]);
+            // A claim whose answer is lost is one whose answer is held for ever.
+            let fates = Fate::possible(self.left.coordinator_delays)
+                .filter(|&fate| fate != Fate::AnswerLost);
+            steps.extend(fates.map(|fate| Step::Claim(me, canvassed, fate)));
+        }
+    }
+
+    fn leading_steps(&self, scenario: &Scenario, me: Node, steps: &mut Vec<Step>) {
+        let copy = &self[me];
+        let Some(record) = copy.leading() else { return };
+        let peers = record.stage.peers().without(me);
+        let fates = || {
+            Fate::possible(self.left.delays)
+                .filter(|&fate| !(scenario.is_coarse && fate == Fate::AnswerLost))
+        };
+        if let Role::Candidate(candidate) = &copy.role {
+            for peer in peers
+                .iter()
+                .filter(|peer| candidate.heard[peer.index()].is_none())
+            {
+                steps.extend(fates().map(|fate| Step::Fence(me, peer, fate)));
+            }
+            return steps.push(Step::Adopt(me));
+        }
+        for peer in peers.iter() {
+            match self.is_in_session(me, peer) {
+                true => steps.extend(fates().map(|fate| Step::Ship(me, peer, fate))),
+                false => steps.push(Step::Greet(me, peer)),
+            }
+        }
+        let of_ackers = (peers.iter().filter(|_| self.left.acker_changes > 0))
+            .flat_map(|peer| [Change::AddAcker(peer), Change::DropAcker(peer)]);
+        let changes = of_ackers.chain([Change::Publish, Change::BeginMove, Change::FinishMove]);
+        let allowed = changes.filter(|&change| self.revised(scenario, me, change).is_some());
+        steps.extend(allowed.map(|change| Step::Propose(me, change)));
+        // A read that shows a later epoch only stops the active, as silence does.
+        let may_put_back =
+            record.is_published() && record != self.record && record.epoch >= self.record.epoch;
+        if !self.awaits_coordinator(me) && (copy.proposal.is_some() || may_put_back) {
+            steps.extend(
+                Fate::possible(self.left.coordinator_delays).map(|fate| Step::Ask(me, fate)),
+            );
+        }
+        if copy.is_serving() && self.left.deliveries > 0 {
+            steps.push(Step::Deliver(me));
+        }
+        // A read that finds everything cannot go wrong, whenever it is answered.
+        if copy.is_serving() && self.is_behind(me) {
+            steps.push(Step::Read(me));
+        }
+    }
+
+    pub fn take(&mut self, scenario: &Scenario, step: Step) {
+        match step {
+            Step::Claim(me, canvassed, fate) => {
+                self.left.claims -= 1;
+                self.claim(scenario, me, canvassed, fate);
+            }
+            Step::Fence(me, peer, fate) => self.fence(scenario, me, peer, fate),
+            Step::Adopt(me) => self.adopt(scenario, me),
+            Step::Greet(me, peer) => {
+                if self.greet(scenario, me, peer) && scenario.is_coarse {
+                    self.ship(scenario, me, peer, Fate::Answered);
+                }
+            }
+            Step::Ship(me, peer, fate) => self.ship(scenario, me, peer, fate),
+            Step::Propose(me, change) => {
+                let is_of_ackers = matches!(change, Change::AddAcker(_) | Change::DropAcker(_));
+                self.left.acker_changes -= u8::from(is_of_ackers);
+                if let Some(new) = self.revised(scenario, me, change) {
+                    self.propose(me, new);
+                }
+            }
+            Step::Ask(me, fate) => self.ask(scenario, me, fate),
+            Step::Deliver(me) => {
+                self.deliver(scenario, me, self.left.deliveries);
+                self.left.deliveries -= 1;
+            }
+            Step::Read(me) => self.read(scenario, me),
+            Step::NoteCommit(me) => self.noted_commit = self[me].committed,
+            Step::VerifyPages => self[JOINING].has_pages = true,
+            Step::Retire => self.retire(scenario),
+            Step::Release(index) => self.release(scenario, index),
+            Step::Restart(me, disk) => {
+                self.left.restarts -= 1;
+                self.restart(scenario, me, disk);
+            }
+            Step::Lie(me, disk) => {
+                self.left.lies -= 1;
+                self.lie(scenario, me, disk);
+            }
+            Step::Restore(backup) => {
+                self.left.restores -= 1;
+                self.restore(scenario, backup);
+            }
+        }
+        self.is_coordinator_harmed =
+            self.is_coordinator_harmed && !self.is_healthy(Stage::Moving.peers());
+        self.compress(scenario);
+    }
+}

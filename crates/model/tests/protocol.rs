@@ -1,0 +1,239 @@
+//! Every promise holds in every scenario, and every broken rule breaks one.
+
+use std::sync::{Mutex, PoisonError};
+
+use candor_model::Mutation::*;
+use candor_model::Promise::*;
+use candor_model::scenarios::*;
+use candor_model::{Promise, Report, Scenario};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// One at a time, since each uses several cores.
+fn search(scenario: &Scenario, promises: &[Promise]) -> Report {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    let report = scenario.search(promises);
+    println!("{}: {report}", scenario.name);
+    report
+}
+
+#[track_caller]
+fn assert_holds(scenario: Scenario) {
+    assert!(search(&scenario, &Promise::ALL).is_clean());
+}
+
+#[track_caller]
+fn assert_breaks(promise: Promise, scenario: Scenario) {
+    assert!(search(&scenario, &[promise]).broken.is_some());
+}
+
+#[test]
+fn promises_hold_through_two_failovers_and_a_restart() {
+    assert_holds(TWO_FAILOVERS_AND_RESTART);
+}
+
+#[test]
+fn promises_hold_through_an_acker_change_and_a_liar() {
+    assert_holds(ACKER_CHANGE_AND_LIAR);
+}
+
+#[test]
+fn promises_hold_through_a_late_swap_and_a_liar() {
+    assert_holds(LATE_SWAP_AND_LIAR);
+}
+
+#[test]
+fn promises_hold_through_a_late_message_and_a_liar() {
+    assert_holds(LATE_MESSAGE_AND_LIAR);
+}
+
+#[test]
+fn promises_hold_through_a_power_cut_and_a_liar() {
+    assert_holds(POWER_CUT_AND_LIAR);
+}
+
+#[test]
+fn promises_hold_through_two_liars_in_turn() {
+    assert_holds(TWO_LIARS_IN_TURN);
+}
+
+#[test]
+fn promises_hold_through_two_liars_and_an_answering_third() {
+    assert_holds(TWO_LIARS_AND_ANSWERING_THIRD);
+}
+
+#[test]
+fn promises_hold_through_two_liars_and_noted_commits() {
+    assert_holds(TWO_LIARS_AND_NOTED_COMMITS);
+}
+
+#[test]
+fn promises_hold_through_a_restore_and_three_restarts() {
+    assert_holds(RESTORE_AND_THREE_RESTARTS);
+}
+
+#[test]
+fn promises_hold_through_a_restore_and_two_failovers() {
+    assert_holds(RESTORE_AND_TWO_FAILOVERS);
+}
+
+#[test]
+fn promises_hold_through_a_restore_and_an_acker_change() {
+    assert_holds(RESTORE_AND_ACKER_CHANGE);
+}
+
+#[test]
+fn promises_hold_through_a_restore_and_a_late_swap() {
+    assert_holds(RESTORE_AND_LATE_SWAP);
+}
+
+#[test]
+fn promises_hold_through_a_restore_and_a_liar_in_turn() {
+    assert_holds(RESTORE_AND_LIAR_IN_TURN);
+}
+
+#[test]
+fn promises_hold_through_a_move_and_a_liar() {
+    assert_holds(MOVE_AND_LIAR);
+}
+
+#[test]
+fn promises_hold_through_a_move_mail_and_a_liar() {
+    assert_holds(MOVE_MAIL_AND_LIAR);
+}
+
+#[test]
+fn promises_hold_through_a_move_and_a_restore() {
+    assert_holds(MOVE_AND_RESTORE);
+}
+
+#[test]
+fn acknowledging_before_a_passive_loses_mail() {
+    assert_breaks(
+        OneHistory,
+        TWO_FAILOVERS_AND_RESTART.mutated(AckBeforePassive),
+    );
+}
+
+#[test]
+fn acknowledging_before_the_sync_loses_mail() {
+    assert_breaks(OneHistory, POWER_CUT_AND_LIAR.mutated(AckBeforeSync));
+}
+
+#[test]
+fn trusting_a_restarted_disk_loses_mail() {
+    assert_breaks(
+        OneHistory,
+        ACKER_CHANGE_AND_LIAR.mutated(TrustRestartedDisk),
+    );
+}
+
+#[test]
+fn taking_the_epoch_from_the_disk_loses_mail() {
+    assert_breaks(OneHistory, ACKER_CHANGE_AND_LIAR.mutated(EpochFromDisk));
+}
+
+#[test]
+fn reading_without_proof_goes_back_in_time() {
+    assert_breaks(
+        NoStaleRead,
+        TWO_FAILOVERS_AND_RESTART.mutated(ReadWithoutProof),
+    );
+}
+
+#[test]
+fn counting_a_leaving_acker_loses_mail() {
+    assert_breaks(OneHistory, ACKER_CHANGE_AND_LIAR.mutated(CountLeavingAcker));
+}
+
+#[test]
+fn dropping_an_acker_before_the_other_has_everything_loses_mail() {
+    assert_breaks(OneHistory, ACKER_CHANGE_AND_LIAR.mutated(DropAckerEarly));
+}
+
+#[test]
+fn forgetting_an_unanswered_swap_loses_mail() {
+    assert_breaks(OneHistory, LATE_SWAP_AND_LIAR.mutated(ForgetUnansweredSwap));
+}
+
+#[test]
+fn ignoring_a_restore_leaves_the_coordinator_wrong_for_good() {
+    assert_breaks(
+        ServiceResumes,
+        RESTORE_AND_THREE_RESTARTS.mutated(IgnoreRollback),
+    );
+}
+
+#[test]
+fn ranking_an_empty_epoch_first_loses_mail() {
+    assert_breaks(
+        OneHistory,
+        RESTORE_AND_TWO_FAILOVERS.mutated(RankEmptyEpochs),
+    );
+}
+
+#[test]
+fn cutting_a_better_log_before_publishing_loses_mail() {
+    // The loss shows when the next active takes over.
+    assert_breaks(
+        ServiceResumes,
+        RESTORE_AND_THREE_RESTARTS.mutated(CutBeforePublishing),
+    );
+}
+
+#[test]
+fn cutting_at_a_hole_loses_mail() {
+    assert_breaks(OneHistory, TWO_LIARS_AND_ANSWERING_THIRD.mutated(CutAtHole));
+}
+
+#[test]
+fn ignoring_the_noted_commit_loses_mail() {
+    assert_breaks(
+        OneHistory,
+        TWO_LIARS_AND_NOTED_COMMITS.mutated(IgnoreNotedCommit),
+    );
+}
+
+#[test]
+fn keeping_a_diverged_tail_leaves_a_copy_out() {
+    assert_breaks(
+        ServiceResumes,
+        TWO_FAILOVERS_AND_RESTART.mutated(KeepDivergedTail),
+    );
+}
+
+#[test]
+fn dropping_the_old_copy_before_the_new_is_verified_leaves_two() {
+    assert_breaks(ThreeWholeCopies, MOVE_AND_LIAR.mutated(DropCopyUnverified));
+}
+
+#[test]
+fn dropping_the_old_copy_while_it_is_an_acker_loses_commits() {
+    assert_breaks(OneHistory, MOVE_MAIL_AND_LIAR.mutated(DropCopyWhileAcker));
+}
+
+#[test]
+fn finishing_a_move_that_is_not_logged_loses_commits() {
+    assert_breaks(OneHistory, MOVE_AND_RESTORE.mutated(FinishMoveUnlogged));
+}
+
+#[test]
+fn marking_an_acker_on_the_old_copies_alone_during_a_move_loses_commits() {
+    assert_breaks(OneHistory, MOVE_AND_RESTORE.mutated(MoveWithoutJointMarks));
+}
+
+/// A limit of the design. The liar forgets the very failover that the coordinator forgot.
+#[test]
+fn a_restore_and_a_liar_at_once_are_not_survived() {
+    for promise in [OneHistory, NoStaleRead] {
+        assert_breaks(
+            promise,
+            Scenario {
+                liars_overlap: true,
+                ..RESTORE_AND_LIAR_IN_TURN
+            },
+        );
+    }
+}

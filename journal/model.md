@@ -1,0 +1,87 @@
+# A model of the protocol as built
+
+**Problem.** The first model (`failover-rule.md`) left out reads, holes, delays, a restored coordinator,
+moves and whether service resumes. Those rules were reasoned by hand, and random simulation had already
+missed one bug that lost mail.
+
+**What it is.** `crates/model` searches every state within a budget of faults, with stateright. The
+failover rule, the choice of log, the common end of two logs and the content of a claim are the product's
+own functions (`candor_replica::decisions`). The exchanges around them are restated, so **a change to
+roles, ackers or sessions must be made in the model too**. There is no clock: any copy may claim an epoch
+at any time, and lost messages, pauses and partitions cost nothing. In every state:
+
+- all that was ever committed is one log;
+- no read misses mail that was saved before it arrived;
+- three copies have every page;
+- if the faults stop, some copy comes to save mail and answer a read, and the others catch up. Without a
+  restore or a move, that also holds for any two trusted copies while the third stays dead.
+
+**It found two bugs**, each then repeated in the cluster simulation:
+`bugs/forgotten-opener-cut-saved-mail.md`, which lost mail with honest disks, and
+`bugs/copy-left-out-of-a-reused-epoch.md`. It also refuted the first draft of `moving-a-copy.md`.
+
+## Results
+
+Each scenario has one delivery and one failover unless it says otherwise; a move has mail only where it
+says so. Each must also reach states that show it is not vacuous, such as a stale read that waits, or an
+epoch given out twice. A *liar* restarts with an old or empty disk, a lost tail or a hole. In a *coarse*
+search (c) a passive gets all that it lacks at once, and answers between copies are never lost.
+Symmetry is only partly removed, so counts vary a little from run to run.
+
+`cargo test -p candor-model` takes about 140 CPU-seconds:
+
+| scenario | states |
+|---|---|
+| two failovers and a restart | 251,000 |
+| an acker change and a liar | 104,000 |
+| a late swap and a liar | 929,000 |
+| a late message and a liar | 461,000 |
+| a power cut and a liar | 97,000 |
+| two liars in turn | 50,000 |
+| two liars and an answering third | 156,000 |
+| two liars and noted commits | 584,000 |
+| a restore and three restarts (c) | 334,000 |
+| a restore and two failovers (c) | 2.8 M |
+| a restore and an acker change (c) | 1.1 M |
+| a restore and a late swap (c) | 1.3 M |
+| a restore and a liar in turn | 115,000 |
+| a move and a liar (c) | 624,000 |
+| a move, mail and a liar (c) | 625,000 |
+| a move and a restore (c) | 3.6 M |
+
+`cargo run --release -p candor-model --example deep`, run once:
+
+| scenario | states |
+|---|---|
+| a restore, a late message and two restarts (c) | 2.4 M |
+| two restores and two restarts (c) | 1.1 M |
+| three liars and an answering third | 494,000 |
+| two failovers, an acker change and a liar (c) | 863,000 |
+| a restore, two failovers and two restarts (c) | 12.4 M |
+| a restore, two failovers and a liar in turn (c) | 2.0 M |
+| three failovers and a liar (c) | 4.6 M |
+| two failovers, two liars and an answering third (c) | 1.8 M |
+| a move, a restore and a restart (c) | 14.5 M |
+
+**The search can fail.** Each of the 18 rules in `Mutation` is broken in a test, and must give a
+counterexample. One says less than expected: with honest disks, ignoring a restore lost no mail within
+these bounds, since two of three still meet. It only left the coordinator's record wrong for good.
+
+## What is not survived
+
+Call a disk *harmed* from its lie until its copy has caught up, and the coordinator from its restore
+until the database is healthy. Everything above holds while one of those four is harmed at a time.
+
+- **A restore and a liar at once.** The liar forgets the failover that the coordinator forgot. A deposed
+  active can then use it as its acker: reads are stale and saved mail is lost, unnoticed. A test holds this.
+- **Two or three liars at once.** The log survives as far as the disks hold every record between them,
+  if all three answer; the third gets two seconds. Otherwise only what was noted in the coordinator before
+  the claim is safe from silent loss. The database may then wait for an operator.
+
+## What it assumes
+
+- What is on its way to a process dies with it. Repeated messages are left to the simulation.
+- Service resumes under one fair schedule. That the timers find one is for the simulation to show.
+- Pages, seeding, the ring's recycling, and a disk that loses log under a running copy are not modelled.
+  A cut takes effect on disk at once.
+- A search stops where no claim is left and the one active has no rival.
