@@ -75,7 +75,8 @@ def keep(stage, step, dice, *injectors):
             stack.enter_context(injector)
         if dice.random() < 0.5:
             threading.Timer(step.seconds / 2, stage.stir, nodes[:1]).start()
-        effect = stage.hold_until(step.seconds, lambda: all([i.stir_for_effect() for i in injectors]))
+        each_took_effect = lambda: all([injector.stir_for_effect() for injector in injectors])
+        effect = stage.hold_until(step.seconds, each_took_effect)
     for node in nodes:
         stage.stir(node)
     return effect
@@ -86,7 +87,8 @@ def add_kind(fault, liar):
         rates = {fault: dice.choice([0.02, 0.1, 0.5, 1.0])}
         files = [] if fault == "read-error" else dice.choice(FILE_SETS)
         column = "effective" if liar else "injected"
-        return keep(stage, step, dice, at_rates(stage, stage.nodes_of(step)[0], rates, files, column))
+        node, _ = stage.nodes_of(step)
+        return keep(stage, step, dice, at_rates(stage, node, rates, files, column))
 
     name = "block_" + fault.replace("-", "_")
     KINDS[name] = Kind(name, act, Reach.ONE_NODE, liar)

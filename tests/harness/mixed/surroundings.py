@@ -96,7 +96,8 @@ def slow_link(stage, step, dice):
     with stage.turn("cable", node):
         kilobits = dice.choice([200, 2000])
         stage.note(f"  {kilobits} kbit/s to {node.id}")
-        return keep(stage, step, stage.cluster.network.slow(stage.cluster.others(node), node, kilobits))
+        fault = stage.cluster.network.slow(stage.cluster.others(node), node, kilobits)
+        return keep(stage, step, fault)
 
 
 @kind(Reach.NOBODY, needs="network")
