@@ -49,7 +49,7 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a move, mail and a liar (c) | 625,000 |
 | a move and a restore (c) | 3.6 M |
 
-`cargo run --release -p candor-model --example deep`, run once:
+`cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine):
 
 | scenario | states |
 |---|---|
@@ -62,6 +62,13 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | three failovers and a liar (c) | 4.6 M |
 | two failovers, two liars and an answering third (c) | 1.8 M |
 | a move, a restore and a restart (c) | 14.5 M |
+| a move, mail and a restore (c) | 32.3 M |
+| a restore, two failovers, a restart and an acker change (c) | 21.4 M |
+| a restore, two failovers, a restart and a late swap (c) | 34.9 M |
+| two deliveries, two failovers and a liar | 6.8 M |
+| a move, mail, an acker change and a liar (c) | 5.6 M |
+| two restores, two failovers and a restart (c) | 30.6 M |
+| a restore and three failovers (c) | 9.6 M |
 
 **The search can fail.** Each of the 18 rules in `Mutation` is broken in a test, and must give a
 counterexample. One says less than expected: with honest disks, ignoring a restore lost no mail within

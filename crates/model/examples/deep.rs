@@ -174,6 +174,56 @@ const DEEP: &[Scenario] = &[
         sights: &[EpochGivenOutTwice],
         ..Scenario::PLAIN
     },
+    Scenario {
+        name: "two deliveries, two failovers and a liar",
+        budget: Budget {
+            deliveries: 2,
+            claims: 2,
+            lies: 1,
+            ..Budget::NONE
+        },
+        sights: &[TwoActivesServe],
+        ..Scenario::PLAIN
+    },
+    Scenario {
+        name: "a move, mail, an acker change and a liar",
+        budget: Budget {
+            deliveries: 1,
+            claims: 1,
+            acker_changes: 1,
+            lies: 1,
+            ..Budget::NONE
+        },
+        is_coarse: true,
+        moves_a_copy: true,
+        sights: &[MovedCopyServes],
+        ..Scenario::PLAIN
+    },
+    Scenario {
+        name: "two restores, two failovers and a restart",
+        budget: Budget {
+            deliveries: 1,
+            claims: 2,
+            restarts: 1,
+            restores: 2,
+            ..Budget::NONE
+        },
+        is_coarse: true,
+        sights: &[EpochGivenOutTwice],
+        ..Scenario::PLAIN
+    },
+    Scenario {
+        name: "a restore and three failovers",
+        budget: Budget {
+            deliveries: 1,
+            claims: 3,
+            restores: 1,
+            ..Budget::NONE
+        },
+        is_coarse: true,
+        sights: &[EpochGivenOutTwice],
+        ..Scenario::PLAIN
+    },
 ];
 
 fn main() -> ExitCode {
