@@ -4,6 +4,7 @@ use candor_store::WritePages;
 
 use super::folder_edit::FolderEdit;
 use super::mailbox::{Entry, Mailbox};
+use super::stop::increase;
 use super::{Result, Stop, flags, folders, stored};
 use crate::{Answer, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, NewMessage, PIECE_BYTES, Refusal};
 
@@ -21,9 +22,9 @@ impl Mailbox<'_> {
             return Err(Refusal::OverQuota.into());
         }
         let tree = self.ensure_tree(pages)?;
-        self.header.last_stored.0 += 1;
+        self.header.last_stored.0 = increase(self.header.last_stored.0, 1)?;
         let entry = Entry {
-            modseq: folder.next_modseq(),
+            modseq: folder.next_modseq()?,
             flags,
             date: message.date,
             bytes,

@@ -14,6 +14,7 @@ use super::folders::{self, FolderState};
 use super::mailbox::{Entry, Mailbox};
 use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
+use super::stop::increase;
 use super::{Result, Stop, stored};
 use crate::{Answer, FolderId, ModSeq, Refusal, Uid, UidSet};
 
@@ -96,7 +97,7 @@ impl Plan {
         target.check_room(uids.len(), u64::from(grows) * uids.len())?;
         let action = Action::Copy {
             to: target.id,
-            modseq: target.next_modseq(),
+            modseq: target.next_modseq()?,
             first: target.uid_next,
             remove,
         };
@@ -133,7 +134,7 @@ impl Plan {
         Ok(Self {
             folder: folder.id,
             uids,
-            modseq: folder.next_modseq(),
+            modseq: folder.next_modseq()?,
             action,
             needs_survey,
         })
@@ -216,7 +217,7 @@ impl Plan {
                 let new = new.filter(|_| !conflicts(&entry, *unchanged_since));
                 return new.as_ref().map_or(Ok(()), flags::check_size);
             }
-            advance.surveyed_bytes += entry.bytes;
+            advance.surveyed_bytes = increase(advance.surveyed_bytes, entry.bytes)?;
             match mailbox.has_room_for(advance.surveyed_bytes) {
                 true => Ok(()),
                 false => Err(Refusal::OverQuota.into()),

@@ -10,7 +10,7 @@ use super::folders::FolderState;
 use super::keys::{self, History};
 use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
-use super::stop::reduce;
+use super::stop::{increase, reduce};
 use super::{Result, Stop, records};
 use crate::{Expunged, ModSeq, Uid, UidSet};
 
@@ -38,7 +38,7 @@ pub(super) fn record(
             Some((_, last)) if last.checked_add(1) == Some(uid) => *last = uid,
             _ => {
                 runs.push((uid, uid));
-                folder.expunged_runs += 1;
+                folder.expunged_runs = increase(folder.expunged_runs, 1)?;
             }
         }
     }

@@ -9,7 +9,7 @@ use super::folders::FolderState;
 use super::keys::{self, History};
 use super::mailbox::{Entry, Header};
 use super::marks::{self, Mark};
-use super::stop::reduce;
+use super::stop::{increase, reduce};
 use super::{Result, expunges, flags, records};
 use crate::{Flags, ModSeq, Uid};
 
@@ -45,7 +45,7 @@ impl FolderEdit {
     pub fn add(&mut self, pages: &mut dyn WritePages, entry: Entry) -> Result<Uid> {
         let uid = self.folder.uid_next;
         self.folder.uid_next.0 += 1;
-        self.folder.bytes += entry.bytes;
+        self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
         self.note(uid, None, Some(&entry.flags))?;
         self.put(pages, uid, entry)?;
         Ok(uid)
@@ -85,8 +85,14 @@ impl FolderEdit {
         } else if !self.keywords.is_empty() {
             self.remember_keywords(pages)?;
         }
-        header.messages = reduce(header.messages + self.folder.messages, self.before.messages)?;
-        header.bytes = reduce(header.bytes + self.folder.bytes, self.before.bytes)?;
+        header.messages = reduce(
+            increase(header.messages, self.folder.messages)?,
+            self.before.messages,
+        )?;
+        header.bytes = reduce(
+            increase(header.bytes, self.folder.bytes)?,
+            self.before.bytes,
+        )?;
         self.folder.save(pages, self.tree)
     }
 
@@ -96,7 +102,7 @@ impl FolderEdit {
             let [had, has] = [old, new].map(|flags| flags.is_some_and(|it| mark.applies_to(it)));
             if had != has {
                 let count = mark.count(&mut self.folder);
-                *count = reduce(*count + u64::from(has), u64::from(had))?;
+                *count = reduce(increase(*count, u64::from(has))?, u64::from(had))?;
                 flipped.push(uid.0);
             }
         }

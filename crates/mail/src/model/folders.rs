@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
+use super::stop::increase;
 use super::{Result, Stop, keys, records};
 use crate::{Folder, FolderId, INBOX, ModSeq, Opened, Refusal, SEPARATOR, Uid, UidValidity, Watch};
 
@@ -60,8 +61,8 @@ impl FolderState {
         records::put(pages, tree, &keys::folder(self.id), self)
     }
 
-    pub fn next_modseq(&self) -> ModSeq {
-        ModSeq(self.highest_modseq.0 + 1)
+    pub fn next_modseq(&self) -> Result<ModSeq> {
+        increase(self.highest_modseq.0, 1).map(ModSeq)
     }
 
     pub fn watch(&self) -> Watch {
@@ -77,7 +78,7 @@ impl FolderState {
         if u64::from(self.uid_next.0) + uids > u64::from(u32::MAX) {
             return Err(Stop::over_limit("the folder has used up its UIDs"));
         }
-        if self.messages + growth > MAX_FOLDER_MESSAGES {
+        if increase(self.messages, growth)? > MAX_FOLDER_MESSAGES {
             let why = format!("a folder holds at most {MAX_FOLDER_MESSAGES} messages");
             return Err(Stop::over_limit(why));
         }

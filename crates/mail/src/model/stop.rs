@@ -67,3 +67,8 @@ pub(super) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
 pub(super) fn reduce(count: u64, by: u64) -> Result<u64> {
     (count.checked_sub(by)).ok_or_else(|| Stop::broken("a count has fallen below zero"))
 }
+
+/// For a counter that the pages say is larger than any mailbox could make it.
+pub(super) fn increase(count: u64, by: u64) -> Result<u64> {
+    (count.checked_add(by)).ok_or_else(|| Stop::broken("a count has overflowed"))
+}

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::{self, Part};
 use super::mailbox::Entry;
-use super::stop::reduce;
+use super::stop::{increase, reduce};
 use super::{Result, Stop, records, uploads};
 use crate::{NewMessage, UploadId};
 
@@ -49,7 +49,7 @@ pub(super) fn create(
 pub(super) fn share(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> Result<()> {
     let key = keys::stored(id, Part::Record);
     let mut stored: StoredMessage = records::require(pages, tree, &key)?;
-    stored.references += 1;
+    stored.references = increase(stored.references, 1)?;
     records::put(pages, tree, &key, &stored)
 }
 

@@ -10,7 +10,7 @@ use candor_tree::{Progress, Tree, TreeError};
 
 use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
-use super::stop::reduce;
+use super::stop::{increase, reduce};
 use super::{Result, Stop, Time, keys, records};
 use crate::{Address, PIECE_BYTES, Refusal, UploadId};
 
@@ -62,7 +62,7 @@ pub(super) fn claim(
     finished.map_err(explain)?;
     let key = keys::upload_users(upload);
     let users: u64 = records::get(pages, tree, &key)?.unwrap_or(0);
-    records::put(pages, tree, &key, &(users + 1))
+    records::put(pages, tree, &key, &increase(users, 1)?)
 }
 
 pub(super) fn release(pages: &mut dyn WritePages, tree: Tree, upload: UploadId) -> Result<()> {

@@ -2,6 +2,7 @@ mod accounts;
 mod comparison;
 mod costs;
 mod exactly_once;
+mod forged;
 mod long_changes;
 mod messages;
 mod owners;
