@@ -156,7 +156,9 @@ impl Candidate {
             return Outcome::GaveUp("its log is too far behind the best");
         }
         let Some(epoch) = epoch_at(&chain, next) else {
-            assert_eq!(cx.store.end().position, end_of(&chain).1);
+            if cx.store.end().position != end_of(&chain).1 {
+                return Outcome::GaveUp("the copies' logs contradict each other");
+            }
             return match cx.store.lead(self.claim.epoch) {
                 Ok(()) => Outcome::Opened,
                 Err(LogError::NoRoom) => Outcome::Working,
@@ -215,4 +217,40 @@ fn epoch_at(chain: &[Run], position: Position) -> Option<Epoch> {
         .iter()
         .find(|run| (run.start..run.end).contains(&position));
     run.map(|run| run.epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_disk::{DatabaseId, MemoryDisk};
+    use candor_store::{Config, Identity, OpenMode, PageCache, Store};
+
+    use super::*;
+    use crate::Pacer;
+
+    #[test]
+    fn a_peer_whose_log_runs_backwards_ends_the_activation_and_not_the_node() {
+        let config = Config::new(DatabaseId(0), Identity([1; 16]));
+        let opening = Store::open(config, PageCache::new(1 << 20), OpenMode::Create);
+        let mut store = opening.finish(&MemoryDisk::new()).unwrap();
+        store.lead(Epoch(1)).unwrap();
+        store.follow();
+        let mut cx = Context::new(NodeId(0), store, Pacer::default(), 0);
+        let claim = Assignment {
+            epoch: Epoch(3),
+            published_epoch: Epoch(2),
+            ..Assignment::new([0, 1, 2].map(NodeId).into())
+        };
+        let mut standing = cx.standing();
+        standing.runs.push(Run {
+            epoch: Epoch(2),
+            start: cx.store.end().position,
+            end: Position::START + 8,
+            parent: Epoch(1),
+        });
+        let mut candidate = Candidate::new(&cx, claim);
+        candidate.fenced(NodeId(1), standing.clone());
+        candidate.fenced(NodeId(2), standing);
+        let outcome = candidate.advance(&mut cx);
+        assert!(matches!(outcome, Outcome::GaveUp(why) if why.contains("contradict")));
+    }
 }
