@@ -13,6 +13,8 @@ pub(crate) const SLOTS: u64 = 2;
 /// Far enough apart that one stray page cannot land on both.
 const SLOT_BYTES: u64 = 2 * PAGE_BYTES as u64;
 const MAX_MARKS: u64 = 16;
+/// Beyond reach, and yet leaves room to count on.
+const MAX_SEQUENCE: u64 = u64::MAX / 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Root {
@@ -67,6 +69,14 @@ impl Root {
         }
     }
 
+    /// Whether a store could have written it. A checksum vouches for the bytes, not for their sense.
+    fn is_possible(&self) -> bool {
+        let is_spaced = |pair: &[Position]| pair[1] - pair[0] >= self.log_bytes / MAX_MARKS;
+        self.sequence <= MAX_SEQUENCE
+            && self.marks.len() as u64 <= MAX_MARKS
+            && self.marks.windows(2).all(is_spaced)
+    }
+
     /// The known record boundaries at or after `oldest`.
     pub fn boundaries(&self, oldest: Position) -> impl Iterator<Item = Position> {
         let all = self.marks.iter().copied().chain([self.checkpoint.position]);
@@ -91,6 +101,7 @@ impl Root {
         let (bytes, present) = io.read(file, offset, BLOCK_BYTES).await?;
         envelope::open(&bytes, envelope::ROOT, config.identity)
             .and_then(envelope::decode)
+            .and_then(|root: Self| root.is_possible().then_some(root).ok_or(Damage::Corrupt))
             .map_err(|damage| Finding {
                 file,
                 offset,

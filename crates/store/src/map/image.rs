@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FlushMap;
 use crate::log::EpochStart;
-use crate::{Damage, LogPoint, MAX_PAGES, PageId, Position};
+use crate::{Damage, LogPoint, MAX_JOB_PAGES, MAX_PAGES, PageId, Position};
 
 /// About 128 KiB on disk, and twice that in memory.
 const SPANS_PER_PART: usize = 1 << 14;
@@ -169,6 +169,10 @@ impl MapBuilder {
     fn apply(&mut self, spans: &[Span]) -> Option<()> {
         let mut end = 0u32;
         for span in spans {
+            // A version is one record's, so a few bytes cannot make us fill a gigabyte.
+            if span.pages as usize > MAX_JOB_PAGES {
+                return None;
+            }
             let first = end.checked_add(span.gap)?;
             end = first
                 .checked_add(span.pages)
@@ -188,5 +192,41 @@ impl MapBuilder {
             point,
             pending,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add(gap: u32, pages: u32) -> Result<FlushMap, Damage> {
+        let (mut builder, version) = (MapBuilder::default(), Position::START);
+        let (spans, close) = (
+            vec![Span {
+                gap,
+                pages,
+                version,
+            }],
+            None,
+        );
+        builder.add(MapPart { spans, close }).map(|()| builder.map)
+    }
+
+    #[test]
+    fn a_span_longer_than_any_record_is_refused() {
+        assert!(add(0, MAX_JOB_PAGES as u32).is_ok());
+        assert_eq!(
+            add(0, MAX_JOB_PAGES as u32 + 1).err(),
+            Some(Damage::Corrupt)
+        );
+    }
+
+    #[test]
+    fn entries_are_found_beyond_a_gap_and_within_the_range_only() {
+        let map = add(MAX_PAGES - 4097, 3).unwrap();
+        let pages =
+            |range| Vec::from_iter(map.entries_in(range).map(|(page, _)| MAX_PAGES - page.0));
+        assert_eq!(pages(0..u32::MAX), [4097, 4096, 4095]);
+        assert_eq!(pages(MAX_PAGES - 4096..MAX_PAGES - 4095), [4096]);
     }
 }

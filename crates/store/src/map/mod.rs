@@ -93,7 +93,11 @@ impl FlushMap {
     }
 
     pub fn entries_in(&self, pages: Range<u32>) -> impl Iterator<Item = (PageId, Position)> {
-        (pages.start..pages.end.min(self.page_count))
+        let (end, stride) = (pages.end.min(self.page_count), CHUNK_PAGES as u32);
+        // One far page must not cost a walk over all the numbers before it.
+        (pages.start / stride..end.div_ceil(stride))
+            .filter(|&chunk| self.chunks[chunk as usize].is_some())
+            .flat_map(move |chunk| pages.start.max(chunk * stride)..end.min((chunk + 1) * stride))
             .map(|page| (PageId(page), self.position(PageId(page))))
             .filter(|&(_, position)| position != Lsn::NEVER.position)
     }

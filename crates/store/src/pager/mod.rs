@@ -208,9 +208,10 @@ impl Pager {
 
     /// The pages that this copy's disk cannot be expected to hold at `other`'s versions.
     pub fn behind(&self, other: &FlushMap) -> RoaringBitmap {
-        let pages = 0..other.page_count().max(self.map.page_count());
-        let mut behind: RoaringBitmap = pages
-            .filter(|&page| self.map.version(PageId(page)) != other.version(PageId(page)))
+        let written = self.map.entries(PageId(0)).chain(other.entries(PageId(0)));
+        let mut behind: RoaringBitmap = written
+            .filter(|&(page, _)| self.map.version(page) != other.version(page))
+            .map(|(page, _)| page.0)
             .collect();
         behind.extend(self.backlog.pages().map(|page| page.0));
         behind |= &self.pending;

@@ -1,12 +1,12 @@
 //! Whatever a file holds, the store does not panic.
 
 use candor_disk::FileKind;
-use candor_store::{Epoch, OpenMode, PageId};
+use candor_store::{Damage, Epoch, OpenMode, PageId};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::harness::{JOB, Node};
+use crate::harness::{JOB, Node, finding};
 use crate::tampering::{BLOCK, ENVELOPE_BYTES, ODD_ROOT, reseal, sealed_length};
 
 const SEEDS: u64 = 150;
@@ -118,4 +118,23 @@ fn garbage_under_a_true_checksum_gives_no_panic() {
             (0..10).for_each(|page| drop(node.get(page)))
         });
     }
+}
+
+#[test]
+fn a_root_whose_number_cannot_be_counted_on_is_damage() {
+    let mut node = Node::leader();
+    let mut bytes = node.contents(FileKind::Root);
+    let root = &mut bytes[ODD_ROOT as usize..];
+    let length = sealed_length(root);
+    root.copy_within(ENVELOPE_BYTES..length, ENVELOPE_BYTES + 9);
+    root[ENVELOPE_BYTES..][..9].fill(0xFF);
+    root[ENVELOPE_BYTES - 4..][..4].copy_from_slice(&(length as u32 + 9).to_le_bytes());
+    reseal(root);
+    node.replace(FileKind::Root, &bytes);
+    node.restart();
+    assert_eq!(
+        node.findings(),
+        [finding(FileKind::Root, ODD_ROOT, Damage::Corrupt)]
+    );
+    node.assert_sound();
 }
