@@ -7,3 +7,10 @@ mod links;
 pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
 pub use layout::{Layout, LayoutError};
 pub use links::{Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Secret};
+
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing {
+    pub use crate::coordinator::records::{Commits, Record};
+    pub use crate::links::framing::FrameReader;
+    pub use crate::links::handshake::{Identity, Purpose, RunId, accept, dial};
+}

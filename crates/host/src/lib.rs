@@ -14,6 +14,8 @@ mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
+#[cfg(feature = "fuzzing")]
+pub use wire::recode_frame;
 
 fn random() -> u64 {
     getrandom::u64().expect("the operating system supplies random numbers")

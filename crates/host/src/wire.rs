@@ -57,3 +57,9 @@ impl Frame {
         postcard::from_bytes(bytes)
     }
 }
+
+/// Decodes a frame, and encodes it again.
+#[cfg(feature = "fuzzing")]
+pub fn recode_frame(bytes: &[u8]) -> Option<Bytes> {
+    Some(Frame::decode(bytes).ok()?.encode())
+}

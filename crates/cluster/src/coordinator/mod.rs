@@ -8,7 +8,7 @@ mod built_in;
 mod client;
 mod error;
 mod etcd;
-mod records;
+pub(crate) mod records;
 
 pub use backend::CoordinatorAddress;
 pub use built_in::BuiltInCoordinator;

@@ -1,0 +1,217 @@
+//! Mail and requests, for seeds and for filling mailboxes.
+
+use bytes::Bytes;
+use candor_mail::*;
+use candor_mime::{Scanner, Structure};
+use candor_replica::NodeId;
+
+pub const ANN: &str = "ann@x.test";
+pub const BOB: &str = "bob@x.test";
+/// The clock that databases are given. An account's first folder gets its id from it.
+pub const UNIX_SECONDS: u32 = 1_700_000_000;
+pub const INBOX_ID: FolderId = FolderId(UNIX_SECONDS);
+const UPLOAD: UploadId = UploadId([7; 16]);
+
+pub const MESSAGES: [&str; 4] = [
+    "Subject: plain\r\nDate: Mon, 4 Jan 2027 10:00:00 +0100\r\n\r\nhello\r\n",
+    "From: \"A \\\"B\" (c) <@r:a@b>\r\nTo: g: x@y, z;, =?utf-8?q?=C3=A9?= <e@[1.2]>\r\nCc: c@d\r\n\
+     Subject: =?latin1?b?6Q==?=\r\n more\r\nMessage-ID: <1@b>\r\nIn-Reply-To: <0@b>\r\n\
+     Content-Type: text/plain; charset=iso-2022-jp\r\n\
+     Content-Transfer-Encoding: quoted-printable\r\n\r\nh=65llo=\r\n",
+    "Content-Type: multipart/mixed; boundary=\"a\"\r\n\r\nfirst\r\n--a\r\n\
+     Content-Type: text/html; charset=utf-16\r\nContent-Transfer-Encoding: base64\r\n\
+     Content-Disposition: attachment; filename*0*=utf-8''%41; filename*1=b\r\n\
+     Content-Language: en, de\r\nContent-ID: <i>\r\n\r\n//5oAA==\r\n--a\r\n\
+     Content-Type: message/rfc822\r\n\r\nSubject: inner\r\n\
+     Content-Type: multipart/digest; boundary=b\r\n\r\n--b\r\n\r\nTo: t\r\n\r\nx\r\n--b--\r\n\
+     --a--\r\nlast\r\n",
+    "no header\n\0\u{e9}",
+];
+
+pub fn scan(message: &[u8]) -> Structure {
+    let mut scanner = Scanner::new();
+    scanner.feed(message);
+    scanner.finish()
+}
+
+pub fn request(account: &str, operation: Operation) -> Request {
+    let account = account.parse().expect("an address");
+    Request {
+        account,
+        incarnation: None,
+        operation,
+        watch: None,
+    }
+}
+
+pub fn call(number: u64, request: Request) -> Call {
+    let id = CallId {
+        origin: NodeId(0),
+        run: 0,
+        number,
+        settled_below: 0,
+        is_retry: false,
+        era: Era::default(),
+    };
+    Call { id, request }
+}
+
+pub fn create_accounts() -> Change {
+    let account = Account {
+        password_hash: "hash".into(),
+        quota_bytes: None,
+    };
+    let new = |name: &str| (name.parse().expect("an address"), account.clone());
+    Change::CreateAccounts([ANN, BOB].map(new).into())
+}
+
+fn flags(system: u8) -> Flags {
+    Flags {
+        system,
+        keywords: vec!["work".into()],
+    }
+}
+
+fn new_message(text: &[u8], system_flags: u8) -> NewMessage {
+    NewMessage {
+        prefix: Bytes::new(),
+        uploaded: None,
+        last_piece: Bytes::copy_from_slice(text),
+        structure: scan(text).encode(),
+        flags: flags(system_flags),
+        date: InternalDate {
+            unix_seconds: UNIX_SECONDS.into(),
+            zone_minutes: 60,
+        },
+    }
+}
+
+pub fn append(text: &[u8], system_flags: u8) -> Change {
+    Change::Append {
+        folder: INBOX.into(),
+        message: new_message(text, system_flags),
+    }
+}
+
+/// Makes the accounts, and gives Ann a folder and some mail.
+pub fn first_changes() -> Vec<Change> {
+    let mut changes = vec![
+        create_accounts(),
+        Change::CreateFolder { name: "a/b".into() },
+    ];
+    let flags = [0, Flags::SEEN, Flags::DELETED, Flags::FLAGGED];
+    changes.extend((MESSAGES.iter().zip(flags)).map(|(text, bits)| append(text.as_bytes(), bits)));
+    changes
+}
+
+pub fn double_inbox() -> Change {
+    let mut uids = UidSet::new();
+    uids.insert_range(1..5000);
+    Change::Copy {
+        folder: INBOX_ID,
+        uids,
+        to: INBOX.into(),
+        remove: false,
+    }
+}
+
+/// One whole piece of the upload that [`every_request`] finishes.
+pub fn upload() -> Change {
+    Change::Upload {
+        upload: UPLOAD,
+        offset: 0,
+        piece: vec![b'u'; PIECE_BYTES].into(),
+    }
+}
+
+/// Short requests of every kind, for Ann's mailbox.
+pub fn every_request() -> Vec<Request> {
+    let (folder, uids) = (INBOX_ID, || UidSet::from_iter(1..400));
+    let queries = [
+        Query::Nothing,
+        Query::Account,
+        Query::Usage,
+        Query::Accounts { after: None },
+        Query::Folders {
+            after: Some("A".into()),
+        },
+        Query::Folder { name: "a/b".into() },
+        Query::Open { name: INBOX.into() },
+        Query::Marked { folder },
+        Query::Content {
+            folder,
+            uid: Uid(5),
+            offset: 3,
+            length: 50_000,
+        },
+        Query::Quarantined,
+    ];
+    let uids = || {
+        let mut uids = uids();
+        uids.optimize();
+        uids
+    };
+    let listings = [0, 2].map(|since| Query::Messages {
+        folder,
+        uids: uids(),
+        changed_since: ModSeq(since),
+        with_structure: true,
+        content_bytes: 100,
+    });
+    let uploaded = Some((UPLOAD, PIECE_BYTES as u64));
+    let changes = [
+        create_accounts(),
+        Change::SetPassword { hash: "new".into() },
+        Change::SetQuota {
+            bytes: Some(1 << 30),
+        },
+        Change::CreateFolder { name: "c/d".into() },
+        append(b"\r\nshort\r\n", 0),
+        Change::Append {
+            folder: "a".into(),
+            message: NewMessage {
+                uploaded,
+                ..new_message(b"end", 0)
+            },
+        },
+        Change::Upload {
+            upload: UPLOAD,
+            offset: 0,
+            piece: "short".into(),
+        },
+        Change::AbandonUpload { upload: UPLOAD },
+        Change::Store {
+            folder,
+            uids: uids(),
+            edit: FlagEdit::Add,
+            flags: flags(Flags::DELETED),
+            unchanged_since: Some(ModSeq(99)),
+        },
+        Change::Copy {
+            folder,
+            uids: uids(),
+            to: "a".into(),
+            remove: false,
+        },
+        Change::Expunge { folder, uids: None },
+        Change::Copy {
+            folder,
+            uids: uids(),
+            to: "a/b".into(),
+            remove: true,
+        },
+        Change::DeleteAccount,
+    ];
+    let watch = Some(Watch {
+        folder,
+        uid_next: Uid(4),
+        known: (ModSeq(2), Uid(1)),
+    });
+    (queries.into_iter().chain(listings).map(Operation::Query))
+        .chain(changes.map(Operation::Change))
+        .map(|operation| Request {
+            watch,
+            ..request(ANN, operation)
+        })
+        .collect()
+}

@@ -1,0 +1,30 @@
+//! The envelope of all that nodes say to each other. What decodes must survive a round trip, and
+//! be no larger for it than a small multiple of its frame.
+
+use candor_host::recode_frame;
+
+use crate::rigs::trio::Trio;
+use crate::samples::{call, every_request};
+use crate::script::encode;
+
+pub fn run(input: &[u8]) {
+    if let Some(frame) = recode_frame(input) {
+        assert!(frame.len() <= 8 * input.len());
+        assert_eq!(recode_frame(&frame), Some(frame));
+    }
+}
+
+/// The tuples spell out the host's private enums: each variant's number, then its fields.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (mut trio, mut frames) = (Trio::with_mail(), vec![encode(&(1u8, 0u8, 2u8))]);
+    frames.extend(trio.sent.iter().map(|message| encode(&(0u8, 0u8, message))));
+    for (number, request) in (1000..).zip(every_request()) {
+        let call = call(number, request);
+        frames.push(encode(&(2u8, number, 0u8, 0u8, &call)));
+        frames.push(encode(&(3u8, number, 0u8, trio.call(call).unwrap())));
+    }
+    assert!(frames.iter().all(|frame| recode_frame(frame).is_some()));
+    frames.retain(|frame| frame.len() < 2000);
+    frames.extend((1..5).map(|response| [&[3, 0, response][..], &[0; 40]].concat()));
+    frames
+}

@@ -1,0 +1,16 @@
+pub mod calls;
+pub mod coordinator;
+pub mod host_frame;
+pub mod imap;
+pub mod link;
+pub mod lmtp;
+pub mod log;
+pub mod mail_pages;
+pub mod map;
+pub mod mime_scan;
+pub mod mime_structure;
+pub mod mime_text;
+pub mod page;
+pub mod replica;
+pub mod root;
+pub mod tree_pages;
