@@ -205,3 +205,17 @@ impl Context {
         Ok(())
     }
 }
+
+#[cfg(test)]
+impl Context {
+    /// Node 0's, with an empty store.
+    pub fn of_new_copy() -> Self {
+        use candor_disk::{DatabaseId, MemoryDisk};
+        use candor_store::{Config, Identity, OpenMode, PageCache};
+
+        let config = Config::new(DatabaseId(0), Identity([1; 16]));
+        let opening = Store::open(config, PageCache::new(1 << 20), OpenMode::Create);
+        let store = opening.finish(&MemoryDisk::new()).unwrap();
+        Self::new(NodeId(0), store, Pacer::default(), 0)
+    }
+}

@@ -177,7 +177,12 @@ impl Role {
             Message::CoordinatorBehind => cx.coordinator.refresh(),
             Message::Superseded { epoch } if leads && self.epoch() == Some(epoch) => {
                 cx.coordinator.refresh();
-                self.resign(cx, "a copy has promised to obey another");
+                let reason = "a copy has promised to obey another";
+                match self {
+                    Self::Active(active) if active.is_published() => self.resign(cx, reason),
+                    // The same answer may meet the next claim, and the one after.
+                    _ => self.give_up(cx, reason),
+                }
             }
             message => self.receive_in_role(cx, from, message),
         }
@@ -255,5 +260,25 @@ impl Role {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_candidate_that_is_refused_does_not_claim_again_at_once() {
+        let (mut cx, epoch) = (Context::of_new_copy(), Epoch(1));
+        let claim = Assignment {
+            epoch,
+            ..Assignment::new([0, 1, 2].map(NodeId).into())
+        };
+        let mut role = Role::Candidate(Candidate::new(&cx, claim));
+        role.receive(&mut cx, NodeId(2), Message::Superseded { epoch });
+        assert!(matches!(role, Role::Leaderless(_)));
+        assert!(!cx.standing().willing);
+        cx.now += UNWILLING_FOR;
+        assert!(cx.standing().willing);
     }
 }

@@ -221,20 +221,13 @@ fn epoch_at(chain: &[Run], position: Position) -> Option<Epoch> {
 
 #[cfg(test)]
 mod tests {
-    use candor_disk::{DatabaseId, MemoryDisk};
-    use candor_store::{Config, Identity, OpenMode, PageCache, Store};
-
     use super::*;
-    use crate::Pacer;
 
     #[test]
     fn a_peer_whose_log_runs_backwards_ends_the_activation_and_not_the_node() {
-        let config = Config::new(DatabaseId(0), Identity([1; 16]));
-        let opening = Store::open(config, PageCache::new(1 << 20), OpenMode::Create);
-        let mut store = opening.finish(&MemoryDisk::new()).unwrap();
-        store.lead(Epoch(1)).unwrap();
-        store.follow();
-        let mut cx = Context::new(NodeId(0), store, Pacer::default(), 0);
+        let mut cx = Context::of_new_copy();
+        cx.store.lead(Epoch(1)).unwrap();
+        cx.store.follow();
         let claim = Assignment {
             epoch: Epoch(3),
             published_epoch: Epoch(2),
