@@ -353,3 +353,36 @@ fn a_page_that_only_a_dead_copy_has_is_repaired_when_that_returns() {
         assert_is_lifted(cluster, COLD);
     });
 }
+
+/// In the end no copy has these pages. One has older images, and another has the log since.
+#[test]
+fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_by_one_that_lacks_them() {
+    scenario(|cluster, [liar, keeper, whole]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        cluster.deliver_to(liar, COLD, 1_000).unwrap();
+        cluster.kill(keeper);
+        lap_the_ring(cluster);
+        cluster.deliver_to(liar, COLD, 1_000).unwrap();
+        cluster.run_for(PROMPT);
+        cluster.pause(whole);
+
+        cluster.set_repair(only(false, false, true));
+        cluster.start(keeper);
+        cluster.deliver_to(liar, COLD, 1_000).unwrap();
+        cluster.run_for(4 * SECOND);
+        cluster.wipe_disk(liar);
+        cluster.start(liar);
+        cluster.run_for(4 * SECOND);
+        cluster.kill(keeper);
+        cluster.resume(whole);
+        cluster.run_for(8 * SECOND);
+        assert_eq!(cluster.count(Path::Seeding), 3);
+
+        cluster.set_repair(unscrubbed());
+        cluster.start(keeper);
+        cluster.run_for(20 * SECOND);
+        cluster.await_health();
+        cluster.read_inbox(whole, COLD).unwrap();
+    });
+}

@@ -10,8 +10,12 @@ use crate::page::{self, Rejected};
 use crate::sabotage::Sabotage;
 use crate::{Damage, Lsn, PAGE_BYTES, PageFault, PageId, VerifiedPage};
 
+const MAX_OUTDATED_IMAGES: usize = 256;
+
 pub(super) struct Damaged {
     fault: PageFault,
+    /// The page was known to be out of date before it was read, so no lie is to blame.
+    was_missing: bool,
     /// The latest changes, as far as memory allows. They bring a slightly old patch up to date.
     recent: Redo,
     /// A patch from further along the log, which waits for this copy's log to confirm it.
@@ -46,6 +50,30 @@ impl Pager {
             .is_some_and(|damaged| damaged.held_back.is_some())
     }
 
+    /// A missing page is read again only after every source has failed it. Another copy may have
+    /// the log that this one lacks, and need only an image to start from.
+    pub(super) fn keep_outdated(&mut self, page: PageId, damage: &Damage, image: Option<&Buffer>) {
+        if let (&Damage::Stale { found }, Some(image)) = (damage, image)
+            && self.damaged.get(&page).is_some_and(|it| it.was_missing)
+            && let Ok(image) = VerifiedPage::check(image.clone(), self.stamp(page, found))
+        {
+            self.outdated.insert(page, image);
+            if self.outdated.len() > MAX_OUTDATED_IMAGES {
+                // Pages are read again in rising order, so the next one has waited longest.
+                let next = self.outdated.range(PageId(page.0 + 1)..).next();
+                let oldest = next
+                    .or(self.outdated.first_key_value())
+                    .map(|(&page, _)| page);
+                self.outdated.remove(&oldest.expect("there are many"));
+            }
+        }
+    }
+
+    /// It says which version it is, so a copy that gets it can only roll it forward.
+    pub fn outdated(&self, page: PageId) -> Option<&VerifiedPage> {
+        self.outdated.get(&page)
+    }
+
     pub(super) fn redo_of(&self, page: PageId) -> Option<&Redo> {
         (self.backlog.get(page)).or_else(|| Some(&self.damaged.get(&page)?.recent))
     }
@@ -69,7 +97,7 @@ impl Pager {
 
     pub(super) fn mark_damaged(&mut self, fault: PageFault) {
         let page = fault.page;
-        self.pending.insert(page.0);
+        let was_missing = !self.pending.insert(page.0);
         if self.owed.remove(&page).is_some() {
             self.defaulted.insert(page.0);
         }
@@ -77,6 +105,7 @@ impl Pager {
             Some(damaged) => Damaged { fault, ..damaged },
             None => Damaged {
                 fault,
+                was_missing,
                 recent: (self.backlog.take(page)).unwrap_or_else(|| Redo::new(OnDisk::Bad, None)),
                 held_back: None,
             },
@@ -89,6 +118,7 @@ impl Pager {
     pub(super) fn heal(&mut self, page: PageId, image: Option<VerifiedPage>, out: &mut Outbox) {
         self.take_damaged(page);
         self.reached.remove(&page);
+        self.outdated.remove(&page);
         self.backlog.take(page);
         self.pending.remove(page.0);
         let mut redo = Redo::new(OnDisk::Bad, image);

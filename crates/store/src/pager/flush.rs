@@ -38,6 +38,15 @@ impl Pager {
         }
     }
 
+    /// Writes the whole backlog. Returns true once none is left.
+    pub fn flush_all(&mut self, out: &mut Outbox) -> bool {
+        if self.backlog.queued() == 0 && self.flushes_in_flight == 0 {
+            self.backlog.make_all_due();
+        }
+        self.flush(true, out);
+        self.backlog.pages().next().is_none()
+    }
+
     pub fn has_due_pages(&self) -> bool {
         self.backlog.queued() > 0
     }

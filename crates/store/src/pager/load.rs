@@ -139,6 +139,7 @@ impl Pager {
             Ok(Err(Rejected { damage, image })) => (Some(image), damage),
             Err(damage) => (None, damage),
         };
+        self.keep_outdated(page, &damage, bytes.as_ref());
         #[cfg(feature = "sabotage")]
         self.keep_unchecked(page, bytes.as_ref());
 

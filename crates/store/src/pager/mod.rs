@@ -57,6 +57,8 @@ pub(crate) struct Pager {
     defaulted: RoaringBitmap,
     damaged: BTreeMap<PageId, Damaged>,
     damaged_bytes: usize,
+    /// Whole but outdated images of some pages that no source has been able to repair.
+    outdated: BTreeMap<PageId, VerifiedPage>,
     /// Pages that were ahead of the log until it caught up with them, and are being read again.
     reached: FxHashSet<PageId>,
     /// The damaged pages, and those that are probably out of date but have not been read yet.
@@ -86,6 +88,7 @@ impl Pager {
             defaulted: RoaringBitmap::new(),
             damaged: BTreeMap::new(),
             damaged_bytes: 0,
+            outdated: BTreeMap::new(),
             reached: FxHashSet::default(),
             pending: image.pending,
             healed: Vec::new(),

@@ -183,6 +183,11 @@ impl Store {
     }
 
     pub(super) fn adopt_seed(&mut self) -> bool {
+        // The seed's sender may lack pages itself, so this backlog may be all that is left of them.
+        let may_write = !self.is_recovering() && !self.checkpoints.is_saving_seed();
+        if may_write && !self.pager.flush_all(&mut self.out) {
+            return false;
+        }
         let Some(mut image) = self.seed.take_if(|_| self.out.is_drained()) else {
             return false;
         };

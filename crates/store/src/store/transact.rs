@@ -108,26 +108,31 @@ impl Store {
         self.view(job, |view| body(view))
     }
 
-    /// A job that reads whole pages, as a source of patches. A damaged page is `None`.
+    /// A job that reads whole pages, as a source of patches. A damaged page is `None`, or an
+    /// older version if this copy never had the current one, and no source has.
     pub fn read_images(
         &mut self,
         job: JobId,
         pages: &[PageId],
     ) -> Result<Vec<Option<VerifiedPage>>, Interrupt> {
-        #[cfg(feature = "sabotage")]
-        let unchecked = self.pager.unchecked.clone();
-        self.view(job, |view| {
+        let mut images: Vec<_> = self.view(job, |view| {
             view.wanted.extend(pages);
             let image = |&page| match view.page(page) {
-                #[cfg(feature = "sabotage")]
-                Err(Interrupt::Damaged(_)) if unchecked.contains_key(&page) => {
-                    Ok(unchecked.get(&page).cloned())
-                }
                 Err(Interrupt::Damaged(_)) => Ok(None),
                 other => other.map(|image| Some(image.clone())),
             };
-            pages.iter().map(image).collect()
-        })
+            pages.iter().map(image).collect::<Result<_, Interrupt>>()
+        })?;
+        for (image, page) in images.iter_mut().zip(pages) {
+            if image.is_none() {
+                *image = self.pager.outdated(*page).cloned();
+                #[cfg(feature = "sabotage")]
+                if let Some(unchecked) = self.pager.unchecked.get(page) {
+                    *image = Some(unchecked.clone());
+                }
+            }
+        }
+        Ok(images)
     }
 
     fn view<T, E: JobError>(
