@@ -239,6 +239,9 @@ impl World {
         assert!(!self.sync_has_failed, "a write after a failed sync");
         match kind {
             FileKind::Pages => {
+                // Also while a seed waits, since the store first writes out what it has applied.
+                let applied = self.subject.applied().position;
+                self.evidence.ever_applied = self.evidence.ever_applied.max(applied);
                 pages_of(request).for_each(|page| _ = self.evidence.torn.remove(&page))
             }
             FileKind::MapA | FileKind::MapB if bytes.start == 0 => {
