@@ -24,13 +24,14 @@ def only_two_save(stage, step, dice):
         stage.start(honest)
 
 
-def save_some_mail(stage, dice):
+def save_some_mail(stage, dice, is_lying=lambda: True):
     """Often so briefly that the coordinator has no note of it, and cannot show up the liar."""
     since = time.monotonic()
-    while not stage.shifts.saves(since) and time.monotonic() - since < PATIENCE_SECONDS:
+    done = lambda: is_lying() and bool(stage.shifts.saves(since))
+    while not done() and time.monotonic() - since < PATIENCE_SECONDS:
         time.sleep(0.05)
     time.sleep(dice.choice([0.1, 0.3, 3]))
-    return bool(stage.shifts.saves(since))
+    return done()
 
 
 @kind(Reach.ANYONE, Liar.ONE_NODE)
@@ -38,12 +39,12 @@ def lying_passive_then_dead_active(stage, step, dice):
     with stage.turn("block layer", stage.nodes_of(step)[0]):
         with only_two_save(stage, step, dice) as (liar, honest):
             with at_rates(stage, liar, {"drop": 1.0}, dice.choice([[], ["log"]])) as injector:
-                saved = save_some_mail(stage, dice)
+                saved = save_some_mail(stage, dice, lambda: injector.took_effect)
                 stage.kill(honest)
             if dice.random() < 0.6:
                 stage.kill(liar)
                 stage.start(liar)
-    return saved and injector.took_effect
+    return saved
 
 
 @kind(Reach.ANYONE, Liar.ONE_NODE)
