@@ -5,6 +5,7 @@ import time
 
 from harness.case import FaultCase
 from harness.disk import File
+from harness.fuse import Disks
 from harness.history import Save
 from harness.load import Load
 from harness.system import wait_until
@@ -192,3 +193,28 @@ class Switchover(FaultCase):
         for database in self.load.users:
             self.cluster.verify(database)
         self.cluster.wait_healthy()
+
+
+class PowerLoss(FaultCase):
+    def prepare(self):
+        cluster = self.new_cluster(cache_mib=8)
+        self.disks = Disks(self, cluster)
+        cluster.start()
+        cluster.wait_healthy()
+        return Load(cluster)
+
+    def test_amid_catching_up_does_not_get_a_sound_disk_accused(self):
+        """Records that are committed elsewhere need not have been synced here."""
+        victim = self.busiest_node()
+        disk = self.disks[victim]
+        self.strike(victim, victim.kill)
+        for _ in range(3):
+            self.run_load(1)
+            victim.start()
+            time.sleep(0.05)
+            self.disks.cut_power(victim, stall_seconds=0.5)
+        self.assertGreater(disk.count("power_loss", "db*/log"), 0)
+        victim.start()
+        self.recover()
+        self.assertEqual(self.cluster.incidents(), [])
+        self.check_history(served_by=victim)
