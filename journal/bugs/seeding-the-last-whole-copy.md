@@ -14,7 +14,10 @@ by its own map, so the one with the older image and the one with the log since n
 source has failed a page that a seed left missing, a copy offers the whole but outdated image on its disk
 (`Pager::keep_outdated`). The receiver checks it and rolls it forward, like a lagging peer's.
 
-**Still open.** A copy that is seeded straight after a restart cannot write first, if the end of its
-log is not known to be committed. And the copy with the log may recycle it, or be seeded again.
+That left a copy that is seeded straight after a restart, whose last changes are only in its log, and
+not known to be committed. The seed itself shows how much of that log was, so it is applied first.
 
-**Test.** `the_last_whole_copy_keeps_its_pages_when_it_is_seeded_by_one_that_lacks_them`.
+A copy that still lacks pages after a seed counts as harmed (`docs/promises.md`). If another disk fails
+then, and the log that bridges them is recycled, those mailboxes are quarantined.
+
+**Tests.** The two `the_last_whole_copy_keeps_its_pages` scenarios.

@@ -24,6 +24,8 @@ pub enum Damage {
     Ahead { found: Lsn },
     #[error("it is left over from before: a write was lost")]
     Leftover,
+    #[error("the log's last write is not all there: the power failed during it, or the disk lied")]
+    Interrupted,
     #[error("it cannot be read: {0}")]
     Unreadable(Cause),
 }

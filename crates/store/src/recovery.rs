@@ -87,7 +87,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         Damage::Foreign | Damage::Unreadable(_)
     );
     if known_commit > scan.end.position || is_odd_end {
-        findings.push(scan.stopped_by.clone());
+        findings.push(scan.blame(config));
     }
     Ok(Recovered {
         root,

@@ -79,6 +79,7 @@ impl Origin {
             Damage::Stale { found } => ("stale", Some(found)),
             Damage::Ahead { found } => ("ahead", Some(found)),
             Damage::Leftover => ("leftover", None),
+            Damage::Interrupted => ("interrupted", None),
             Damage::Unreadable(_) => ("unreadable", None),
         };
         IncidentRecord {

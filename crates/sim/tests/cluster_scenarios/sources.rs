@@ -354,9 +354,18 @@ fn a_page_that_only_a_dead_copy_has_is_repaired_when_that_returns() {
     });
 }
 
-/// In the end no copy has these pages. One has older images, and another has the log since.
 #[test]
 fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_by_one_that_lacks_them() {
+    seed_the_last_whole_copy(Cluster::pause, Cluster::resume);
+}
+
+#[test]
+fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_straight_after_a_restart() {
+    seed_the_last_whole_copy(Cluster::kill, Cluster::start);
+}
+
+/// In the end no copy has these pages. One has older images, and another has the log since.
+fn seed_the_last_whole_copy(stop: fn(&mut Cluster, NodeId), go_on: fn(&mut Cluster, NodeId)) {
     scenario(|cluster, [liar, keeper, whole]| {
         cluster.set_repair(unscrubbed());
         stop_clients(cluster);
@@ -365,7 +374,7 @@ fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_by_one_that_lacks_them(
         lap_the_ring(cluster);
         cluster.deliver_to(liar, COLD, 1_000).unwrap();
         cluster.run_for(PROMPT);
-        cluster.pause(whole);
+        stop(cluster, whole);
 
         cluster.set_repair(only(false, false, true));
         cluster.start(keeper);
@@ -375,7 +384,7 @@ fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_by_one_that_lacks_them(
         cluster.start(liar);
         cluster.run_for(4 * SECOND);
         cluster.kill(keeper);
-        cluster.resume(whole);
+        go_on(cluster, whole);
         cluster.run_for(8 * SECOND);
         assert_eq!(cluster.count(Path::Seeding), 3);
 

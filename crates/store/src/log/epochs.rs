@@ -68,6 +68,14 @@ impl Epochs {
         runs
     }
 
+    /// How far a log that ends at `end` is the same as another.
+    pub fn shared_end(&self, end: Position, other: &Self, other_end: Position) -> Position {
+        let pairs = self.0.iter().zip(&other.0);
+        let shared = pairs.take_while(|(ours, theirs)| ours == theirs).count();
+        let parts_at = |epochs: &Self, end| epochs.0.get(shared).map_or(end, |it| it.position);
+        parts_at(self, end).min(parts_at(other, other_end))
+    }
+
     /// Where `epoch` ends in a log that ends at `end`, if it is part of that log.
     pub fn end_of(&self, epoch: Epoch, end: Position) -> Option<Position> {
         let at = self

@@ -5,6 +5,7 @@
 //! another copy's log.
 
 use super::reader::Cursor;
+use super::writer::MAX_WRITE_BYTES;
 use super::{Record, Run};
 use crate::routine::Io;
 use crate::{Config, Damage, Finding, LogPoint, Position};
@@ -26,6 +27,25 @@ pub(crate) struct Scan {
     pub known_commit: Position,
     /// The record before the checkpoint should be there, and is not.
     pub before_checkpoint: Option<Finding>,
+}
+
+impl Scan {
+    /// What the hole shows about the disk. That its records were committed does not show that they
+    /// were synced here. Records beyond the reach of one write do, as writes go one at a time.
+    pub fn blame(&self, config: &Config) -> Finding {
+        let reach = self.end.position + config.max_record_bytes() + MAX_WRITE_BYTES;
+        let in_last_write = self.islands.last().is_some_and(|last| last.end <= reach);
+        let mut finding = self.stopped_by.clone();
+        if in_last_write
+            && matches!(
+                finding.damage,
+                Damage::Blank | Damage::Leftover | Damage::Corrupt
+            )
+        {
+            finding.damage = Damage::Interrupted;
+        }
+        finding
+    }
 }
 
 pub(crate) async fn scan(io: &Io, config: &Config, from: LogPoint, expects_last: bool) -> Scan {

@@ -13,7 +13,7 @@ use crate::outbox::{Outbox, Then};
 use crate::sabotage::Sabotage;
 use crate::{Config, Position};
 
-const MAX_WRITE_BYTES: u64 = 4 << 20;
+pub(super) const MAX_WRITE_BYTES: u64 = 4 << 20;
 
 pub(super) struct Writer {
     /// Everything before this is durable. It may lie inside a record.

@@ -173,6 +173,13 @@ impl Store {
         if image.point.position < self.committed {
             return Err(LogError::BadCut(image.point.position));
         }
+        // The seed is committed, and so is as much of this log as led to it. Applying that gets it
+        // into the pages, of which the seed's sender may have no copy.
+        let (end, theirs) = (self.end().position, &image.map.epochs);
+        let shared = (self.log.epochs).shared_end(end, theirs, image.point.position);
+        if self.cut(shared).is_ok() {
+            self.commit(shared);
+        }
         self.seed = Some(image);
         self.waiting.wake_all(&mut self.out);
         Ok(())

@@ -1,10 +1,11 @@
 //! The log lies too: holes, old laps and lost tails (I5).
 
 use candor_disk::{Fault, FileKind, Filter, Rule};
-use candor_store::{Damage, Epoch, Event, Finding, Interrupt, LogError, MIN_LOG_BYTES, OpenMode};
+use candor_store::{Config, Damage, Epoch, Event, Finding, Interrupt, LogError};
+use candor_store::{MIN_LOG_BYTES, OpenMode};
 use candor_store::{PAYLOAD_BYTES, PageFault, PageId, Payload, Position, ReadId, Record, Run};
 
-use crate::harness::{Node, fault, file, finding};
+use crate::harness::{Node, config, fault, file, finding, new_disk};
 use crate::tampering::BLOCK;
 
 fn read_log(node: &mut Node, from: Position) -> Result<Vec<Record>, Finding> {
@@ -50,7 +51,7 @@ fn a_hole_is_reported_with_the_records_beyond_it_and_stops_the_copy_from_leading
     };
     for _ in 0..2 {
         node.restart();
-        let hole = finding(FileKind::Log, end.0, Damage::Blank);
+        let hole = finding(FileKind::Log, end.0, Damage::Interrupted);
         assert_eq!(node.findings(), [hole]);
         assert_eq!(node.islands(), [island]);
         let refusal = LogError::LostTail { end, committed };
@@ -59,6 +60,24 @@ fn a_hole_is_reported_with_the_records_beyond_it_and_stops_the_copy_from_leading
         assert!(bytes(&beyond) == bytes(&records[2..]));
         node.save();
     }
+}
+
+#[test]
+fn a_hole_that_no_power_cut_explains_is_blamed_on_the_disk() {
+    let roomy = Config {
+        log_bytes: 64 << 20,
+        ..config(1)
+    };
+    let mut node = Node::leader_on(new_disk(0), roomy);
+    node.fill(1, 1);
+    let hole = node.end().position;
+    node.lose_next_write(FileKind::Log);
+    for value in 0..600 {
+        node.fill(2, 1 + (value % 2) as u8);
+    }
+    node.restart();
+    let blamed = finding(FileKind::Log, hole.0, Damage::Blank);
+    assert_eq!(node.findings(), [blamed]);
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# An honest power cut was blamed on the disk
+
+**What broke.** A node that lost power while catching up logged "the write was lost", and recorded an
+incident against a sound disk. No mail was harmed.
+
+**Found** by the random mix, in 2 of about 20 runs with power loss.
+
+**Cause.** Half of an unsynced write survived. Its records said that the hole was committed, and recovery
+took "committed" for "synced here". On a copy that lags, that does not follow.
+
+**Fix.** Log writes go one at a time, so only records beyond the reach of one write prove a lie. A nearer
+hole is still reported and repaired, but as `interrupted`: a power cut or a lie.
+
+**Tests.** `test_restarts.PowerLoss`, and `a_hole_that_no_power_cut_explains_is_blamed_on_the_disk`.
