@@ -200,6 +200,8 @@ class Checker(unittest.TestCase):
         self.finds("UID changed", save(0, "a"), inbox(2, a=1), inbox(4, a=2))
         self.finds("UID changed", save(0, "a", uids={"a": 1}), inbox(2, a=2))
         self.finds("UID reused", *expunged, save(6, "b"), inbox(8, b=1))
+        slow = save(0, "b", seconds=7)
+        self.finds("UID reused", *expunged, slow, inbox(8, b=1), also="gap in the commit order")
         self.finds("UIDs out of order", save(0, "a"), save(2, "b"), inbox(4, b=1, a=2))
         self.finds("UIDVALIDITY changed", inbox(0), inbox(2, validity=8))
 

@@ -89,15 +89,16 @@ class Clocks(NetworkCase):
         self.assert_walls_are_off({node: years * YEAR for node in self.nodes})
         self.finish()
 
-    def test_mail_flows_on_after_every_timer_has_run_out_at_once(self):
-        # Sessions and calls seem to have waited that long, and may rightly be given up.
-        self.load.excuse(*self.nodes)
+    def test_monotonic_jump_troubles_only_that_nodes_clients(self):
         for seconds in (2, 60, 24 * HOUR):
             for node in self.nodes:
+                # Its own sessions and calls seem to have waited that long, and may be given up.
+                self.load.excuse(node)
                 self.note(f"the monotonic clock of node {node.id} jumps by {seconds} s")
                 node.clock.jump_monotonic(seconds)
                 node.clock.wait_until_monotonic_is_seen()
                 self.assert_served(self.nodes)
+                self.recover()
         self.finish()
 
     def test_isolated_active_serves_nothing_stale_while_the_others_clocks_race(self):
@@ -119,7 +120,7 @@ class Clocks(NetworkCase):
 
     def test_node_with_a_racing_clock_cannot_stop_the_others(self):
         victim = self.leader()
-        self.load.excuse(*self.nodes)
+        self.load.excuse(victim)
         with victim.clock.running_fast(20):
             self.assert_keeps_serving(self.cluster.others(victim))
             victim.clock.wait_until_monotonic_is_seen()

@@ -202,11 +202,16 @@ class Restored(NetworkCase):
         for node in (self.acker, self.third):
             self.do(node.kill)
 
-    def finish(self, served_by):
-        self.recover()
-        self.wait_for_all_ackers()
+    def assert_no_record_is_old(self):
         for id, epoch in self.epochs().items():
             self.assertGreaterEqual(epoch, self.newest[id]["epoch"])
+
+    def finish(self, served_by):
+        self.recover()
+        # An operator takes health as the sign that a restore is over.
+        self.assert_no_record_is_old()
+        self.wait_for_all_ackers()
+        self.assert_no_record_is_old()
         # A failover has to work again.
         victim = self.leader()
         self.load.excuse(victim)

@@ -31,6 +31,7 @@ class Run:
         self.liars = ()
         # The nodes whose disks have lied or failed since they were last mended.
         self.harmed = set()
+        self.ever_lied = set()
         self.accusations = Counter()
         self.effective = Counter()
         self.figures = Counter()
@@ -72,6 +73,7 @@ class Run:
             self.liars = episode.liars or self.liars
             self.harmed |= {step.node for step in episode.steps if "error" in step.kind.name}
             self.harmed |= set(episode.liars)
+            self.ever_lied |= set(episode.liars)
             self.shifts.change_if_due()
             self.perform_episode(episode)
             if not self.plan.untried and self.figures["seconds"] >= self.seconds:
@@ -209,12 +211,16 @@ class Run:
         assert not idle, f"vacuous: {idle} never took effect"
 
     def unlike_pages(self, database):
-        """By the files themselves. A misdirected write may lie beyond the last page."""
+        """By the files themselves. Only a liar may have a stray write beyond the last page."""
         self.cluster.checkpoint()
         copies = self.cluster.databases()[database]["copies"]
         first, *others = (Pages(self.cluster.node(copy["node"]), database) for copy in copies)
         images = first.get(range(max(copy["pages"] for copy in copies)))
-        return [number for other in others for number in other.unlike(images)]
+        unlike = [number for other in others for number in other.unlike(images)]
+        for id in {copy["node"] for copy in copies} - self.ever_lied:
+            pages = Pages(self.cluster.node(id), database).all()
+            unlike += [n for n, image in pages.items() if n not in images and any(image)]
+        return unlike
 
     def break_off(self):
         """Saves what the nodes say, and stops them so that their disks stay as they are."""
