@@ -12,6 +12,9 @@ use crate::{Damage, LogPoint, MAX_JOB_PAGES, MAX_PAGES, PageId, Position};
 /// About 128 KiB on disk, and twice that in memory.
 const SPANS_PER_PART: usize = 1 << 14;
 
+/// Beyond reach, and yet leaves room for the log to go on.
+const MAX_POSITION: Position = Position(u64::MAX / 2);
+
 /// The flush map as it was at one committed point.
 #[derive(Clone)]
 pub struct MapImage {
@@ -154,7 +157,8 @@ impl MapBuilder {
             .new_epochs
             .iter()
             .all(|&start| self.map.epochs.push(start));
-        let in_range = close.pending.max().is_none_or(|page| page < MAX_PAGES);
+        let in_range = close.pending.max().is_none_or(|page| page < MAX_PAGES)
+            && close.point.position.max(close.point.last.position) <= MAX_POSITION;
         let last = close.point.last;
         let agrees = self.map.digest() == close.point.digest
             && self.map.epochs.lsn(last.position) == last
@@ -210,6 +214,14 @@ mod tests {
             None,
         );
         builder.add(MapPart { spans, close }).map(|()| builder.map)
+    }
+
+    #[test]
+    fn a_map_at_the_very_end_of_all_positions_is_refused() {
+        let mut image = MapImage::genesis();
+        image.point.position = Position(u64::MAX);
+        let part = image.into_parts().next().unwrap();
+        assert_eq!(MapBuilder::default().add(part), Err(Damage::Corrupt));
     }
 
     #[test]
