@@ -9,6 +9,6 @@ incident against a sound disk. No mail was harmed.
 took "committed" for "synced here". On a copy that lags, that does not follow.
 
 **Fix.** Log writes go one at a time, so only records beyond the reach of one write prove a lie. A nearer
-hole is still reported and repaired, but as `interrupted`: a power cut or a lie.
+hole is logged as a power cut or a lie, and repaired, but not recorded against the disk.
 
 **Tests.** `test_restarts.PowerLoss`, and `a_hole_that_no_power_cut_explains_is_blamed_on_the_disk`.

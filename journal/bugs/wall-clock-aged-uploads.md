@@ -8,6 +8,7 @@
 failover to a node whose clock is ahead, made live uploads look forgotten.
 
 **Fix.** An upload is stamped with the epoch, and the active's monotonic time in it
-(`mail/src/model/time.rs`). The wall clock now only seeds UIDVALIDITY and dates mail.
+(`mail/src/model/time.rs`). The wall clock now only seeds UIDVALIDITY and dates mail. A stricter
+`test_clocks` then showed that a monotonic jump did the same, so the time is added up in short steps.
 
 **Tests.** That one, and `no_wall_clock_ages_an_upload`.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use candor_disk::DatabaseId;
 use candor_mail::{Clock, Database, Output, Ticket};
 use candor_replica::{Action, ChoreId, Input, NodeId, Notice};
+use candor_store::Damage;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -146,7 +147,10 @@ impl HostedCopy {
                     }
                     Output::Action(Action::Notice(notice)) => {
                         open.log(self.id, &notice, now);
-                        if let Notice::Finding(finding) = notice {
+                        // The record is of what the disk is known to have done.
+                        if let Notice::Finding(finding) = notice
+                            && finding.damage != Damage::Interrupted
+                        {
                             host.0.recorder.finding(finding);
                         }
                         continue;

@@ -53,6 +53,8 @@ pub enum Message {
         epoch: Epoch,
         session: Session,
         standing: Standing,
+        /// The version of the record that the coordinator last showed the sender.
+        record: u64,
     },
     /// The two logs agree up to `at`. Cut there; appends follow.
     Resume {

@@ -191,6 +191,7 @@ impl Passive {
             epoch: self.epoch,
             session,
             standing: cx.standing(),
+            record: (cx.coordinator.known.as_ref()).map_or(0, |known| known.version),
         };
         cx.send(self.leader, follow);
     }

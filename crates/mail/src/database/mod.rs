@@ -26,6 +26,9 @@ const MAX_REPLY_BYTES: usize = 32 << 20;
 /// client has waited as long: this node may have been frozen.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// Patrols come more often than this. A longer gap is a freeze or a jump, which must age nothing.
+const LONGEST_STEP: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy)]
 pub struct Clock {
     /// Never goes back.
@@ -73,7 +76,8 @@ pub struct Database {
     replica: Replica,
     /// The epoch in which `jobs` were taken.
     epoch: Option<Epoch>,
-    epoch_began: Duration,
+    /// How long it has served in that epoch, and when that was last added to.
+    served: (Duration, Duration),
     jobs: BTreeMap<JobId, Job>,
     change_bytes: usize,
     reply_bytes: usize,
@@ -93,7 +97,7 @@ impl Database {
         Self {
             replica,
             epoch: None,
-            epoch_began: Duration::ZERO,
+            served: Default::default(),
             jobs: BTreeMap::new(),
             change_bytes: 0,
             reply_bytes: 0,
@@ -191,10 +195,13 @@ impl Database {
     /// under the same id, and finds out.
     fn follow_role(&mut self, now: Clock) {
         let serving = self.replica.serving();
+        let (served, then) = self.served;
+        let step = now.monotonic.saturating_sub(then).min(LONGEST_STEP);
+        self.served = (served + step, now.monotonic);
         if serving == self.epoch {
             return;
         }
-        (self.epoch, self.epoch_began) = (serving, now.monotonic);
+        (self.epoch, self.served.0) = (serving, Duration::ZERO);
         while let Some((&id, _)) = self.jobs.first_key_value() {
             self.finish(id, Err(self.not_active()));
         }
@@ -262,7 +269,7 @@ impl Database {
         Time {
             unix_seconds: now.unix_seconds,
             epoch: self.epoch.unwrap_or(Epoch(0)),
-            served_seconds: now.monotonic.saturating_sub(self.epoch_began).as_secs(),
+            served_seconds: self.served.0.as_secs(),
         }
     }
 

@@ -10,13 +10,19 @@ use candor_store::Position;
 
 use super::{Active, Feed};
 use crate::context::Context;
-use crate::{Assignment, NodeId, Notice};
+use crate::{Assignment, NodeId, Notice, Proof};
 
 #[derive(Default)]
 pub(super) struct Ackers {
     /// Each acker counts once it has synced the record that marks its joining. So whichever two
     /// copies hold a commit also hold the version of the assignment that allowed it.
     marks: BTreeMap<NodeId, Position>,
+    /// A copy that has restarted may have forgotten promising to obey another. The coordinator would
+    /// remind it, unless it was restored. So if it has not seen this active's record there, it
+    /// counts again only after a swap from this version has shown that the record stands.
+    restarted: BTreeMap<NodeId, u64>,
+    /// The older record that the coordinator has shown, and the proof asked for since.
+    rollback: Option<(Assignment, Proof)>,
 }
 
 impl Active {
@@ -24,12 +30,18 @@ impl Active {
     pub(super) fn counted(&self, cx: &Context) -> impl Iterator<Item = crate::message::Ack> {
         let proposal = cx.coordinator.proposal();
         self.ackers.marks.iter().filter_map(move |(node, &mark)| {
-            let stays = proposal.is_none_or(|proposal| proposal.ackers.contains(node));
+            let stays = proposal.is_none_or(|proposal| proposal.ackers.contains(node))
+                && !self.ackers.restarted.contains_key(node);
             self.feeds
                 .get(node)?
                 .ack
                 .filter(|ack| stays && ack.durable >= mark)
         })
+    }
+
+    pub(super) fn note_restart(&mut self, cx: &Context, node: NodeId) {
+        let latest = cx.coordinator.proposal().unwrap_or(&self.assignment);
+        self.ackers.restarted.insert(node, latest.version);
     }
 
     pub fn swapped(&mut self, cx: &mut Context, assignment: Assignment) {
@@ -45,6 +57,8 @@ impl Active {
         self.ackers
             .marks
             .retain(|node, _| assignment.ackers.contains(node));
+        (self.ackers.restarted).retain(|_, version| *version >= assignment.version);
+        self.ackers.rollback = None;
         self.assignment = assignment;
     }
 
@@ -66,10 +80,13 @@ impl Active {
             return;
         }
         if cx.coordinator.known.as_ref() != Some(&self.assignment) {
-            // The coordinator went backwards under a working active, which knows better.
-            return cx.coordinator.propose(self.assignment.successor());
+            return self.put_record_back(cx);
         }
-        let Some(ackers) = self.wanted_ackers(cx) else {
+        let listed = &self.assignment.ackers;
+        let must_confirm =
+            self.is_published() && (listed.iter()).any(|it| self.ackers.restarted.contains_key(it));
+        let unchanged = must_confirm.then(|| listed.clone());
+        let Some(ackers) = self.wanted_ackers(cx).or(unchanged) else {
             return;
         };
         // A passive is lost as an acker until its removal is settled, so don't start that while
@@ -85,6 +102,23 @@ impl Active {
             doubted: false,
             ..self.assignment.successor()
         });
+    }
+
+    /// The coordinator has gone backwards, and may have forgotten this copy's successor. An acker
+    /// that counts can rule that out. So can all the copies together.
+    fn put_record_back(&mut self, cx: &mut Context) {
+        let Some(known) = cx.coordinator.known.clone() else {
+            return;
+        };
+        let proof = match &self.ackers.rollback {
+            Some((seen, proof)) if *seen == known => *proof,
+            _ => self.request_proof(),
+        };
+        self.ackers.rollback = Some((known, proof));
+        let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);
+        if self.is_proven(proof) || self.feeds.values().all(has_echoed) {
+            cx.coordinator.propose(self.assignment.successor());
+        }
     }
 
     pub(super) fn wanted_ackers(&self, cx: &Context) -> Option<Vec<NodeId>> {

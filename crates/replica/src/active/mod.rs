@@ -110,6 +110,7 @@ impl Active {
                 epoch,
                 session,
                 standing,
+                record,
             } if epoch == self.assignment.epoch => {
                 // A better log than the adopted one mostly ends in a tail that was never committed.
                 // But if the coordinator was restored, a fenced copy may have restarted, forgotten
@@ -121,9 +122,13 @@ impl Active {
                         &cx.store.runs_from(Position::START),
                         published,
                     );
+                let has_restarted = !standing.trusted && feed.session() != Some(session);
                 match may_cut {
                     true => feed.follow(cx, session, &standing),
                     false => feed.restart(),
+                }
+                if has_restarted && record < self.assignment.version {
+                    self.note_restart(cx, from);
                 }
             }
             Message::Ack(ack) if ack.probe <= self.probe => feed.acknowledged(cx, ack),
@@ -167,6 +172,9 @@ impl Active {
         self.lag.observe(cx.store.end().position, cx.now);
         self.ship(cx);
         self.revise(cx);
+        if self.wants_probe {
+            self.ship(cx);
+        }
         // With a sound passive at hand, staying alone means that the coordinator is out of reach
         // from here. It may not be from there.
         let is_alone = self.waiting(cx).is_some() && cx.coordinator.proposal().is_some();

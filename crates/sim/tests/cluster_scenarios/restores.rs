@@ -1,4 +1,4 @@
-//! Ways through a restored coordinator that the model found.
+//! Ways through a restored coordinator that the searches found.
 
 use crate::{PROMPT, SECOND, assert_delivers_within, scenario};
 
@@ -62,5 +62,26 @@ fn an_opener_that_the_coordinator_forgot_does_not_cut_mail_saved_since() {
         cluster.run_for(2 * SECOND);
         cluster.reconnect_coordinator();
         assert_delivers_within(cluster, active, 8 * SECOND);
+    });
+}
+
+#[test]
+fn a_replaced_active_does_not_put_its_record_back_on_the_word_of_an_empty_copy() {
+    scenario(|cluster, [old, first, second]| {
+        cluster.back_up_coordinator();
+        cluster.kill(first);
+        cluster.run_for(SECOND);
+        cluster.start(first);
+        cluster.await_health();
+        cluster.pause(old);
+        assert_delivers_within(cluster, first, 4 * SECOND);
+        cluster.kill(first);
+        cluster.wipe_disk(second);
+        cluster.restore_coordinator();
+        cluster.resume(old);
+        cluster.start(second);
+        assert_eq!(cluster.deliver(old), None);
+        cluster.start(first);
+        assert_delivers_within(cluster, old, 8 * SECOND);
     });
 }
