@@ -8,7 +8,7 @@ use candor_tree::Progress;
 use super::{Clock, Database, Output};
 use crate::model::{self, Stop};
 use crate::quarantine::{Outcome, Quarantine};
-use crate::{QuarantineReport, Refusal};
+use crate::{Owner, QuarantineReport, Refusal};
 
 const TIDY_EVERY: Duration = Duration::from_millis(500);
 
@@ -46,6 +46,11 @@ impl Database {
     /// Empty unless this copy is the serving active.
     pub fn quarantine(&self) -> QuarantineReport {
         self.quarantine.report(self.replica.store())
+    }
+
+    /// Also of the lost pages that a report has no room for.
+    pub fn owner_of_lost(&self, page: PageId) -> Option<&Owner> {
+        self.quarantine.owner(page)
     }
 
     pub(super) fn restart_upkeep(&mut self) {

@@ -181,6 +181,10 @@ impl Quarantine {
         }
     }
 
+    pub fn owner(&self, page: PageId) -> Option<&Owner> {
+        self.register.owner(page)
+    }
+
     pub fn report(&self, store: &Store) -> QuarantineReport {
         self.register.report(store)
     }

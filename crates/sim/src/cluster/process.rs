@@ -92,6 +92,13 @@ impl Process {
         }
     }
 
+    pub fn owner_of_lost(&self, page: candor_store::PageId) -> Option<candor_mail::Owner> {
+        match &self.copy {
+            Copy::Open(database) => database.owner_of_lost(page).cloned(),
+            _ => None,
+        }
+    }
+
     pub fn quarantine(&self) -> Option<QuarantineReport> {
         match &self.copy {
             Copy::Open(database) => Some(database.quarantine()),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_mail::{Owner, QuarantineReport};
+use candor_mail::{MAX_REPORTED, Owner, QuarantineReport};
 
 use super::Path;
 use super::account::{ACCOUNTS, address};
@@ -35,15 +35,20 @@ impl Cluster {
         let report = self.quarantine();
         self.story(format_args!("{report:?}"));
         let active = self.active().expect("a copy serves");
-        for page in self.replica(active).unrepairable().0 {
-            let has_owner = report
-                .pages
-                .iter()
-                .any(|it| it.page == *page && it.owner.is_some());
-            assert!(has_owner, "hang: page {page} has no owner in {report:?}");
+        let process = self.nodes[active].process.as_ref().expect("it serves");
+        let mut owners: Vec<_> = report.pages.iter().map(|it| it.owner.clone()).collect();
+        for &page in self.replica(active).unrepairable().0 {
+            let owner = process.owner_of_lost(page);
+            assert!(owner.is_some(), "hang: page {page} has no owner");
+            let is_listed = (report.pages.iter()).any(|it| it.page == page && it.owner == owner);
+            let is_full = report.pages.len() == MAX_REPORTED;
+            assert!(is_listed || is_full, "page {page} is not in {report:?}");
+            owners.push(owner);
         }
-        let mut owners = report.pages.iter().map(|page| &page.owner);
-        if !owners.all(|owner| matches!(owner, Some(Owner::Mailbox { .. }))) {
+        if !owners
+            .iter()
+            .all(|owner| matches!(owner, Some(Owner::Mailbox { .. })))
+        {
             return self.read_everything(|_| true);
         }
         let refused = self.quarantined_accounts();

@@ -138,6 +138,7 @@ pub struct MapBuilder {
     closed: Option<(LogPoint, RoaringBitmap)>,
     /// A delta is applied only once it is whole, so that damage leaves the checkpoint before it.
     staged: Vec<Vec<Span>>,
+    newest_version: Position,
 }
 
 impl MapBuilder {
@@ -161,6 +162,8 @@ impl MapBuilder {
             && close.point.position.max(close.point.last.position) <= MAX_POSITION;
         let last = close.point.last;
         let agrees = self.map.digest() == close.point.digest
+            && self.newest_version <= last.position
+            && last.position < close.point.position
             && self.map.epochs.lsn(last.position) == last
             && self.map.epochs.since(close.point.position).is_empty();
         if !(in_order && in_range && agrees) {
@@ -181,6 +184,7 @@ impl MapBuilder {
             end = first
                 .checked_add(span.pages)
                 .filter(|&end| end <= MAX_PAGES)?;
+            self.newest_version = self.newest_version.max(span.version);
             for page in first..end {
                 self.map.set(PageId(page), span.version);
             }
@@ -220,6 +224,15 @@ mod tests {
     fn a_map_at_the_very_end_of_all_positions_is_refused() {
         let mut image = MapImage::genesis();
         image.point.position = Position(u64::MAX);
+        let part = image.into_parts().next().unwrap();
+        assert_eq!(MapBuilder::default().add(part), Err(Damage::Corrupt));
+    }
+
+    #[test]
+    fn a_map_with_a_version_from_beyond_its_own_point_is_refused() {
+        let mut image = MapImage::genesis();
+        image.map.set(PageId(1), Position::START + 64);
+        image.point.digest = image.map.digest();
         let part = image.into_parts().next().unwrap();
         assert_eq!(MapBuilder::default().add(part), Err(Damage::Corrupt));
     }
