@@ -36,7 +36,7 @@ when restarted disks are trusted.
   counts as "I lack it"; only an answer does.
 - **A restored coordinator.** A new acker counts only once it has synced a record that carries the
   assignment's version. A copy that has seen a higher version than the coordinator's marks the record
-  as doubted, and then all copies must answer. A working active just puts its record back.
+  as doubted, and then all copies must answer. An active that can prove that it still is one puts its record back.
 - **Reads** wait for an acker to echo a probe that was sent after the read arrived. No clock is
   trusted. It costs a round trip for each batch of reads; leases have not been tried yet.
 - **A switchover is a failover** that the active asks for. It serves until it is fenced, so a

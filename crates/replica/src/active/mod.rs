@@ -265,9 +265,14 @@ impl Active {
 
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
         let is_alone = self.is_published() && self.counted(cx).next().is_none();
+        let is_in_doubt = cx.coordinator.known.as_ref() != Some(&self.assignment);
+        let is_awaited = |node: &NodeId| !is_in_doubt || self.feeds[node].ack.is_none();
         is_alone.then(|| Waiting {
-            reason: WaitReason::NoSecondCopy,
-            nodes: self.feeds.keys().copied().collect(),
+            reason: match is_in_doubt {
+                true => WaitReason::CoordinatorRestored,
+                false => WaitReason::NoSecondCopy,
+            },
+            nodes: self.feeds.keys().copied().filter(is_awaited).collect(),
         })
     }
 

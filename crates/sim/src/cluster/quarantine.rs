@@ -37,11 +37,13 @@ impl Cluster {
         let active = self.active().expect("a copy serves");
         let process = self.nodes[active].process.as_ref().expect("it serves");
         let mut owners: Vec<_> = report.pages.iter().map(|it| it.owner.clone()).collect();
+        assert!(report.page_count >= self.replica(active).unrepairable().0.len() as u64);
         for &page in self.replica(active).unrepairable().0 {
             let owner = process.owner_of_lost(page);
             assert!(owner.is_some(), "hang: page {page} has no owner");
             let is_listed = (report.pages.iter()).any(|it| it.page == page && it.owner == owner);
-            let is_full = report.pages.len() == MAX_REPORTED;
+            let is_full =
+                report.pages.len() == MAX_REPORTED && report.page_count > MAX_REPORTED as u64;
             assert!(is_listed || is_full, "page {page} is not in {report:?}");
             owners.push(owner);
         }

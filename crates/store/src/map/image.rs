@@ -161,12 +161,13 @@ impl MapBuilder {
         let in_range = close.pending.max().is_none_or(|page| page < MAX_PAGES)
             && close.point.position.max(close.point.last.position) <= MAX_POSITION;
         let last = close.point.last;
-        let agrees = self.map.digest() == close.point.digest
+        let agrees = in_range
+            && self.map.digest() == close.point.digest
             && self.newest_version <= last.position
             && last.position < close.point.position
             && self.map.epochs.lsn(last.position) == last
-            && self.map.epochs.since(close.point.position).is_empty();
-        if !(in_order && in_range && agrees) {
+            && self.map.epochs.since(last.position + 1).is_empty();
+        if !(in_order && agrees) {
             return Err(Damage::Corrupt);
         }
         self.closed = Some((close.point, close.pending));
@@ -233,6 +234,16 @@ mod tests {
         let mut image = MapImage::genesis();
         image.map.set(PageId(1), Position::START + 64);
         image.point.digest = image.map.digest();
+        let part = image.into_parts().next().unwrap();
+        assert_eq!(MapBuilder::default().add(part), Err(Damage::Corrupt));
+    }
+
+    #[test]
+    fn a_map_with_an_epoch_that_began_after_its_last_record_is_refused() {
+        let mut image = MapImage::genesis();
+        let (epoch, position) = (crate::Epoch(2), Position::START);
+        image.map.epochs.push(EpochStart { epoch, position });
+        image.point.position = position + 4096;
         let part = image.into_parts().next().unwrap();
         assert_eq!(MapBuilder::default().add(part), Err(Damage::Corrupt));
     }
