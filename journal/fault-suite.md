@@ -9,8 +9,8 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 | search | what only it sees | bugs found | that could lose mail, or show it wrongly |
 |---|---|---|---|
 | named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 3 | 0 |
-| all those faults mixed at random (`tests/soak`) | what an operator would be told | 3 | 0 |
-| the cluster simulation | rare timings, with the real state machines | 2 | 2 |
+| all those faults mixed at random (`tests/soak`) | what an operator would be told | 5 | 0 |
+| the cluster simulation | rare timings, with the real state machines | 3 | 3 |
 | the model | every order of events, in a small world | 2 | 1 |
 | fuzzers, with checksums made right again | what lies behind a checksum | 6 | 0 |
 | reading the code as an adversary | what no test was aimed at | 6 | 2 |
@@ -19,9 +19,9 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 
 - Real processes found no lost mail at all, only stalls and false accusations. The searches from inside found
   all the losses. Neither kind could replace the other.
-- Two of the three losses needed a restored coordinator. It is the weakest part of the design, because a copy
+- Two of the three losses of mail needed a restored coordinator. It is the weakest part of the design, because a copy
   that restarts has only the coordinator to remind it of its promises.
-- The forked log came once in about 30,000 seeds. The 1,000 that CI runs guard against regressions, no more.
+- The forked log and the doubled message each came once in 30,000 seeds or more. The 1,000 that CI runs guard against regressions, no more.
 - Defences hide each other. With the sync or the distrust of restarted disks switched off, the commit positions
   noted in etcd still stopped the loss, so those sabotage tests take etcd down first.
 
@@ -29,5 +29,5 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 acknowledgements, and it cannot lose only large packets, which found a bug. Fuzzing raw bytes stops at the
 checksum. Making a seed several times cheaper failed: it gained 1.5 times, and the rest is copying pages.
 
-**Wrong guess.** We expected the FUSE disk to find what the built-in faulty layer could not, since it shares no
-code with the product. Its only find was a sound disk blamed for a power cut.
+**Wrong guess.** A limit that we had written down as too unlikely to fix, the four runs of receipts, was met
+within 100,000 seeds.

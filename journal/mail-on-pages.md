@@ -25,7 +25,7 @@ batches is what IMAP allows for STORE, but not for COPY.
 **Receipts.** A change leaves its answer under (origin, run, number), in the same transaction. A long change
 leaves a placeholder first, so that no other copy of the call can be recorded as refused. Each call says
 what its origin has settled; those receipts go, and such a call is refused from then on. An origin's four
-latest runs are kept, so a call that outlives four restarts of its sender could be applied twice. Receipts
+latest runs keep their receipts. An older one keeps only a floor, for good. Receipts
 in each mailbox would save a page in each change, but a dormant mailbox would never prune them.
 
 **Measured** by `cargo test -p candor-mail costs -- --nocapture`: medians of 21. One message in ten is gone

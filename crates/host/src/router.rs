@@ -185,3 +185,15 @@ impl Host {
         surroundings.next_way(last, hint)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use candor_cluster::Lane;
+
+    use super::PATIENCE;
+
+    #[test]
+    fn a_stalled_call_is_noticed_while_its_client_still_waits() {
+        assert!(2 * Lane::Calls.silence_limit() < PATIENCE);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use candor_disk::{Buffer, DiskError, Operation, Outcome, Request};
+use candor_disk::{Buffer, DiskError, FileId, Operation, Outcome, Request};
 use rustc_hash::FxHashMap;
 
 use crate::StoreError;
@@ -67,8 +67,9 @@ pub(crate) struct Outbox {
     next_id: u64,
     /// Writes that the disk refused. To their owners they are still in flight.
     refused: Vec<InFlight>,
-    /// The last refusal, until its file takes a write again.
-    refusal: Option<DiskError>,
+    /// The last refusal, until the file that was written takes a write again. The error itself may
+    /// name another: a controller reports a failure whenever it meets one.
+    refusal: Option<(FileId, DiskError)>,
 }
 
 impl Outbox {
@@ -95,13 +96,13 @@ impl Outbox {
     pub fn complete(&mut self, id: IoId, result: &Result<Outcome, DiskError>) -> Option<Then> {
         let request = self.in_flight.remove(&id)?;
         match (&request.write, result) {
-            (Some(_), Err(error)) if error.operation != Operation::Sync => {
-                self.refusal = Some(error.clone());
+            (Some(write), Err(error)) if error.operation != Operation::Sync => {
+                self.refusal = Some((write.file(), error.clone()));
                 self.refused.push(request);
                 return None;
             }
             (Some(write), Ok(_)) if self.refused.is_empty() => {
-                self.refusal.take_if(|error| error.file == write.file());
+                self.refusal.take_if(|(file, _)| *file == write.file());
             }
             _ => {}
         }
@@ -115,7 +116,7 @@ impl Outbox {
     }
 
     pub fn refusal(&self) -> Option<&DiskError> {
-        self.refusal.as_ref()
+        self.refusal.as_ref().map(|(_, error)| error)
     }
 
     /// No request is with the driver. Refused writes may be waiting.
@@ -125,5 +126,38 @@ impl Outbox {
 
     pub fn is_drained(&self) -> bool {
         self.is_idle() && self.refused.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_disk::{Cause, DatabaseId, FileKind, MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn a_refusal_ends_with_its_retry_even_if_it_named_another_file() {
+        let file = |database| FileId {
+            database: DatabaseId(database),
+            kind: FileKind::Log,
+        };
+        let write = Request::Write {
+            file: file(0),
+            offset: 0,
+            data: vec![Buffer::zeroed(1).into()],
+            sync: false,
+        };
+        let mut out = Outbox::default();
+        out.submit(write.clone(), Then::LogWritten);
+        let error = DiskError {
+            file: file(1),
+            operation: Operation::Write,
+            cause: Cause::Device,
+        };
+        out.complete(IoId(1), &Err(error));
+        assert!(out.refusal().is_some());
+        out.retry_refused();
+        out.complete(IoId(2), &write.run(&MemoryDisk::new()));
+        assert_eq!(out.refusal(), None);
     }
 }

@@ -25,14 +25,17 @@ impl Lane {
     fn heartbeat_interval(self) -> Duration {
         match self {
             Lane::Log => Duration::from_millis(200),
-            Lane::Calls | Lane::Bulk => Duration::from_secs(3),
+            Lane::Calls => Duration::from_secs(1),
+            Lane::Bulk => Duration::from_secs(3),
         }
     }
 
-    fn silence_limit(self) -> Duration {
+    pub const fn silence_limit(self) -> Duration {
         match self {
             Lane::Log => Duration::from_secs(1),
-            Lane::Calls | Lane::Bulk => Duration::from_secs(10),
+            // Well within a client's patience, so that its call has time to go another way.
+            Lane::Calls => Duration::from_secs(4),
+            Lane::Bulk => Duration::from_secs(10),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! 0, origin u32                     its runs, the most recently used first
 //! 1, origin u32, run u64, number    Receipt
 //! 2                                 the Era, unless it is the first
+//! 3, origin u32, run u64            the floor of a run whose receipts are gone
 //! ```
 
 use candor_store::{ReadPages, WritePages};
@@ -18,7 +19,9 @@ pub(super) const TREE: Tree = Tree::fixed(1);
 const RUNS: u8 = 0;
 const RECEIPT: u8 = 1;
 const ERA: &[u8] = &[2];
-/// An origin has one live run. The others are kept for calls that outlive their process.
+const RETIRED: u8 = 3;
+/// An origin has one live run. The others keep their receipts for a while, and then only a floor,
+/// which stays for good: nothing bounds how long a call may outlive its process.
 pub(super) const KEPT_RUNS: usize = 4;
 /// Each call adds one receipt, so this many removed soon catches up.
 const MAX_PRUNED: usize = 32;
@@ -43,10 +46,10 @@ pub(super) fn find(pages: &mut dyn ReadPages, id: CallId) -> Result<Option<Recei
     if id.era != era {
         return Err(Refusal::NewEra(era).into());
     }
-    match runs(pages, id)?.iter().find(|run| run.run == id.run) {
-        None => Ok(None),
-        Some(run) if id.number < run.settled_below => Err(Refusal::Unavailable.into()),
-        Some(_) => records::get(pages, TREE, &receipt_key(id)),
+    let known = runs(pages, id)?.into_iter().find(|run| run.run == id.run);
+    match id.number < floor(pages, id, known)? {
+        true => Err(Refusal::Unavailable.into()),
+        false => records::get(pages, TREE, &receipt_key(id)),
     }
 }
 
@@ -54,7 +57,7 @@ pub(super) fn find(pages: &mut dyn ReadPages, id: CallId) -> Result<Option<Recei
 pub(super) fn leave(pages: &mut dyn WritePages, id: CallId, receipt: &Receipt) -> Result<()> {
     let mut runs = runs(pages, id)?;
     let known = runs.iter().position(|run| run.run == id.run);
-    let floor = known.map_or(0, |index| runs.remove(index).settled_below);
+    let floor = floor(pages, id, known.map(|index| runs.remove(index)))?;
     let settled_below = floor.max(id.settled_below.min(id.number));
     let run = id.run;
     runs.insert(0, Run { run, settled_below });
@@ -63,7 +66,8 @@ pub(super) fn leave(pages: &mut dyn WritePages, id: CallId, receipt: &Receipt) -
     end.extend(settled_below.to_be_bytes());
     prune(pages, KeyRange::new(&start[..]..&end[..]), MAX_PRUNED)?;
     let mut budget = MAX_PRUNED;
-    while let Some(oldest) = runs.get(KEPT_RUNS..).and_then(<[Run]>::last) {
+    while let Some(oldest) = runs.get_mut(KEPT_RUNS..).and_then(<[Run]>::last_mut) {
+        retire(pages, id, oldest)?;
         budget -= prune(pages, KeyRange::prefix(&run_prefix(id, oldest.run)), budget)?;
         if budget == 0 {
             break;
@@ -88,6 +92,26 @@ pub(super) fn begin_era(pages: &mut dyn WritePages, era: Era) -> Result<()> {
     records::put(pages, TREE, ERA, &era)
 }
 
+/// Calls below this number are refused.
+fn floor(pages: &mut dyn ReadPages, id: CallId, known: Option<Run>) -> Result<u64> {
+    match known {
+        Some(run) => Ok(run.settled_below),
+        None => Ok(records::get(pages, TREE, &retired_key(id, id.run))?.unwrap_or(0)),
+    }
+}
+
+/// Raises the run's floor above all its receipts, so that they can go.
+fn retire(pages: &mut dyn WritePages, id: CallId, run: &mut Run) -> Result<()> {
+    let mut receipts = TREE.backward(KeyRange::prefix(&run_prefix(id, run.run)));
+    if let Some((key, _)) = receipts.next(pages)?
+        && let Some(&number) = key.last_chunk()
+    {
+        let above = u64::from_be_bytes(number).saturating_add(1);
+        run.settled_below = run.settled_below.max(above);
+    }
+    records::put(pages, TREE, &retired_key(id, run.run), &run.settled_below)
+}
+
 fn prune(pages: &mut dyn WritePages, range: KeyRange, limit: usize) -> Result<usize> {
     let keys = records::keys(pages, TREE, range, limit)?;
     for key in &keys {
@@ -106,6 +130,10 @@ fn origin_key(tag: u8, id: CallId) -> Vec<u8> {
 
 fn run_prefix(id: CallId, run: u64) -> Vec<u8> {
     [&origin_key(RECEIPT, id)[..], &run.to_be_bytes()].concat()
+}
+
+fn retired_key(id: CallId, run: u64) -> Vec<u8> {
+    [&origin_key(RETIRED, id)[..], &run.to_be_bytes()].concat()
 }
 
 fn receipt_key(id: CallId) -> Vec<u8> {

@@ -87,7 +87,21 @@ fn receipts_of_settled_calls_and_of_old_runs_go() {
     }
     assert_eq!(deliver(&mut lone, 2, 501, 501), live);
     (600..610).for_each(|number| _ = deliver(&mut lone, 2, number, number).unwrap());
-    assert_eq!(receipt_records(&mut lone), 1 + KEPT_RUNS);
+    // Each of the 60 runs, with the one that made the accounts, leaves one record: a receipt, or else a floor.
+    assert_eq!(receipt_records(&mut lone), 1 + 60);
+}
+
+#[test]
+fn a_call_that_outlives_many_restarts_of_its_sender_is_not_applied_twice() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    deliver(&mut lone, 1, 7, 0).unwrap();
+    for run in 2..3 * KEPT_RUNS as u64 {
+        deliver(&mut lone, run, 1, 0).unwrap();
+    }
+    assert_eq!(deliver(&mut lone, 1, 7, 0), Err(Refusal::Unavailable));
+    // It may be the live run after all, pushed out by late calls of dead ones.
+    deliver(&mut lone, 1, 8, 0).unwrap();
+    assert_eq!(deliver(&mut lone, 1, 7, 0), Err(Refusal::Unavailable));
 }
 
 #[test]

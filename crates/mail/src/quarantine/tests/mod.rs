@@ -325,8 +325,9 @@ fn tidying_leaves_a_quarantined_mailbox_its_uploads() {
     let page = trio.body_page(b'a');
     let images = trio.lose(&[page]);
     assert_eq!(trio.read(ANN, inbox, 1), TRY_AGAIN);
-    trio.now += 2 * 3600 * SECOND;
     trio.restart();
+    trio.run_for(3601 * SECOND);
+    trio.change(BOB, letter(b'd')).unwrap();
     trio.run_for(2 * SECOND);
     assert_eq!(trio.change(BOB, append_uploaded(1)), TRY_AGAIN);
 
