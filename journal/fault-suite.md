@@ -8,7 +8,7 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 
 | search | what only it sees | bugs found | that could lose mail, or show it wrongly |
 |---|---|---|---|
-| named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 3 | 0 |
+| named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 4 | 0 |
 | all those faults mixed at random (`tests/soak`) | what an operator would be told | 5 | 0 |
 | the cluster simulation | rare timings, with the real state machines | 3 | 3 |
 | the model | every order of events, in a small world | 2 | 1 |

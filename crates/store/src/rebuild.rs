@@ -11,37 +11,10 @@ use candor_disk::{Buffer, FileKind};
 
 use crate::change::Change;
 use crate::envelope::Checksum;
-use crate::log::{self, Epochs};
+use crate::log::History;
 use crate::page::{self, Stamp};
 use crate::routine::Io;
-use crate::{Config, Lsn, PAGE_BYTES, PAYLOAD_BYTES, PageId, Payload, Position, Record, Run};
-
-/// The log as it was when the rebuild began.
-pub(crate) struct History {
-    pub start: Position,
-    pub epochs: Epochs,
-    /// The records in memory, which the disk may have lost along with the page.
-    pub tail: Vec<Record>,
-}
-
-impl History {
-    async fn record(&self, io: &Io, config: &Config, at: Position) -> Option<Record> {
-        if let Ok(index) = self.tail.binary_search_by_key(&at, Record::position) {
-            return Some(self.tail[index].clone());
-        }
-        if at < self.start {
-            return None;
-        }
-        let epoch = self.epochs.lsn(at).epoch;
-        let run = Run {
-            epoch,
-            start: at,
-            end: at + 1,
-            parent: epoch,
-        };
-        log::read(io, config, &[run], 1).await.ok()?.pop()
-    }
-}
+use crate::{Config, Lsn, PAGE_BYTES, PAYLOAD_BYTES, PageId, Payload, Position, Record};
 
 /// The bytes that a page's latest changes wrote. However many those are, it takes the same memory.
 pub(crate) struct Patchwork {
@@ -127,7 +100,7 @@ impl Patchwork {
 pub(crate) async fn rebuild(
     io: &Io,
     config: &Config,
-    history: History,
+    mut history: History,
     pages: Vec<Patchwork>,
 ) -> Vec<(PageId, Buffer)> {
     let mut waiting = BTreeMap::<Position, Vec<Patchwork>>::new();

@@ -4,6 +4,7 @@
 //! part, the tail, is also kept in memory.
 
 mod epochs;
+mod history;
 mod mend;
 mod reader;
 mod record;
@@ -17,6 +18,7 @@ use candor_disk::Buffer;
 
 pub use epochs::Run;
 pub(crate) use epochs::{EpochStart, Epochs};
+pub(crate) use history::History;
 pub(crate) use mend::mend;
 pub(crate) use reader::read;
 pub use record::Record;

@@ -9,7 +9,7 @@ use super::{Finished, Store};
 use crate::outbox::Event;
 use crate::page::Stamp;
 use crate::pager::{Patched, Purpose};
-use crate::rebuild::{self, History, Patchwork};
+use crate::rebuild::{self, Patchwork};
 use crate::routine::Routine;
 use crate::{PageFault, PageId, Position, ReadId, Record, log};
 
@@ -101,11 +101,8 @@ impl Store {
             )
         };
         let pages = pages.into_iter().map(patchwork).collect();
-        let history = History {
-            start: self.log_start(),
-            epochs: self.log.epochs.clone(),
-            tail: self.log.records_from(Position(0)).cloned().collect(),
-        };
+        let tail = self.log.records_from(Position(0)).cloned().collect();
+        let history = log::History::new(self.log_start(), self.log.epochs.clone(), tail);
         let config = self.config;
         self.proceed(Routine::start(move |io| async move {
             Finished::Rebuilt(id, rebuild::rebuild(&io, &config, history, pages).await)

@@ -1,7 +1,7 @@
 //! A page comes back from an older image and the retained log, with no peer at its version.
 
-use candor_disk::FileKind;
-use candor_store::{Event, MIN_LOG_BYTES, PageId, Patched, ReadId};
+use candor_disk::{Buffer, Disk, FileKind};
+use candor_store::{Event, MIN_LOG_BYTES, PAGE_BYTES, PageId, Patched, ReadId};
 
 use crate::harness::{Node, bytes_of, file};
 
@@ -95,4 +95,22 @@ fn nothing_is_rebuilt_from_log_that_has_been_recycled() {
     node.make_stale(3, 1);
     node.lap_the_ring(0);
     assert!(!rebuild(&mut node, 3, None, ANY_LENGTH));
+}
+
+#[test]
+fn a_busy_page_is_rebuilt_in_far_fewer_reads_than_it_had_changes() {
+    let mut node = Node::leader();
+    node.fill(3, 1);
+    for value in 0..2000 {
+        node.edit(3, 2 + (value % 200) as u8);
+    }
+    node.save();
+    let zeros = Buffer::zeroed(PAGE_BYTES).into();
+    let pages = file(FileKind::Pages);
+    node.disk.write(pages, bytes_of(3).start, &[zeros]).unwrap();
+    node.restart();
+    let before = node.disk.counts(FileKind::Log).reads;
+    assert!(rebuild(&mut node, 3, None, ANY_LENGTH));
+    assert!(node.disk.counts(FileKind::Log).reads - before < 40);
+    node.assert_sound();
 }
