@@ -1,6 +1,7 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
+mod stopwatch;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -15,6 +16,7 @@ use candor_tree::Progress;
 use crate::model::{self, Stop, Time};
 use crate::quarantine::Quarantine;
 use crate::{Answer, Call, Change, Operation, Owner, Refusal, Reply};
+use stopwatch::Stopwatch;
 use upkeep::Upkeep;
 
 const MAX_CALLS: usize = 8192;
@@ -25,9 +27,6 @@ const MAX_REPLY_BYTES: usize = 32 << 20;
 /// A call that gets no further for this long is sent back. Only its sender can tell whether the
 /// client has waited as long: this node may have been frozen.
 const PATIENCE: Duration = Duration::from_secs(10);
-
-/// Patrols come more often than this. A longer gap is a freeze or a jump, which must age nothing.
-const LONGEST_STEP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -76,8 +75,8 @@ pub struct Database {
     replica: Replica,
     /// The epoch in which `jobs` were taken.
     epoch: Option<Epoch>,
-    /// How long it has served in that epoch, and when that was last added to.
-    served: (Duration, Duration),
+    /// How long it has served in that epoch.
+    served: Stopwatch,
     jobs: BTreeMap<JobId, Job>,
     change_bytes: usize,
     reply_bytes: usize,
@@ -97,7 +96,7 @@ impl Database {
         Self {
             replica,
             epoch: None,
-            served: Default::default(),
+            served: Stopwatch::default(),
             jobs: BTreeMap::new(),
             change_bytes: 0,
             reply_bytes: 0,
@@ -125,8 +124,9 @@ impl Database {
 
     pub fn handle(&mut self, now: Clock, input: Input) {
         let is_tick = matches!(input, Input::Tick);
+        self.served.advance(now.monotonic);
         self.replica.handle(now.monotonic, input);
-        self.follow_role(now);
+        self.follow_role();
         if is_tick {
             self.tick(now.monotonic);
         }
@@ -165,6 +165,7 @@ impl Database {
     }
 
     pub fn poll(&mut self, now: Clock) -> Option<Output> {
+        self.served.advance(now.monotonic);
         loop {
             // All that is ready runs first, so that it shares one write and one message.
             while let Some(id) = self.ready.pop_front() {
@@ -174,7 +175,7 @@ impl Database {
                 return Some(output);
             }
             let action = self.replica.poll(now.monotonic);
-            self.follow_role(now);
+            self.follow_role();
             self.release();
             match action {
                 Some(Action::Ready(id)) => self.ready.push_back(id),
@@ -193,15 +194,13 @@ impl Database {
 
     /// A change that was not committed in its epoch may yet be, in the next. Its sender asks again
     /// under the same id, and finds out.
-    fn follow_role(&mut self, now: Clock) {
+    fn follow_role(&mut self) {
         let serving = self.replica.serving();
-        let (served, then) = self.served;
-        let step = now.monotonic.saturating_sub(then).min(LONGEST_STEP);
-        self.served = (served + step, now.monotonic);
         if serving == self.epoch {
             return;
         }
-        (self.epoch, self.served.0) = (serving, Duration::ZERO);
+        self.epoch = serving;
+        self.served.reset();
         while let Some((&id, _)) = self.jobs.first_key_value() {
             self.finish(id, Err(self.not_active()));
         }
@@ -269,7 +268,7 @@ impl Database {
         Time {
             unix_seconds: now.unix_seconds,
             epoch: self.epoch.unwrap_or(Epoch(0)),
-            served_seconds: self.served.0.as_secs(),
+            served_seconds: self.served.elapsed().as_secs(),
         }
     }
 

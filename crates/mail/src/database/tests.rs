@@ -1,6 +1,11 @@
+use std::time::Duration;
+
 use super::PATIENCE;
+use crate::model::tests::support::*;
 use crate::testing::trio::Trio;
 use crate::{Operation, Query, Refusal};
+
+const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn a_call_that_outlasts_a_freeze_is_sent_back_not_failed() {
@@ -9,4 +14,24 @@ fn a_call_that_outlasts_a_freeze_is_sent_back_not_failed() {
     let try_instead = Some(trio.active_node());
     let answer = trio.call_and_freeze(call, 2 * PATIENCE);
     assert_eq!(answer, Err(Refusal::NotActive { try_instead }));
+}
+
+#[test]
+fn time_served_ages_an_upload_but_a_jump_of_the_monotonic_clock_does_not() {
+    let append_after_two_hours = |step: Duration| {
+        let mut trio = Trio::new();
+        trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+        trio.change(ANN, upload(0)).unwrap();
+        let end = trio.now + 2 * 3600 * SECOND;
+        while trio.now < end {
+            trio.now += step;
+            trio.ask(BOB, Query::Account).unwrap();
+        }
+        // Any change is followed by tidying.
+        trio.change(BOB, append(message(10))).unwrap();
+        trio.run_for(2 * SECOND);
+        trio.change(ANN, append_uploaded(1)).map(drop)
+    };
+    assert_eq!(append_after_two_hours(SECOND), Err(Refusal::Unavailable));
+    assert_eq!(append_after_two_hours(2 * 3600 * SECOND), Ok(()));
 }
