@@ -145,7 +145,8 @@ pub enum Refusal {
     Invalid(String),
     #[error("{0}")]
     OverLimit(String),
-    /// Never reaches a session. If no other copy of the call was sent, it may go again in this era.
+    /// Never reaches a session. This copy of the call changed nothing. If no other was sent, it may
+    /// go again in this era.
     #[error("the database has lost its record of earlier changes")]
     NewEra(Era),
 }

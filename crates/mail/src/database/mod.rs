@@ -55,6 +55,8 @@ struct Job {
     ticket: Ticket,
     call: Call,
     stage: Stage,
+    /// It has begun a long change, whose answer it will find in the receipt.
+    has_begun: bool,
     proof: Option<Proof>,
     progressed: Duration,
     awaited_repair: Option<PageId>,
@@ -153,6 +155,7 @@ impl Database {
             ticket,
             call,
             stage: Stage::Run,
+            has_begun: false,
             proof,
             progressed: now.monotonic,
             awaited_repair: None,
@@ -311,6 +314,7 @@ impl Database {
                     model::change(pages, call, change, time, is_quarantined)
                 })
                 .map(|reply| {
+                    job.has_begun |= reply.is_none();
                     reply.map_or(Stage::Resume, |reply| Stage::Answered(Ok(reply).into()))
                 }),
             (Stage::Resume, _) if is_quarantined => Err(Refusal::Unavailable.into()),
@@ -337,6 +341,10 @@ impl Database {
                 return;
             }
             Err(Stop::Unfinished) => Stage::Resume,
+            // The change is made, and only its receipt is lost. `NewEra` would have it sent again.
+            Err(Stop::Refused(Refusal::NewEra(_))) if job.has_begun => {
+                return self.finish(id, Err(Refusal::Unavailable));
+            }
             Err(Stop::Refused(refusal)) if must_record && !refusal.is_temporary() => {
                 job.call.id.is_retry = false;
                 Stage::RecordRefusal(refusal)

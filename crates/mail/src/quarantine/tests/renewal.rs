@@ -11,6 +11,25 @@ fn wait_until_healed(trio: &mut Trio) {
     trio.run_until(|trio| trio.owners().is_empty() && trio.pending_pages() == 0);
 }
 
+/// Returns their calls, once the receipts are on the disks.
+fn leave_receipts(trio: &mut Trio, count: usize) -> Vec<Call> {
+    let mut calls = Vec::new();
+    for _ in 0..count {
+        let mut call = trio.new_call(ANN, Operation::Change(Change::SetQuota { bytes: None }));
+        call.id.run = u64::from_be_bytes(*b"this run");
+        trio.call(call.clone()).unwrap();
+        calls.push(call);
+    }
+    trio.restart();
+    calls
+}
+
+fn leaf_with_receipt(trio: &Trio, Call { id, .. }: &Call) -> PageId {
+    let leaf = trio.page_with(&[id.run.to_be_bytes(), id.number.to_be_bytes()].concat());
+    assert_ne!(leaf, RECEIPTS);
+    leaf
+}
+
 #[test]
 fn mail_is_read_and_nobody_is_blamed_while_a_page_that_every_change_needs_is_lost() {
     for (page, owner) in [(SUMMARY, Owner::SpaceSummary), (RECEIPTS, Owner::Receipts)] {
@@ -73,19 +92,8 @@ fn lost_receipts_stop_no_new_change_and_let_no_old_one_happen_twice() {
 #[test]
 fn a_lost_leaf_of_the_receipts_starts_a_new_era_too() {
     let (mut trio, _) = with_mail();
-    let run = u64::from_be_bytes(*b"this run");
-    let mut calls = Vec::new();
-    for _ in 0..1000 {
-        let mut call = trio.new_call(ANN, Operation::Change(Change::SetQuota { bytes: None }));
-        call.id.run = run;
-        trio.call(call.clone()).unwrap();
-        calls.push(call);
-    }
-    trio.restart();
-    let last = calls.pop().unwrap();
-    let leaf = trio.page_with(&[run.to_be_bytes(), last.id.number.to_be_bytes()].concat());
-    assert_ne!(leaf, RECEIPTS);
-    trio.lose(&[leaf]);
+    let last = leave_receipts(&mut trio, 1000).pop().unwrap();
+    trio.lose(&[leaf_with_receipt(&trio, &last)]);
     assert_eq!(trio.call(last.clone()), TRY_AGAIN);
     wait_until_healed(&mut trio);
     assert!(matches!(trio.call(last), Err(Refusal::NewEra(_))));
@@ -125,4 +133,26 @@ fn lost_drafts_cost_only_the_uploads_that_were_under_way() {
     trio.change(BOB, append_uploaded(1)).unwrap();
     let first_piece = Answer::Content(text(0, PIECE_BYTES));
     assert!(trio.read(BOB, inbox, 2) == Ok(first_piece));
+}
+
+/// `NewEra` would tell the sender that its one sending did nothing, and it would send it again.
+#[test]
+fn a_long_change_that_loses_its_receipt_is_not_invited_to_happen_again() {
+    let (mut trio, inbox) = with_mail();
+    let double = || copy(inbox, set(EVERY), INBOX, false);
+    for _ in 0..10 {
+        trio.change(ANN, double()).unwrap();
+    }
+    let middle = leave_receipts(&mut trio, 3000).swap_remove(1500);
+    trio.lose(&[leaf_with_receipt(&trio, &middle)]);
+    // This brings into memory all that the change needs to begin.
+    trio.change(ANN, double()).unwrap();
+    assert_eq!(trio.call(middle), TRY_AGAIN);
+    trio.run_until(|trio| trio.owners() == [Some(Owner::Receipts)]);
+
+    let before = trio.messages(ANN);
+    let call = trio.new_call(ANN, Operation::Change(double()));
+    let answer = trio.call_and_freeze(call, SECOND);
+    assert_eq!(trio.messages(ANN), 2 * before);
+    assert_eq!(answer, Err(Refusal::Unavailable));
 }
