@@ -74,12 +74,17 @@ impl Active {
         }
     }
 
+    /// The coordinator last showed a record other than the one that this copy wrote.
+    pub(super) fn is_in_doubt(&self, cx: &Context) -> bool {
+        cx.coordinator.known.as_ref() != Some(&self.assignment)
+    }
+
     /// Proposes the next change to the record, if one is due and none is in flight.
     pub(super) fn revise(&mut self, cx: &mut Context) {
         if cx.coordinator.proposal().is_some() {
             return;
         }
-        if cx.coordinator.known.as_ref() != Some(&self.assignment) {
+        if self.is_in_doubt(cx) {
             return self.put_record_back(cx);
         }
         let listed = &self.assignment.ackers;
@@ -112,7 +117,12 @@ impl Active {
         };
         let proof = match &self.ackers.rollback {
             Some((seen, proof)) if *seen == known => *proof,
-            _ => self.request_proof(),
+            _ => {
+                let proof = self.request_proof();
+                // An idle database may get no other occasion to send the probe.
+                self.ship(cx);
+                proof
+            }
         };
         self.ackers.rollback = Some((known, proof));
         let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);

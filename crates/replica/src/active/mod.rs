@@ -172,9 +172,6 @@ impl Active {
         self.lag.observe(cx.store.end().position, cx.now);
         self.ship(cx);
         self.revise(cx);
-        if self.wants_probe {
-            self.ship(cx);
-        }
         // With a sound passive at hand, staying alone means that the coordinator is out of reach
         // from here. It may not be from there.
         let is_alone = self.waiting(cx).is_some() && cx.coordinator.proposal().is_some();
@@ -265,7 +262,7 @@ impl Active {
 
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
         let is_alone = self.is_published() && self.counted(cx).next().is_none();
-        let is_in_doubt = cx.coordinator.known.as_ref() != Some(&self.assignment);
+        let is_in_doubt = self.is_in_doubt(cx);
         let is_awaited = |node: &NodeId| !is_in_doubt || self.feeds[node].ack.is_none();
         is_alone.then(|| Waiting {
             reason: match is_in_doubt {
