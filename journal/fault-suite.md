@@ -13,7 +13,7 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 | the cluster simulation | rare timings, with the real state machines | 3 | 3 |
 | the model | every order of events, in a small world | 2 | 1 |
 | fuzzers, with checksums made right again | what lies behind a checksum | 6 | 0 |
-| reading the code as an adversary | what no test was aimed at | 6 | 2 |
+| reading the code as an adversary | what no test was aimed at | 8 | 3 |
 
 **What we learned.**
 
@@ -24,6 +24,19 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 - The forked log and the doubled message each came once in 30,000 seeds or more. The 1,000 that CI runs guard against regressions, no more.
 - Defences hide each other. With the sync or the distrust of restarted disks switched off, the commit positions
   noted in etcd still stopped the loss, so those sabotage tests take etcd down first.
+
+**A failover that looked slow.** With a flood of 3 MB messages, mail twice took 3.2 to 4 s to flow again after
+a kill, against a limit of 3 s, on a machine that was busy with other work. We guessed at a lagging passive.
+The logs say otherwise: the flood alone writes about 700 MB/s, as every byte is written six times, and the test
+waits for up to two deliveries in a row. The test is unchanged, and needs a disk that is not saturated by others.
+
+| beside the test | link down to active | a 3 MB delivery from another process: median, worst |
+|---|---|---|
+| nothing | 5-10 ms | |
+| 90 busy loops on 32 cores | 0.07-0.5 s | 0.17 s, 1.4 s |
+| two writers that saturate the disk | 0.7-0.9 s | 1.1 s, 2.5 s |
+
+With the disk saturated, a seeded copy also took over a minute to become healthy, since repair yields to mail.
 
 **Options dropped.** A TCP proxy for partitions is easier to set up than namespaces, but its peer still gets
 acknowledgements, and it cannot lose only large packets, which found a bug. Fuzzing raw bytes stops at the

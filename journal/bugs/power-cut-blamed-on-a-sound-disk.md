@@ -11,4 +11,7 @@ took "committed" for "synced here". On a copy that lags, that does not follow.
 **Fix.** Log writes go one at a time, so only records beyond the reach of one write prove a lie. A nearer
 hole is logged as a power cut or a lie, and repaired, but not recorded against the disk.
 
-**Tests.** `test_restarts.PowerLoss`, and `a_hole_that_no_power_cut_explains_is_blamed_on_the_disk`.
+**A wrong first fix** excused only holes that looked blank, corrupt or left over. But a header that is torn
+between two sectors names another position, and so looked misdirected. Now only the place counts.
+
+**Tests.** `test_restarts.PowerLoss`, `a_last_write_that_is_torn_inside_a_header_is_not_blamed_on_the_disk` and `a_hole_that_no_power_cut_explains_is_blamed_on_the_disk`.

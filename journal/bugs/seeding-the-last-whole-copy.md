@@ -15,7 +15,8 @@ source has failed a page that a seed left missing, a copy offers the whole but o
 (`Pager::keep_outdated`). The receiver checks it and rolls it forward, like a lagging peer's.
 
 That left a copy that is seeded straight after a restart, whose last changes are only in its log, and
-not known to be committed. The seed itself shows how much of that log was, so it is applied first.
+not known to be committed. The seed itself shows how much of that log was, so it is applied first,
+once it is written: a later reading of the code found that records still in memory were skipped.
 
 A copy that still lacks pages after a seed counts as harmed (`docs/promises.md`). If another disk fails
 then, and the log that bridges them is recycled, those mailboxes are quarantined.

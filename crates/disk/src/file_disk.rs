@@ -109,6 +109,14 @@ impl FileDisk {
         result.map_err(|error| DiskError::new(file, operation, error))
     }
 
+    fn expect_in_place(&self, file: FileId, open: &OpenFile) -> io::Result<()> {
+        if open.handle.is_at(&self.path(file))? {
+            return Ok(());
+        }
+        let problem = format!("{file} was deleted or replaced while in use");
+        Err(io::Error::other(problem))
+    }
+
     fn sync_entries(&self, file: FileId) -> io::Result<()> {
         let path = self.path(file);
         for folder in path
@@ -152,9 +160,15 @@ impl Disk for FileDisk {
     fn sync(&self, file: FileId) -> Result<(), DiskError> {
         let synced = self.run(file, Operation::Sync, |open| {
             open.handle.sync()?;
-            // Not for the log, whose syncs commits wait for. The next checkpoint will tell.
-            if file.kind != FileKind::Log && !open.handle.is_at(&self.path(file))? {
-                return Err(io::Error::other("it was deleted or replaced while in use"));
+            // Commits wait for the log's syncs, so the log is looked for with the other files.
+            if file.kind != FileKind::Log {
+                self.expect_in_place(file, open)?;
+                let log = FileId {
+                    kind: FileKind::Log,
+                    ..file
+                };
+                let open_log = self.files.read().get(&log).cloned();
+                open_log.map_or(Ok(()), |open| self.expect_in_place(log, &open))?;
             }
             if !open.entries_are_durable.load(Ordering::Acquire) {
                 self.sync_entries(file)?;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use candor_disk::DatabaseId;
 use candor_mail::{Clock, Database, Output, Ticket};
 use candor_replica::{Action, ChoreId, Input, NodeId, Notice};
-use candor_store::Damage;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -149,7 +148,7 @@ impl HostedCopy {
                         open.log(self.id, &notice, now);
                         // The record is of what the disk is known to have done.
                         if let Notice::Finding(finding) = notice
-                            && finding.damage != Damage::Interrupted
+                            && finding.damage.proves_a_fault()
                         {
                             host.0.recorder.finding(finding);
                         }

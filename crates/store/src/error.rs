@@ -30,6 +30,13 @@ pub enum Damage {
     Unreadable(Cause),
 }
 
+impl Damage {
+    /// False for what a sound disk can leave behind when its power fails.
+    pub fn proves_a_fault(&self) -> bool {
+        *self != Self::Interrupted
+    }
+}
+
 /// Damage, and where it is.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{file} is damaged at byte {offset}: {damage}")]

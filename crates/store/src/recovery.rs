@@ -86,8 +86,10 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         scan.stopped_by.damage,
         Damage::Foreign | Damage::Unreadable(_)
     );
-    if known_commit > scan.end.position || is_odd_end {
-        findings.push(scan.blame(config));
+    if is_odd_end {
+        findings.push(scan.stopped_by.clone());
+    } else if known_commit > scan.end.position {
+        findings.push(scan.hole(config));
     }
     Ok(Recovered {
         root,

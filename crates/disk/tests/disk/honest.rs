@@ -148,6 +148,17 @@ fn a_file_that_was_deleted_or_replaced_does_not_pass_for_synced() {
 }
 
 #[test]
+fn a_log_that_was_deleted_alone_is_missed_at_the_next_checkpoint() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    put(&disk, LOG, 0, 7);
+    put(&disk, PAGES, 0, 7);
+    disk.sync(PAGES).unwrap();
+    fs::remove_file(folder.path().join(LOG.to_string())).unwrap();
+    assert_eq!(disk.sync(PAGES).unwrap_err().operation, Operation::Sync);
+}
+
+#[test]
 fn a_cloned_memory_disk_is_independent() {
     let disk = MemoryDisk::new();
     put(&disk, PAGES, 0, 1);

@@ -87,6 +87,8 @@ impl Active {
         if self.is_in_doubt(cx) {
             return self.put_record_back(cx);
         }
+        // Should the same old record show again, what was proved the last time no longer holds.
+        self.ackers.rollback = None;
         let listed = &self.assignment.ackers;
         let must_confirm =
             self.is_published() && (listed.iter()).any(|it| self.ackers.restarted.contains_key(it));

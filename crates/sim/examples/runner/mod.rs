@@ -11,6 +11,8 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const PROGRESS_EVERY: u64 = 2_000;
+
 #[derive(Parser)]
 struct Arguments {
     /// The first seed.
@@ -36,6 +38,7 @@ pub fn run<P: Paths + Send>(simulation: &Simulation<Totals<P>>) -> ExitCode {
     let count = arguments.faults.map_or(arguments.seeds, |_| u64::MAX);
     let seeds = arguments.seed..arguments.seed.saturating_add(count);
     let (mut totals, mut failures, start) = (Totals::default(), 0, Instant::now());
+    let mut finished = 0;
     simulation.run_many(seeds, arguments.threads.unwrap_or_else(cores), |result| {
         match result {
             Ok(run) => totals += run,
@@ -43,6 +46,13 @@ pub fn run<P: Paths + Send>(simulation: &Simulation<Totals<P>>) -> ExitCode {
                 println!("{failure}");
                 failures += 1;
             }
+        }
+        finished += 1;
+        if finished % PROGRESS_EVERY == 0 {
+            eprintln!(
+                "{finished} seeds, {failures} failures, {:.0?}",
+                start.elapsed()
+            );
         }
         let has_enough = (arguments.faults).is_some_and(|goal| totals.damaging_faults() >= goal);
         match has_enough || (failures > 0 && !arguments.keep_going) {

@@ -30,21 +30,17 @@ pub(crate) struct Scan {
 }
 
 impl Scan {
-    /// What the hole shows about the disk. That its records were committed does not show that they
-    /// were synced here. Records beyond the reach of one write do, as writes go one at a time.
-    pub fn blame(&self, config: &Config) -> Finding {
+    /// The hole where the chain ends. That its records were committed does not show that they were
+    /// synced here. Records beyond the reach of one write do, as writes go one at a time.
+    ///
+    /// Only the place counts: a record that is torn can look like any kind of damage.
+    pub fn hole(&self, config: &Config) -> Finding {
         let reach = self.end.position + config.max_record_bytes() + MAX_WRITE_BYTES;
-        let in_last_write = self.islands.last().is_some_and(|last| last.end <= reach);
-        let mut finding = self.stopped_by.clone();
-        if in_last_write
-            && matches!(
-                finding.damage,
-                Damage::Blank | Damage::Leftover | Damage::Corrupt
-            )
-        {
-            finding.damage = Damage::Interrupted;
+        let mut hole = self.stopped_by.clone();
+        if self.islands.last().is_some_and(|last| last.end <= reach) {
+            hole.damage = Damage::Interrupted;
         }
-        finding
+        hole
     }
 }
 

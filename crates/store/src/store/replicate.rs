@@ -191,6 +191,7 @@ impl Store {
 
     pub(super) fn adopt_seed(&mut self) -> bool {
         // The seed's sender may lack pages itself, so this backlog may be all that is left of them.
+        self.log.write(&self.config, &mut self.out);
         let may_write = !self.is_recovering() && !self.checkpoints.is_saving_seed();
         if may_write && !self.pager.flush_all(&mut self.out) {
             return false;

@@ -63,6 +63,21 @@ fn a_hole_is_reported_with_the_records_beyond_it_and_stops_the_copy_from_leading
 }
 
 #[test]
+fn a_last_write_that_is_torn_inside_a_header_is_not_blamed_on_the_disk() {
+    for kept in (0..128).step_by(8) {
+        let mut node = Node::leader();
+        let torn = node.end().position;
+        (1..=4).for_each(|page| _ = node.fill(page, page as u8));
+        let mut log = node.contents(FileKind::Log);
+        log[torn.0 as usize + kept..][..512].fill(0);
+        node.replace(FileKind::Log, &log);
+        node.restart();
+        let hole = finding(FileKind::Log, torn.0, Damage::Interrupted);
+        assert_eq!(node.findings(), [hole], "{kept} bytes were kept");
+    }
+}
+
+#[test]
 fn a_hole_that_no_power_cut_explains_is_blamed_on_the_disk() {
     let roomy = Config {
         log_bytes: 64 << 20,
@@ -186,11 +201,28 @@ fn whole_records_of_an_old_lap_are_not_replayed() {
 
     node.restart();
     assert_eq!(node.end(), end);
-    let old_lap = finding(FileKind::Log, offset, Damage::Stale { found: old.lsn() });
-    assert_eq!(node.findings(), [old_lap]);
+    // So near the end, a power cut could have left the same.
+    let hole = finding(FileKind::Log, offset, Damage::Interrupted);
+    assert_eq!(node.findings(), [hole]);
     node.feed(&peer.history);
     assert_eq!(node.applied(), peer.applied());
     node.assert_sound();
+}
+
+#[test]
+fn an_old_lap_in_place_of_a_synced_record_is_blamed_on_the_disk() {
+    let mut node = Node::leader();
+    let to_boundary = EVEN_RECORD_BYTES - node.end().position.0 % BLOCK;
+    write_record(&mut node, to_boundary);
+    write_even_records(&mut node, RECORDS_PER_LAP + 20);
+    let lost = node.end().position;
+    let old = node.history[node.history.len() - RECORDS_PER_LAP as usize].lsn();
+    node.lose_next_write(FileKind::Log);
+    write_even_records(&mut node, 3);
+    let stale = Damage::Stale { found: old };
+    let old_lap = finding(FileKind::Log, lost.0 % MIN_LOG_BYTES, stale);
+    assert_eq!(read_log(&mut node, lost).unwrap_err(), old_lap);
+    assert_eq!(node.full_check().findings, [old_lap]);
 }
 
 #[test]

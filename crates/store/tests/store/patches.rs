@@ -216,6 +216,17 @@ fn a_copy_that_is_a_lap_behind_fetches_only_the_pages_that_changed() {
 }
 
 #[test]
+fn records_that_were_not_yet_written_reach_their_pages_before_a_seed_is_taken() {
+    let mut leader = Node::leader();
+    let mut copy = leader.peer();
+    copy.save();
+    leader.fill(3, 1);
+    copy.append(leader.history.last().unwrap().clone()).unwrap();
+    leader.lap_the_ring(0);
+    seed_and_catch_up(copy, leader, &[0]);
+}
+
+#[test]
 fn a_seed_older_than_what_is_committed_is_refused() {
     let mut leader = Node::leader();
     let old = leader.map_image();
