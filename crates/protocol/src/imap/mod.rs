@@ -1,13 +1,15 @@
-//! IMAP4rev1 sessions.
+//! IMAP4rev1 and IMAP4rev2 sessions.
 //!
 //! `syntax` is the grammar, `connection` the client's socket, and `session` the state machine that
 //! hands each command to its file in `commands`. A session remembers of its selected folder only
 //! what the client has been told (`view`). Every answer comes from the store, along with the
 //! folder's news, and usually in one round trip.
 
+mod capability;
 mod commands;
 mod connection;
 mod content;
+mod enabled;
 mod header;
 mod input;
 mod outcome;

@@ -8,6 +8,7 @@ use candor_mail::{Flags, UidSet};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
+use super::enabled::Enabled;
 use super::syntax::{flags, is_atom_byte};
 
 /// All that an idle connection keeps.
@@ -19,6 +20,8 @@ const MAX_QUOTED_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct Output {
+    /// Kept here because it decides the form of responses.
+    pub enabled: Enabled,
     text: Vec<u8>,
     /// Pieces of messages, each with its place in `text`. They are written from where they are.
     shared: Vec<(usize, Bytes)>,

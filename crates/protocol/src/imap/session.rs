@@ -12,10 +12,10 @@ use super::selection::Selection;
 use super::syntax::{self, Command, Key, Numbering};
 use super::user::User;
 use super::view::View;
+use super::{capability, enabled};
 use crate::intake::Budget;
 use crate::{Login, MailService};
 
-const CAPABILITY: &str = "CAPABILITY IMAP4rev1 LITERAL+ CHILDREN MOVE UIDPLUS UNSELECT";
 const MAX_BAD_COMMANDS_IN_A_ROW: u32 = 20;
 const MAX_FAILED_LOGINS: u32 = 5;
 
@@ -73,7 +73,9 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
 
     async fn converse(&mut self) -> Result<(), Failure> {
         let out = &mut self.connection.out;
-        out.put("* OK [").put(CAPABILITY).put("] Candor ready\r\n");
+        out.put("* OK [")
+            .put(capability::text())
+            .put("] Candor ready\r\n");
         while !self.has_logged_out {
             self.connection.send().await?;
             let frame = self.connection.read_command(self.limits()).await?;
@@ -166,7 +168,7 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
         let out = &mut connection.out;
         match (command, &self.user) {
             (Command::Capability, _) => {
-                out.put("* ").put(CAPABILITY).put("\r\n");
+                out.put("* ").put(capability::text()).put("\r\n");
                 Ok(Done::Plainly)
             }
             (Command::Logout, _) => {
@@ -180,6 +182,10 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             }
             (Command::Login { .. }, Some(_)) => Err(Failure::Bad("Already logged in")),
             (_, None) => Err(Failure::Bad("Log in first")),
+            (Command::Enable(asked), _) => {
+                enabled::enable(out, asked);
+                Ok(Done::Plainly)
+            }
             (Command::List(list), Some(user)) => {
                 Box::pin(folders::list(connection, user, selected.as_mut(), list)).await
             }
@@ -232,7 +238,7 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
                 account,
                 incarnation,
             });
-            return Ok(Done::With(CAPABILITY.to_owned()));
+            return Ok(Done::With(capability::text()));
         }
         tracing::info!(peer = %self.peer, "an IMAP login failed");
         self.failed_logins += 1;

@@ -2,7 +2,8 @@ use candor_mail::{FlagEdit, Flags, InternalDate};
 
 use super::cursor::{Cursor, is_atom_byte};
 use super::{Fetch, Literal, Malformed, Numbering, Parsed, Search, SequenceSet, Target};
-use super::{date, flags};
+use super::{date, flags, resync};
+use crate::imap::enabled::Enabled;
 
 const MAX_TAG_BYTES: usize = 128;
 const MAX_NAME_BYTES: usize = 4096;
@@ -18,6 +19,7 @@ pub enum Command {
     Select { name: Name, is_read_only: bool },
     Status(Name, Vec<StatusItem>),
     Append(Append),
+    Enable(Enabled),
     Check,
     Close,
     Unselect,
@@ -105,6 +107,7 @@ fn command(cursor: &mut Cursor) -> Parsed<Command> {
         b"NOOP" => Command::Noop,
         b"LOGOUT" => Command::Logout,
         b"CHECK" => Command::Check,
+        b"ENABLE" => Command::Enable(resync::extensions(cursor)?),
         b"CLOSE" => Command::Close,
         b"UNSELECT" => Command::Unselect,
         b"EXPUNGE" => Command::Expunge(None),

@@ -6,6 +6,7 @@ pub mod date;
 mod fetch;
 pub mod flags;
 mod literal;
+mod resync;
 mod search;
 mod sequence;
 #[cfg(test)]
