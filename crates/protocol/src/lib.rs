@@ -5,5 +5,7 @@ pub mod imap;
 pub mod intake;
 pub mod lmtp;
 mod service;
+mod transport;
 
 pub use service::{Login, MailService};
+pub use transport::{Tls, Transport};

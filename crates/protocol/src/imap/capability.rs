@@ -1,5 +1,8 @@
 //! What the server advertises.
 
+use super::connection::{Connection, Stream};
+use crate::Tls;
+
 #[rustfmt::skip]
 const ALWAYS: &[&str] = &[
     "IMAP4rev1",
@@ -17,6 +20,18 @@ pub fn text() -> String {
     text.push_str("CAPABILITY");
     for name in ALWAYS {
         text.extend([" ", name]);
+    }
+    text
+}
+
+/// As [`text`], with the ways to log in that this connection has now.
+pub fn before_login(connection: &Connection<impl Stream>) -> String {
+    let mut text = text();
+    if connection.tls() == Tls::Offered {
+        text.push_str(" STARTTLS");
+    }
+    if !connection.may_carry_passwords() {
+        text.push_str(" LOGINDISABLED");
     }
     text
 }

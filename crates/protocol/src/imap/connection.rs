@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, timeout};
 
 use super::Settings;
@@ -11,10 +11,9 @@ use super::input::{Input, Line};
 use super::outcome::Failure;
 use super::output::Output;
 use super::syntax::{self, Literal};
+use crate::Tls;
 
-pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
-
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
+pub use crate::Transport as Stream;
 
 /// What a command may cost before it has been looked at.
 #[derive(Clone, Copy)]
@@ -51,6 +50,22 @@ impl<T: Stream> Connection<T> {
             out: Output::default(),
             settings,
         }
+    }
+
+    pub fn tls(&self) -> Tls {
+        self.stream.tls()
+    }
+
+    pub fn may_carry_passwords(&self) -> bool {
+        !self.settings.requires_tls || self.tls() == Tls::Active
+    }
+
+    /// Sends the last words in the clear, and makes the handshake.
+    pub async fn start_tls(&mut self) -> Result<(), Failure> {
+        self.send().await?;
+        // Anyone on the path could have added commands behind STARTTLS.
+        (self.input, self.unread) = (Input::default(), None);
+        self.stream.start_tls().await.map_err(|_| Failure::Broken)
     }
 
     /// Reads a command. That of an APPEND stops short of the message.

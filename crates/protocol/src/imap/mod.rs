@@ -26,16 +26,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite};
-
 use crate::intake::Budget;
-use crate::{Login, MailService};
+use crate::{Login, MailService, Transport};
 use connection::Connection;
 use session::Session;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub max_message_bytes: u64,
+    /// No password is taken on a connection without TLS.
+    pub requires_tls: bool,
     /// From the greeting until the client has logged in.
     pub login_timeout: Duration,
     /// From the end of one command until the whole of the next has come, apart from a message.
@@ -48,6 +48,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             max_message_bytes: 64 << 20,
+            requires_tls: false,
             login_timeout: Duration::from_secs(60),
             // RFC 9051 allows no less than 30 minutes.
             idle_timeout: Duration::from_secs(31 * 60),
@@ -58,7 +59,7 @@ impl Default for Settings {
 
 /// Runs one client's session to its end. Whatever goes wrong concerns that client alone.
 pub async fn serve(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    stream: impl Transport,
     peer: SocketAddr,
     settings: Arc<Settings>,
     service: impl MailService,

@@ -14,7 +14,7 @@ use super::user::User;
 use super::view::View;
 use super::{capability, enabled};
 use crate::intake::Budget;
-use crate::{Login, MailService};
+use crate::{Login, MailService, Tls};
 
 const MAX_BAD_COMMANDS_IN_A_ROW: u32 = 20;
 const MAX_FAILED_LOGINS: u32 = 5;
@@ -31,6 +31,8 @@ pub struct Session<T, S, L> {
     failed_logins: u32,
     bad_commands_in_a_row: u32,
     has_logged_out: bool,
+    /// The handshake follows the tagged OK.
+    is_starting_tls: bool,
 }
 
 impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
@@ -53,6 +55,7 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             failed_logins: 0,
             bad_commands_in_a_row: 0,
             has_logged_out: false,
+            is_starting_tls: false,
         }
     }
 
@@ -72,14 +75,16 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
     }
 
     async fn converse(&mut self) -> Result<(), Failure> {
-        let out = &mut self.connection.out;
-        out.put("* OK [")
-            .put(capability::text())
-            .put("] Candor ready\r\n");
+        self.connection.out.put("* OK [");
+        self.put_capabilities();
+        self.connection.out.put("] Candor ready\r\n");
         while !self.has_logged_out {
             self.connection.send().await?;
             let frame = self.connection.read_command(self.limits()).await?;
             self.answer(frame).await?;
+            if std::mem::take(&mut self.is_starting_tls) {
+                Box::pin(self.connection.start_tls()).await?;
+            }
             if self.selected.as_ref().is_some_and(View::is_folder_gone) {
                 return Err(Failure::FOLDER_GONE);
             }
@@ -91,6 +96,26 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             }
         }
         Ok(())
+    }
+
+    fn put_capabilities(&mut self) {
+        let text = match self.user {
+            None => capability::before_login(&self.connection),
+            Some(_) => capability::text(),
+        };
+        self.connection.out.put(text);
+    }
+
+    fn accept_start_tls(&mut self) -> Outcome {
+        match (self.connection.tls(), &self.user) {
+            (Tls::Unavailable, _) => Err(Failure::Bad("This server has no TLS")),
+            (Tls::Active, _) => Err(Failure::Bad("TLS is already active")),
+            (Tls::Offered, Some(_)) => Err(Failure::Bad("Already logged in")),
+            (Tls::Offered, None) => {
+                self.is_starting_tls = true;
+                Ok(Done::Plainly)
+            }
+        }
     }
 
     fn limits(&self) -> Limits {
@@ -168,9 +193,12 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
         let out = &mut connection.out;
         match (command, &self.user) {
             (Command::Capability, _) => {
-                out.put("* ").put(capability::text()).put("\r\n");
+                out.put("* ");
+                self.put_capabilities();
+                self.connection.out.put("\r\n");
                 Ok(Done::Plainly)
             }
+            (Command::StartTls, _) => self.accept_start_tls(),
             (Command::Logout, _) => {
                 out.put("* BYE Logging out\r\n");
                 (*selected, self.has_logged_out) = (None, true);
@@ -227,6 +255,9 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
     }
 
     async fn log_in(&mut self, user: &[u8], password: &[u8]) -> Outcome {
+        if !self.connection.may_carry_passwords() {
+            return Err(Failure::NEEDS_TLS);
+        }
         let account = str::from_utf8(user).ok().map(str::parse::<Address>);
         if let Some(Ok(account)) = account
             && let Some(incarnation) =

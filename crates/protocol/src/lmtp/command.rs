@@ -22,11 +22,15 @@ pub(super) enum Command<'a> {
     Noop,
     Verify,
     Quit,
+    StartTls,
 }
 
 pub(super) fn parse(line: &[u8]) -> Result<Command<'_>, Reply> {
     let (verb, rest) = split_at_byte(line.trim_ascii_end(), b' ');
     let rest = rest.trim_ascii_start();
+    if verb.eq_ignore_ascii_case(b"STARTTLS") && rest.is_empty() {
+        return Ok(Command::StartTls);
+    }
     let verb: [u8; 4] = verb.try_into().map_err(|_| Reply::UNKNOWN_COMMAND)?;
     match (&verb.map(|byte| byte.to_ascii_uppercase()), rest) {
         (b"MAIL", _) => mail(rest),

@@ -2,8 +2,10 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{Tls, Transport};
 
 const MAX_LINE_BYTES: usize = 2048;
 /// Replies wait for the client's commands to run out, but no more of them than this.
@@ -33,7 +35,7 @@ pub(super) struct Connection<T> {
     write_timeout: Duration,
 }
 
-impl<T: AsyncRead + AsyncWrite + Unpin> Connection<T> {
+impl<T: Transport> Connection<T> {
     pub fn new(stream: T, write_timeout: Duration) -> Self {
         Self {
             stream,
@@ -41,6 +43,18 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Connection<T> {
             output: Vec::new(),
             write_timeout,
         }
+    }
+
+    pub fn tls(&self) -> Tls {
+        self.stream.tls()
+    }
+
+    /// Sends the last words in the clear, and makes the handshake.
+    pub async fn start_tls(&mut self) -> io::Result<()> {
+        self.flush().await?;
+        // Anyone on the path could have added commands behind STARTTLS.
+        self.input.clear();
+        self.stream.start_tls().await
     }
 
     /// The next line, or `None` if it was too long. Either way it has been read to its end.

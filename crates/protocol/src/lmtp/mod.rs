@@ -11,10 +11,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite};
-
-use crate::MailService;
 use crate::intake::Budget;
+use crate::{MailService, Transport};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -23,6 +21,8 @@ pub struct Settings {
     /// Without our trace fields.
     pub max_message_bytes: u64,
     pub max_recipients: usize,
+    /// No mail is taken on a connection without TLS.
+    pub requires_tls: bool,
     /// For a whole command, or for the next bytes of a message.
     pub idle_timeout: Duration,
     /// For a whole message, so that a trickle can't hold memory for ever.
@@ -37,6 +37,7 @@ impl Default for Settings {
             hostname: "localhost".into(),
             max_message_bytes: 64 << 20,
             max_recipients: 1000,
+            requires_tls: false,
             idle_timeout: Duration::from_secs(5 * 60),
             message_timeout: Duration::from_secs(30 * 60),
             write_timeout: Duration::from_secs(60),
@@ -46,7 +47,7 @@ impl Default for Settings {
 
 /// Serves one client until it leaves or is sent away.
 pub async fn serve(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send,
+    stream: impl Transport,
     peer: SocketAddr,
     settings: Arc<Settings>,
     service: impl MailService,

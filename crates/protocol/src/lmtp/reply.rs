@@ -5,6 +5,7 @@ use candor_mail::Refusal;
 pub(super) struct Reply(pub &'static str);
 
 impl Reply {
+    pub const START_TLS: Self = Self("220 2.0.0 Ready for TLS");
     pub const BYE: Self = Self("221 2.0.0 Bye");
     pub const OK: Self = Self("250 2.0.0 OK");
     pub const SAVED: Self = Self("250 2.0.0 Saved");
@@ -16,6 +17,8 @@ impl Reply {
     pub const TIMED_OUT: Self = Self("421 4.4.2 Waited too long; closing");
     pub const TOO_MANY_ERRORS: Self = Self("421 4.7.0 Too many errors; closing");
     pub const TRY_AGAIN: Self = Self("451 4.3.0 The mailbox is not available just now; try again");
+    /// Not the 530 of RFC 3207, with which a sender that is set up wrongly would bounce all mail.
+    pub const NEED_TLS: Self = Self("451 4.7.0 Mail is taken only over TLS; send STARTTLS first");
     pub const MAILBOX_AT_LIMIT: Self = Self("452 4.2.0 The mailbox is at one of its limits");
     pub const TOO_MANY_RECIPIENTS: Self = Self("452 4.5.3 Too many recipients");
 
@@ -29,6 +32,7 @@ impl Reply {
     pub const NEED_SENDER: Self = Self("503 5.5.1 Send MAIL first");
     pub const NEED_RECIPIENT: Self = Self("503 5.5.1 No recipient has been accepted");
     pub const HAVE_SENDER: Self = Self("503 5.5.1 A message is under way; finish it or send RSET");
+    pub const HAVE_TLS: Self = Self("503 5.5.1 TLS is already active");
     pub const UNKNOWN_PARAMETER: Self = Self("555 5.5.4 Unsupported parameter");
 
     pub const NO_SUCH_USER: Self = Self("550 5.1.1 No such user");

@@ -4,7 +4,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
 use candor_mail::{Address, Flags, INBOX, InternalDate, Operation, Query, Request};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
 use super::Settings;
@@ -13,7 +12,7 @@ use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
 use super::reply::Reply;
 use super::trace::{HostName, Trace};
-use crate::MailService;
+use crate::{MailService, Tls, Transport};
 use crate::intake::{Budget, Intake, Target};
 
 const MAX_ERRORS_IN_A_ROW: usize = 20;
@@ -42,7 +41,7 @@ struct Transaction {
     recipients: Vec<usize>,
 }
 
-impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
+impl<T: Transport, S: MailService> Session<T, S> {
     pub fn new(
         stream: T,
         peer: SocketAddr,
@@ -95,6 +94,11 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
             Ok(Command::Mail { sender, size }) => self.mail(sender, size),
             Ok(Command::Recipient(address)) => self.recipient(address).await,
             Ok(Command::Data) => return self.data().await,
+            Ok(Command::StartTls) => match self.connection.tls() {
+                Tls::Unavailable => Reply::UNKNOWN_COMMAND,
+                Tls::Offered => return Box::pin(self.start_tls()).await,
+                Tls::Active => Reply::HAVE_TLS,
+            },
             Ok(Command::Reset) => {
                 self.transaction = None;
                 Reply::OK
@@ -108,7 +112,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
     }
 
     fn reply(&mut self, reply: Reply) {
-        self.connection.put_line(reply.0);
+        // The 503 of a RCPT that was pipelined behind a refused MAIL must not bounce the mail.
+        let is_put_off = reply == Reply::NEED_SENDER && self.lacks_tls();
+        let text = if is_put_off { Reply::NEED_TLS } else { reply };
+        self.connection.put_line(text.0);
         if !reply.is_protocol_error() {
             self.errors_in_a_row = 0;
         } else if reply == Reply::NEED_SENDER && self.excused_recipients > 0 {
@@ -118,7 +125,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
         }
         self.excused_recipients = match reply {
             Reply::NEED_SENDER => self.excused_recipients,
-            Reply::TOO_BIG | Reply::BAD_SENDER | Reply::UNKNOWN_PARAMETER => {
+            Reply::TOO_BIG | Reply::NEED_TLS | Reply::BAD_SENDER | Reply::UNKNOWN_PARAMETER => {
                 self.settings.max_recipients
             }
             _ => 0,
@@ -132,12 +139,29 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
         for line in [&self.server.0, "PIPELINING", "8BITMIME", "SMTPUTF8", &size] {
             self.connection.put_line(&format!("250-{line}"));
         }
+        if self.connection.tls() == Tls::Offered {
+            self.connection.put_line("250-STARTTLS");
+        }
         Reply("250 ENHANCEDSTATUSCODES")
+    }
+
+    async fn start_tls(&mut self) -> Result<(), Ending> {
+        self.reply(Reply::START_TLS);
+        // Nothing that was said in the clear counts any longer (RFC 3207, section 4.2).
+        (self.client, self.transaction) = (None, None);
+        Ok(self.connection.start_tls().await?)
+    }
+
+    fn lacks_tls(&self) -> bool {
+        self.settings.requires_tls && self.connection.tls() != Tls::Active
     }
 
     fn mail(&mut self, sender: &[u8], size: Option<u64>) -> Reply {
         if self.client.is_none() {
             return Reply::NEED_LHLO;
+        }
+        if self.lacks_tls() {
+            return Reply::NEED_TLS;
         }
         if self.transaction.is_some() {
             return Reply::HAVE_SENDER;
@@ -239,6 +263,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: MailService> Session<T, S> {
             client: self.client.as_ref().expect("MAIL is refused before LHLO"),
             peer: self.peer.ip(),
             server: &self.server,
+            tls: self.connection.tls(),
             date: candor_mime::format_date(unix_seconds),
         };
         let target = |account: &Address| Target {

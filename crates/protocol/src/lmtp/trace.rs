@@ -5,6 +5,8 @@ use std::net::IpAddr;
 use bytes::Bytes;
 use candor_mail::Address;
 
+use crate::Tls;
+
 const MAX_HOST_BYTES: usize = 255;
 
 /// A host's name with nothing in it that could end a line, a comment or a clause.
@@ -27,6 +29,7 @@ pub(super) struct Trace<'a> {
     pub client: &'a HostName,
     pub peer: IpAddr,
     pub server: &'a HostName,
+    pub tls: Tls,
     pub date: String,
 }
 
@@ -35,10 +38,11 @@ impl Trace<'_> {
         let (HostName(client), HostName(server)) = (self.client, self.server);
         let (peer, date) = (self.peer.to_canonical(), &self.date);
         let family = if peer.is_ipv6() { "IPv6:" } else { "" };
+        let secure = if self.tls == Tls::Active { "S" } else { "" };
         let rest = format!(
             ">\r\nDelivered-To: {recipient}\r\n\
              Received: from {client} ([{family}{peer}])\r\n\
-             \tby {server} with LMTP\r\n\
+             \tby {server} with LMTP{secure}\r\n\
              \tfor <{recipient}>; {date}\r\n"
         );
         [b"Return-Path: <", self.sender, rest.as_bytes()]
@@ -60,6 +64,7 @@ mod tests {
             client: &host,
             peer: IpAddr::from([0xffff_u16; 8]),
             server: &host,
+            tls: Tls::Active,
             date: candor_mime::format_date(2_000_000_000),
         };
         let mut recipients = (1..2000).filter_map(|n| format!("{}@b", "a".repeat(n)).parse().ok());

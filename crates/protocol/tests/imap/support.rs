@@ -79,7 +79,7 @@ impl World {
 
     pub fn serve(
         &self,
-        stream: impl tokio::io::AsyncRead + tokio::io::AsyncWrite + Unpin + Send + 'static,
+        stream: impl candor_protocol::Transport + 'static,
         settings: Settings,
     ) -> JoinHandle<()> {
         let (peer, settings) = (([127, 0, 0, 1], 1).into(), Arc::new(settings));

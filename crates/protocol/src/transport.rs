@@ -1,0 +1,30 @@
+//! What a session knows of the connection beneath it.
+
+use std::io;
+
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Join};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tls {
+    Unavailable,
+    /// The client may ask for it, with STARTTLS.
+    Offered,
+    Active,
+}
+
+/// A client's connection. It must buffer no input of its own before TLS is active: a session
+/// discards what it has read when TLS starts, and relies on that being all.
+pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
+    fn tls(&self) -> Tls {
+        Tls::Unavailable
+    }
+
+    /// Makes the handshake, within a time limit. After a failure the connection is useless.
+    fn start_tls(&mut self) -> impl Future<Output = io::Result<()>> + Send {
+        async { Err(io::ErrorKind::Unsupported.into()) }
+    }
+}
+
+impl Transport for DuplexStream {}
+
+impl<R: AsyncRead + Unpin + Send, W: AsyncWrite + Unpin + Send> Transport for Join<R, W> {}
