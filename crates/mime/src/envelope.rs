@@ -3,6 +3,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::address::{self, Address};
 use crate::codec::encoded_bytes;
+use crate::message_id::{MessageId, cut_references, parse_references};
 
 /// Values are unfolded but not decoded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub struct Envelope {
     pub bcc: Vec<Address>,
     pub in_reply_to: Option<Bytes>,
     pub message_id: Option<Bytes>,
+    /// No part of IMAP's envelope. With it, threads are found without reading any header.
+    pub references: Vec<MessageId>,
 }
 
 /// The values that an [`Envelope`] is made from.
@@ -34,6 +37,7 @@ pub(crate) struct EnvelopeFields {
     bcc: Option<Vec<u8>>,
     in_reply_to: Option<Vec<u8>>,
     message_id: Option<Vec<u8>>,
+    references: Option<Vec<u8>>,
 }
 
 impl EnvelopeFields {
@@ -50,6 +54,7 @@ impl EnvelopeFields {
             b"bcc" => &mut self.bcc,
             b"in-reply-to" => &mut self.in_reply_to,
             b"message-id" => &mut self.message_id,
+            b"references" => &mut self.references,
             _ => return None,
         })
     }
@@ -74,6 +79,7 @@ impl EnvelopeFields {
             bcc: list(self.bcc),
             in_reply_to: self.in_reply_to.map(Bytes::from),
             message_id: self.message_id.map(Bytes::from),
+            references: parse_references(&self.references.unwrap_or_default()),
         }
     }
 }
@@ -119,6 +125,7 @@ impl Envelope {
             ] {
                 address::cut_list(list, limit);
             }
+            cut_references(&mut self.references, limit / size_of::<MessageId>());
         }
         self
     }

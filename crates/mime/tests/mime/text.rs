@@ -66,3 +66,25 @@ fn dates_keep_their_zones() {
     }
     assert_eq!(parse_date(b"yesterday"), None);
 }
+
+#[test]
+fn identifiers_are_equal_however_they_are_spelled() {
+    let ids = |value: &str| MessageId::all_in(value.as_bytes()).collect::<Vec<_>>();
+    let plain = ids("<a@x><b.c@x>");
+    assert_eq!(plain.len(), 2);
+    assert_eq!(
+        ids("from <\"a\"@x>, <no-host> <cut <b.c (why) @ x> <d@x"),
+        plain
+    );
+    assert_ne!(ids("<A@x>"), ids("<a@x>"));
+}
+
+#[test]
+fn very_many_references_keep_the_first_and_the_last() {
+    let list: String = (0..1000)
+        .map(|number| format!(" <{number}@x>\r\n"))
+        .collect();
+    let all: Vec<_> = MessageId::all_in(list.as_bytes()).collect();
+    let kept = scan(format!("References:{list}\r\n")).envelope.references;
+    assert_eq!(kept, [&all[..1], &all[873..]].concat());
+}
