@@ -145,6 +145,10 @@ pub fn every_request() -> Vec<Request> {
             length: 50_000,
         },
         Query::Quarantined,
+        Query::Expunges {
+            folder,
+            after: ModSeq(1),
+        },
     ];
     let uids = || {
         let mut uids = uids();
@@ -192,6 +196,10 @@ pub fn every_request() -> Vec<Request> {
             uids: uids(),
             to: "a".into(),
             remove: false,
+        },
+        Change::ClaimRecent {
+            folder,
+            before: Uid(3),
         },
         Change::Expunge { folder, uids: None },
         Change::Copy {

@@ -52,6 +52,12 @@ pub enum Answer {
         first: Uid,
     },
     Quarantined(bool),
+    /// `None` if the record of expunges does not go back that far.
+    Expunges(Option<UidSet>),
+    /// The UIDs below `first` had been claimed already.
+    Claimed {
+        first: Uid,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +77,8 @@ pub struct Folder {
     pub messages: u32,
     pub unseen: u32,
     pub deleted: u32,
+    /// The messages that no session has claimed.
+    pub recent: u32,
     pub bytes: u64,
 }
 
@@ -79,6 +87,9 @@ pub struct Opened {
     pub folder: Folder,
     pub uids: UidSet,
     pub first_unseen: Option<Uid>,
+    /// No session has claimed the UIDs from here on.
+    pub first_recent: Uid,
+    pub last_expunge: ModSeq,
     /// Keywords used in the folder since it was last empty. Of very many, some are left out.
     pub keywords: Vec<String>,
     /// For asking what has happened since.
@@ -108,6 +119,8 @@ pub enum News {
 pub struct Changes {
     /// Every message that exists and has a UID of at least the watch's `uid_next`.
     pub added: UidSet,
+    /// No session has claimed the UIDs from here on.
+    pub first_recent: Uid,
     pub expunged: Expunged,
     /// The present flags of older messages that have changed.
     pub flags: Vec<(Uid, ModSeq, Flags)>,

@@ -68,6 +68,8 @@ pub enum Query {
     },
     /// `Quarantined`: whether the mailbox is read-only because it needs a page that is lost.
     Quarantined,
+    /// `Expunges`: the UIDs that went after that change.
+    Expunges { folder: FolderId, after: ModSeq },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +115,8 @@ pub enum Change {
         folder: FolderId,
         uids: Option<UidSet>,
     },
+    /// `Claimed`. The unclaimed messages below `before` become recent for this caller alone.
+    ClaimRecent { folder: FolderId, before: Uid },
 }
 
 pub const MAX_NEW_ACCOUNTS: usize = 500;

@@ -64,9 +64,21 @@ impl Mailbox<'_> {
         folder: &FolderState,
         known: ModSeq,
     ) -> Result<Expunged> {
+        Ok(match self.recorded_expunges(pages, folder, known)? {
+            Some(uids) => Expunged::These(uids),
+            None => Expunged::AllBut(self.marked(pages, folder, Mark::Present, marks::ALL)?),
+        })
+    }
+
+    /// `None` if some may have been forgotten.
+    pub fn recorded_expunges(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+        known: ModSeq,
+    ) -> Result<Option<UidSet>> {
         if known < folder.forgotten_expunge {
-            let present = self.marked(pages, folder, Mark::Present, marks::ALL)?;
-            return Ok(Expunged::AllBut(present));
+            return Ok(None);
         }
         let mut uids = UidSet::new();
         if known < folder.last_expunge {
@@ -78,6 +90,6 @@ impl Mailbox<'_> {
                 }
             }
         }
-        Ok(Expunged::These(uids))
+        Ok(Some(uids))
     }
 }

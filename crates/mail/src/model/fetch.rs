@@ -102,19 +102,18 @@ impl Mailbox<'_> {
         if changed_since >= folder.highest_modseq {
             return Ok(UidSet::new());
         }
-        let present = self.marked_among(pages, folder, Mark::Present, uids)?;
-        if changed_since == ModSeq(0) || present.is_empty() {
-            return Ok(present);
+        // The index comes first, so that a few changes cost the same in a folder of any size.
+        if changed_since > ModSeq(0) && folder.messages > 0 {
+            let range = History::Changes.after(folder.id, keys::end_of(changed_since));
+            let (mut cursor, mut changed) = (self.tree()?.forward(range), UidSet::new());
+            for _ in 0..uids.len().min(MAX_INDEXED_CHANGES) {
+                match cursor.next(pages)? {
+                    Some((key, _)) => changed.insert(History::parse(key)?.1.0),
+                    None => return Ok(changed & uids),
+                };
+            }
         }
-        let range = History::Changes.after(folder.id, keys::end_of(changed_since));
-        let (mut cursor, mut changed) = (self.tree()?.forward(range), UidSet::new());
-        for _ in 0..present.len().min(MAX_INDEXED_CHANGES) {
-            match cursor.next(pages)? {
-                Some((key, _)) => changed.insert(History::parse(key)?.1.0),
-                None => return Ok(present & changed),
-            };
-        }
-        Ok(present)
+        self.marked_among(pages, folder, Mark::Present, uids)
     }
 
     /// `None` if a page was missed.

@@ -45,6 +45,7 @@ impl FolderEdit {
     pub fn add(&mut self, pages: &mut dyn WritePages, entry: Entry) -> Result<Uid> {
         let uid = self.folder.uid_next;
         self.folder.uid_next.0 += 1;
+        self.folder.recent = increase(self.folder.recent, 1)?;
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
         self.note(uid, None, Some(&entry.flags))?;
         self.put(pages, uid, entry)?;
@@ -66,6 +67,8 @@ impl FolderEdit {
     /// In ascending order of UID. The stored message is the caller's to release.
     pub fn remove(&mut self, pages: &mut dyn WritePages, uid: Uid, old: &Entry) -> Result<()> {
         self.folder.bytes = reduce(self.folder.bytes, old.bytes)?;
+        let is_recent = uid >= self.folder.first_recent;
+        self.folder.recent = reduce(self.folder.recent, u64::from(is_recent))?;
         self.note(uid, Some(&old.flags), None)?;
         self.expunged.push(uid.0);
         self.tree.delete(pages, &self.index_key(uid, old))?;

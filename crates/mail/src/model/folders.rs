@@ -34,6 +34,9 @@ pub(super) struct FolderState {
     /// Expunges up to this one may be missing from the record.
     pub forgotten_expunge: ModSeq,
     pub expunged_runs: u64,
+    pub first_recent: Uid,
+    /// The messages from `first_recent` on.
+    pub recent: u64,
 }
 
 impl FolderState {
@@ -49,6 +52,8 @@ impl FolderState {
             last_expunge: ModSeq(0),
             forgotten_expunge: ModSeq(0),
             expunged_runs: 0,
+            first_recent: Uid(1),
+            recent: 0,
         }
     }
 
@@ -95,6 +100,7 @@ impl FolderState {
             messages: self.messages as u32,
             unseen: self.unseen as u32,
             deleted: self.deleted as u32,
+            recent: self.recent as u32,
             bytes: self.bytes,
         }
     }
@@ -159,6 +165,8 @@ impl Mailbox<'_> {
             folder: folder.describe(canonical(name)),
             uids: self.marked(pages, &folder, Mark::Present, marks::ALL)?,
             first_unseen: self.first_marked(pages, &folder, Mark::Unseen)?,
+            first_recent: folder.first_recent,
+            last_expunge: folder.last_expunge,
             keywords: keywords.unwrap_or_default(),
             watch: folder.watch(),
         })

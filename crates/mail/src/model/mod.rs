@@ -24,6 +24,7 @@ mod misses;
 mod news;
 mod owners;
 mod receipts;
+mod recent;
 mod records;
 pub(crate) mod renewal;
 mod stop;
@@ -78,6 +79,11 @@ pub(crate) fn query(
         }
         Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
         Query::Open { name } => Answer::Opened(open(pages)?.open_folder(pages, name)?),
+        &Query::Expunges { folder, after } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, folder)?;
+            Answer::Expunges(mailbox.recorded_expunges(pages, &folder, after)?)
+        }
         Query::Marked { folder } => {
             let mailbox = open(pages)?;
             let folder = mailbox.folder(pages, *folder)?;
@@ -226,6 +232,10 @@ fn apply(
             let mailbox = open(pages)?;
             let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
             return long_change::begin(pages, mailbox, call.id, plan);
+        }
+        &Change::ClaimRecent { folder, before } => {
+            let first = open(pages)?.claim_recent(pages, folder, before)?;
+            return Ok(Some(Answer::Claimed { first }));
         }
         Change::Expunge { folder, uids } => {
             let mailbox = open(pages)?;

@@ -23,6 +23,7 @@ impl Mailbox<'_> {
         };
         let mut changes = Changes {
             added: self.marked(pages, &folder, Mark::Present, watch.uid_next.0..=u32::MAX)?,
+            first_recent: folder.first_recent,
             expunged: self.expunged_after(pages, &folder, wholly_known)?,
             flags: Vec::new(),
             complete: true,

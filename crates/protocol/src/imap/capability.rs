@@ -7,9 +7,11 @@ use crate::Tls;
 const ALWAYS: &[&str] = &[
     "IMAP4rev1",
     "CHILDREN",
+    "CONDSTORE",
     "ENABLE",
     "LITERAL+",
     "MOVE",
+    "QRESYNC",
     "UIDPLUS",
     "UNSELECT",
 ];

@@ -15,6 +15,7 @@ mod input;
 mod outcome;
 mod output;
 mod pattern;
+mod recent;
 mod rows;
 mod selection;
 mod session;

@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::{Flags, UidSet};
+use candor_mail::{Flags, ModSeq, UidSet};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -17,6 +17,8 @@ const FULL_BYTES: usize = 128 * 1024;
 /// Below this, copying costs less than another slice in the write.
 const SHARE_FROM_BYTES: usize = 2048;
 const MAX_QUOTED_BYTES: usize = 1024;
+/// They fit on a line of 8 KB, which any client can read.
+const MAX_RANGES_IN_A_LINE: usize = 350;
 
 #[derive(Default)]
 pub struct Output {
@@ -65,7 +67,12 @@ impl Output {
     pub fn string(&mut self, text: impl AsRef<[u8]>) -> &mut Self {
         let text = text.as_ref();
         let is_quotable = |byte: &u8| matches!(byte, b' '..=b'~' | b'\t');
-        if text.len() > MAX_QUOTED_BYTES || !text.iter().all(is_quotable) {
+        let is_quotable_utf8 = || {
+            text.iter().all(|it| is_quotable(it) || !it.is_ascii()) && str::from_utf8(text).is_ok()
+        };
+        if text.len() > MAX_QUOTED_BYTES
+            || !(text.iter().all(is_quotable) || self.enabled.rev2 && is_quotable_utf8())
+        {
             self.announce_literal(text.len() as u64);
             // No string may hold NUL.
             let cleaned = text.iter().map(|&byte| if byte == 0 { b' ' } else { byte });
@@ -118,10 +125,41 @@ impl Output {
         self
     }
 
-    pub fn flags_item(&mut self, flags: &Flags) -> &mut Self {
+    pub fn flags_item(&mut self, flags: &Flags, is_recent: bool) -> &mut Self {
         self.put("FLAGS (")
-            .flag_names(flags.system, &flags.keywords)
-            .put(")")
+            .flag_names(flags.system, &flags.keywords);
+        if is_recent {
+            let is_alone = *flags == Flags::default();
+            self.put(if is_alone { "\\Recent" } else { " \\Recent" });
+        }
+        self.put(")")
+    }
+
+    pub fn modseq_item(&mut self, modseq: ModSeq) -> &mut Self {
+        self.put("MODSEQ (").number(modseq.0).put(")")
+    }
+
+    /// A whole untagged OK, with a response code that holds a number.
+    pub fn code(&mut self, name: &str, value: impl itoa::Integer, text: &str) {
+        self.put("* OK [").put(name).put(" ").number(value);
+        self.put("] ").put(text).put("\r\n");
+    }
+
+    pub fn highest_modseq(&mut self, modseq: ModSeq) {
+        self.code("HIGHESTMODSEQ", modseq.0, "Told up to here");
+    }
+
+    /// Spells as many of a set's ranges as suit one line, and gives the last number in them.
+    pub fn start_of_set(&mut self, uids: &UidSet) -> u32 {
+        let (mut iterator, mut gap, mut last) = (uids.iter(), "", 0);
+        for range in std::iter::from_fn(|| iterator.next_range()).take(MAX_RANGES_IN_A_LINE) {
+            self.put(gap).number(*range.start());
+            (gap, last) = (",", *range.end());
+            if last > *range.start() {
+                self.put(":").number(last);
+            }
+        }
+        last
     }
 
     pub fn mark(&self) -> Mark {

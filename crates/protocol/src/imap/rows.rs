@@ -5,16 +5,17 @@ use candor_mail::{Answer, Message, ModSeq, Query, Uid, UidSet};
 use super::connection::Stream;
 use super::outcome::Failure;
 use super::selection::Selection;
-use super::view::View;
+use super::view::{Telling, View};
 use crate::MailService;
 
 const MAX_UNTOLD_FLAG_CHANGES: usize = 4096;
 
-/// What to read besides a message's flags, date and size.
+/// What to read besides a message's flags, date and size, and which messages to leave out.
 #[derive(Clone, Copy, Default)]
 pub struct Extras {
     pub structure: bool,
     pub content_bytes: u64,
+    pub changed_since: ModSeq,
 }
 
 pub struct Rows {
@@ -24,7 +25,7 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// For messages that the view already has.
+    /// For messages that the view already has. UIDs that no message has are passed over.
     pub fn of(uids: UidSet, extras: Extras) -> Self {
         Self {
             extras,
@@ -79,6 +80,24 @@ impl Rows {
         Ok(Some(messages))
     }
 
+    /// Gives the client the flags of each message.
+    pub async fn tell_flags(
+        mut self,
+        selection: &mut Selection<'_, impl Stream, impl MailService>,
+    ) -> Result<(), Failure> {
+        while let Some(messages) = self.next(selection).await? {
+            let (view, out) = (&mut *selection.view, &mut selection.connection.out);
+            for Message {
+                uid, modseq, flags, ..
+            } in messages
+            {
+                view.tell_flags(uid, modseq, &flags, Telling::InFull, out);
+                view.note_flags_told(uid);
+            }
+        }
+        Ok(())
+    }
+
     fn advance(&mut self, next: Option<Uid>) {
         match next {
             Some(next) => _ = self.unread.remove_range(..next.0),
@@ -91,7 +110,7 @@ fn query(view: &View, uids: UidSet, extras: Extras) -> Query {
     Query::Messages {
         folder: view.folder(),
         uids,
-        changed_since: ModSeq::default(),
+        changed_since: extras.changed_since,
         with_structure: extras.structure,
         content_bytes: extras.content_bytes,
     }

@@ -6,7 +6,7 @@ use super::connection::{Connection, Stream};
 use super::outcome::Failure;
 use super::syntax::Target;
 use super::user::User;
-use super::view::View;
+use super::view::{Telling, View};
 use crate::MailService;
 
 /// A folder that changes faster than its news can be read must not hold a command for ever.
@@ -57,7 +57,9 @@ impl<T: Stream, S: MailService> Selection<'_, T, S> {
 
     async fn ask(&mut self, operation: Operation) -> Result<Answer, Refusal> {
         let out = &mut self.connection.out;
-        (self.user.ask_watching(operation, Some(self.view), out)).await
+        let answer = (self.user.ask_watching(operation, Some(self.view), out)).await;
+        self.view.settle_recent(self.user, out).await;
+        answer
     }
 
     pub async fn refresh(&mut self) -> Result<(), Failure> {
@@ -67,16 +69,16 @@ impl<T: Stream, S: MailService> Selection<'_, T, S> {
 
     /// Reads the rest of incomplete news, passing on changes of flags so that they don't pile up.
     pub async fn catch_up(&mut self) -> Result<(), Failure> {
-        self.catch_up_telling(|_, _| true).await
+        self.catch_up_telling(|_, _| Telling::InFull).await
     }
 
-    /// Like [`Self::catch_up`], but the client hears only of the changes that `is_told` picks.
+    /// Like [`Self::catch_up`], but `telling` says how much the client hears of each change.
     pub async fn catch_up_telling(
         &mut self,
-        mut is_told: impl FnMut(Uid, ModSeq) -> bool,
+        mut telling: impl FnMut(Uid, ModSeq) -> Telling,
     ) -> Result<(), Failure> {
         for _ in 0..MAX_NEWS_ROUNDS {
-            self.tell_some_flag_changes(&mut is_told).await?;
+            self.tell_some_flag_changes(&mut telling).await?;
             if !self.view.is_behind() {
                 return Ok(());
             }
@@ -103,28 +105,28 @@ impl<T: Stream, S: MailService> Selection<'_, T, S> {
     }
 
     pub async fn tell_flag_changes(&mut self) -> Result<(), Failure> {
-        self.tell_some_flag_changes(|_, _| true).await
+        self.tell_some_flag_changes(|_, _| Telling::InFull).await
     }
 
     async fn tell_some_flag_changes(
         &mut self,
-        mut is_told: impl FnMut(Uid, ModSeq) -> bool,
+        mut telling: impl FnMut(Uid, ModSeq) -> Telling,
     ) -> Result<(), Failure> {
+        (self.view.settle_recent(self.user, &mut self.connection.out)).await;
         while let Some((uid, modseq, flags)) = self.view.next_flag_change() {
             self.connection.make_room().await?;
             let out = &mut self.connection.out;
-            match is_told(uid, modseq) {
-                true => self.view.tell_flags(uid, &flags, out),
-                false => self.view.announce_keywords(&flags, out),
-            }
+            (self.view).tell_flags(uid, modseq, &flags, telling(uid, modseq), out);
         }
         Ok(())
     }
 
     pub async fn tell_expunges(&mut self) -> Result<(), Failure> {
-        while self.view.tell_one_expunge(&mut self.connection.out) {
+        while self.view.tell_some_expunges(&mut self.connection.out) {
             self.connection.make_room().await?;
         }
+        // The count of recent messages may have fallen.
+        (self.view.settle_recent(self.user, &mut self.connection.out)).await;
         Ok(())
     }
 }

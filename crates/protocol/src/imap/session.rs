@@ -147,7 +147,7 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             Ok(command) => self.execute(command).await,
             Err(failure) => Err(failure),
         };
-        let outcome = match outcome {
+        let mut outcome = match outcome {
             Err(failure) if failure.ends_session() => return Err(failure),
             outcome => outcome,
         };
@@ -156,6 +156,7 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             _ => 0,
         };
         self.tell_news(may_renumber, outcome.is_ok()).await?;
+        self.tell_modseq(&mut outcome);
         let tag = syntax::tag(&frame.text).unwrap_or(b"*");
         put_completion(&mut self.connection.out, tag, &outcome);
         Ok(())
@@ -174,6 +175,19 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             selection.tell_expunges().await?;
         }
         Ok(())
+    }
+
+    /// In the tagged response, if that has room for a code.
+    fn tell_modseq(&mut self, outcome: &mut Outcome) {
+        let out = &mut self.connection.out;
+        let due = (self.selected.as_mut()).and_then(|view| view.modseq_to_tell(out.enabled));
+        match (due, outcome) {
+            (None, _) => {}
+            (Some(modseq), Ok(done @ Done::Plainly)) => {
+                *done = Done::With(format!("HIGHESTMODSEQ {}", modseq.0));
+            }
+            (Some(modseq), _) => out.highest_modseq(modseq),
+        }
     }
 
     fn selection(&mut self) -> Result<Selection<'_, T, S>, Failure> {
@@ -223,8 +237,8 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             (Command::Status(name, items), Some(user)) => {
                 folders::status(out, user, selected.as_mut(), name, &items).await
             }
-            (Command::Select { name, is_read_only }, Some(user)) => {
-                select::select(out, user, selected, name, is_read_only).await
+            (Command::Select(command), Some(user)) => {
+                select::select(connection, user, selected, command).await
             }
             (Command::Append(command), Some(user)) => {
                 let (view, budget) = (selected.as_mut(), self.budget.clone());

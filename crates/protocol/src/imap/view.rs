@@ -4,16 +4,29 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::mem::take;
 
-use candor_mail::{Expunged, Flags, FolderId, Message, ModSeq, News, Uid, UidSet, Watch};
+use candor_mail::{Expunged, Flags, FolderId, Message, ModSeq, News, Opened, Uid, UidSet, Watch};
 
+use super::enabled::Enabled;
 use super::output::Output;
+use super::recent::Recent;
 use super::syntax::{Numbering, SequenceSet, Target};
+use super::user::User;
+use crate::MailService;
 
 /// How far beyond the known UIDs a request reaches, to catch messages that have just arrived.
 const LOOKAHEAD: u32 = 4096;
 /// Beyond this, the list of announced keywords starts afresh.
 const MAX_KEYWORDS_BYTES: usize = 32 * 1024;
+
+/// How much the client hears of a change of flags.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Telling {
+    InFull,
+    /// It made the change itself, and needs at most the new MODSEQ.
+    WithoutFlags,
+}
 
 pub struct View {
     pub is_read_only: bool,
@@ -24,6 +37,11 @@ pub struct View {
     untold_flags: BTreeMap<Uid, (ModSeq, Flags)>,
     /// Those that have been announced, in the order of [`without_case`].
     keywords: Vec<String>,
+    recent: Recent,
+    /// The client has been told of every change up to this one.
+    told_through: ModSeq,
+    /// The client can't work `told_through` out from what it has been sent.
+    owes_modseq: bool,
     watch: Watch,
     /// The latest news was incomplete.
     is_behind: bool,
@@ -31,15 +49,22 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(uids: UidSet, mut keywords: Vec<String>, watch: Watch, is_read_only: bool) -> Self {
+    /// Takes the UIDs and the keywords out of `opened`.
+    pub fn new(opened: &mut Opened, is_read_only: bool, enabled: Enabled) -> Self {
+        let (uids, mut keywords) = (take(&mut opened.uids), take(&mut opened.keywords));
         keywords.sort_unstable_by(|a, b| without_case(a, b));
+        let mut recent = Recent::default();
+        recent.note_arrivals(&uids, opened.first_recent, is_read_only);
         Self {
             is_read_only,
             numbered: uids,
             expunged: UidSet::new(),
             untold_flags: BTreeMap::new(),
             keywords,
-            watch,
+            recent,
+            told_through: opened.folder.highest_modseq,
+            owes_modseq: !enabled.condstore,
+            watch: opened.watch,
             is_behind: false,
             is_folder_gone: false,
         }
@@ -69,6 +94,18 @@ impl View {
         self.numbered.rank(uid.0) as u32
     }
 
+    pub fn uid_of(&self, sequence_number: u32) -> Option<u32> {
+        self.numbered.select(sequence_number.checked_sub(1)?)
+    }
+
+    pub fn recent(&self) -> &UidSet {
+        self.recent.uids()
+    }
+
+    pub async fn settle_recent(&mut self, user: &User<impl MailService>, out: &mut Output) {
+        self.recent.settle(user, self.watch.folder, out).await;
+    }
+
     pub fn expunged(&self) -> &UidSet {
         &self.expunged
     }
@@ -79,6 +116,15 @@ impl View {
 
     pub fn existing_among(&self, uids: UidSet) -> UidSet {
         (uids & &self.numbered) - &self.expunged
+    }
+
+    pub fn unnumbered_among(&self, uids: UidSet) -> UidSet {
+        uids - &self.numbered
+    }
+
+    /// Those of `set` that any message has ever had.
+    pub fn used_uids(&self, set: &SequenceSet) -> UidSet {
+        set.to_bitmap(self.watch.uid_next.0.saturating_sub(1))
     }
 
     /// What `*` stands for. Zero in an empty folder.
@@ -104,7 +150,7 @@ impl View {
         for range in ranges {
             let (first, last) = range.into_inner();
             let uid_of = |number: u32| match target.numbering {
-                Numbering::Sequence => self.numbered.select(number - 1),
+                Numbering::Sequence => self.uid_of(number),
                 Numbering::Uid => Some(number),
             };
             if let (Some(first), Some(last)) = (uid_of(first), uid_of(last)) {
@@ -156,6 +202,7 @@ impl View {
             Expunged::AllBut(uids) => self.expunged |= &self.numbered - uids,
         }
         if !changes.added.is_empty() {
+            (self.recent).note_arrivals(&changes.added, changes.first_recent, self.is_read_only);
             self.numbered |= changes.added;
             out.put("* ").number(self.count()).put(" EXISTS\r\n");
         }
@@ -165,6 +212,10 @@ impl View {
 
     pub fn untold_flag_changes(&self) -> usize {
         self.untold_flags.len()
+    }
+
+    pub fn has_untold_flags(&self, uid: Uid) -> bool {
+        self.untold_flags.contains_key(&uid)
     }
 
     /// Gives `message` the flags from the news, if those are later than its own.
@@ -192,23 +243,67 @@ impl View {
         }
     }
 
-    pub fn tell_flags(&mut self, uid: Uid, flags: &Flags, out: &mut Output) {
+    pub fn tell_flags(
+        &mut self,
+        uid: Uid,
+        modseq: ModSeq,
+        flags: &Flags,
+        telling: Telling,
+        out: &mut Output,
+    ) {
         self.announce_keywords(flags, out);
+        if telling == Telling::WithoutFlags && !out.enabled.condstore {
+            return;
+        }
         out.put("* ").number(self.sequence_number(uid));
-        out.put(" FETCH (UID ").number(uid.0).put(" ");
-        out.flags_item(flags).put(")\r\n");
+        out.put(" FETCH (UID ").number(uid.0);
+        if telling == Telling::InFull {
+            (out.put(" ")).flags_item(flags, self.recent().contains(uid.0));
+        }
+        if out.enabled.condstore {
+            out.put(" ").modseq_item(modseq);
+        }
+        out.put(")\r\n");
     }
 
-    /// Tells of one expunge, if any is untold. The highest goes first, which renumbers no other.
-    pub fn tell_one_expunge(&mut self, out: &mut Output) -> bool {
-        let Some(uid) = self.expunged.max() else {
+    /// Puts one response, if any expunge is untold.
+    pub fn tell_some_expunges(&mut self, out: &mut Output) -> bool {
+        let Some(highest) = self.expunged.max() else {
             return false;
         };
-        let number = self.sequence_number(Uid(uid));
-        out.put("* ").number(number).put(" EXPUNGE\r\n");
-        self.expunged.remove(uid);
-        self.numbered.remove(uid);
+        if out.enabled.qresync {
+            let last = out.put("* VANISHED ").start_of_set(&self.expunged);
+            out.put("\r\n");
+            let mut told = self.expunged.range(..=last);
+            while let Some(range) = told.next_range() {
+                self.numbered.remove_range(range.clone());
+                self.recent.forget(range);
+            }
+            self.expunged.remove_range(..=last);
+        } else {
+            // The highest goes first, which renumbers no other.
+            let number = self.sequence_number(Uid(highest));
+            out.put("* ").number(number).put(" EXPUNGE\r\n");
+            self.expunged.remove(highest);
+            self.numbered.remove(highest);
+            self.recent.forget(highest..=highest);
+        }
+        self.owes_modseq = true;
         true
+    }
+
+    /// The HIGHESTMODSEQ that must end a command's responses, if any.
+    ///
+    /// Without one, a client resumes from the highest MODSEQ that it has seen. That would take it
+    /// past an expunge that may not be told yet, and it would keep the message for ever.
+    pub fn modseq_to_tell(&mut self, enabled: Enabled) -> Option<ModSeq> {
+        let is_all_told =
+            !self.is_behind && self.expunged.is_empty() && self.untold_flags.is_empty();
+        if is_all_told {
+            self.told_through = self.watch.known.0;
+        }
+        let is_due = enabled.condstore && (take(&mut self.owes_modseq) || !is_all_told);
+        is_due.then_some(self.told_through)
     }
 
     /// Must come before any response that holds `flags`.

@@ -12,8 +12,8 @@ use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
 use super::reply::Reply;
 use super::trace::{HostName, Trace};
-use crate::{MailService, Tls, Transport};
 use crate::intake::{Budget, Intake, Target};
+use crate::{MailService, Tls, Transport};
 
 const MAX_ERRORS_IN_A_ROW: usize = 20;
 const MESSAGE_READ_BYTES: usize = 64 * 1024;

@@ -54,6 +54,7 @@ async fn a_usual_command_is_one_round_trip_and_one_write() {
     let stream = tokio::io::join(reader, CountedWrites(writer, writes.clone()));
     let mut client = Client::greeted(near, world.serve(stream, Settings::default())).await;
     client.log_in().await;
+    client.run("CREATE Other").await;
     for (command, round_trips) in [
         ("SELECT INBOX", 1),
         ("NOOP", 1),
@@ -69,10 +70,16 @@ async fn a_usual_command_is_one_round_trip_and_one_write() {
         (r"STORE 1:* +FLAGS.SILENT \Seen", 1),
         ("UID SEARCH UNSEEN", 1),
         ("SEARCH SUBJECT number", 1),
-        ("UID COPY 1:3 INBOX", 1),
-        ("UID MOVE 1 INBOX", 1),
+        ("UID COPY 1:3 Other", 1),
+        ("UID MOVE 1 Other", 1),
         ("EXPUNGE", 1),
+        ("APPEND Other {2+}\r\nhi", 1),
+        // The second claims \Recent. Until here, the other session was first to hear of new mail.
+        ("APPEND INBOX {2+}\r\nhi", 2),
+        ("ENABLE IMAP4rev2", 0),
         ("APPEND INBOX {2+}\r\nhi", 1),
+        ("UID COPY 4:5 INBOX", 1),
+        ("UID MOVE 4 INBOX", 1),
     ] {
         other.append("INBOX", "There is always news").await;
         world.take_calls();
@@ -86,6 +93,7 @@ async fn a_usual_command_is_one_round_trip_and_one_write() {
 #[tokio::test]
 async fn a_change_to_many_messages_is_one_request() {
     let (world, mut client) = World::with_messages(1).await;
+    client.run("ENABLE IMAP4rev2").await;
     let copies = std::iter::repeat_n("COPY 1:* INBOX", 13);
     for command in copies.chain([r"UID STORE 1:* FLAGS \Deleted", "MOVE 1:* INBOX", "EXPUNGE"]) {
         world.take_calls();
@@ -97,7 +105,7 @@ async fn a_change_to_many_messages_is_one_request() {
             "{command}"
         );
     }
-    client.check("SEARCH ALL", &["* SEARCH", "a OK"]).await;
+    assert!(client.run("SELECT INBOX").await.contains("* 0 EXISTS"));
 }
 
 #[test]

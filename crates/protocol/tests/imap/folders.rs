@@ -85,10 +85,10 @@ async fn select_and_status_describe_the_folder() {
         r"* FLAGS (\Answered \Flagged \Deleted \Seen \Draft $Work)",
         r"* OK [PERMANENTFLAGS (\Answered \Flagged \Deleted \Seen \Draft $Work \*)] Flags that can be stored",
         "* 2 EXISTS",
-        "* 0 RECENT",
         "* OK [UNSEEN 2] First unseen",
         &validity,
         "* OK [UIDNEXT 3] Next UID",
+        "* OK [HIGHESTMODSEQ 3] Told up to here",
         "a OK [READ-WRITE]",
     ];
     client.check("SELECT inbox", &expected).await;

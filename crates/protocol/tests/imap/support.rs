@@ -161,12 +161,18 @@ pub fn filler(bytes: usize) -> String {
 pub struct Client {
     stream: BufReader<DuplexStream>,
     pub session: JoinHandle<()>,
+    /// Which session gets \Recent depends on every step of a test, so most leave it out.
+    pub sees_recent: bool,
 }
 
 impl Client {
     pub async fn greeted(stream: DuplexStream, session: JoinHandle<()>) -> Self {
         let stream = BufReader::new(stream);
-        let mut client = Self { stream, session };
+        let mut client = Self {
+            stream,
+            session,
+            sees_recent: false,
+        };
         assert!(
             client
                 .line()
@@ -187,6 +193,18 @@ impl Client {
 
     /// Empty once the connection is closed.
     pub async fn line(&mut self) -> String {
+        loop {
+            let line = self.exact_line().await;
+            if self.sees_recent {
+                return line;
+            }
+            if !(line.starts_with("* ") && line.ends_with(" RECENT\r\n")) {
+                return line.replace(r" \Recent", "").replace(r"\Recent", "");
+            }
+        }
+    }
+
+    async fn exact_line(&mut self) -> String {
         let mut line = String::new();
         let read =
             tokio::time::timeout(Duration::from_secs(3600), self.stream.read_line(&mut line));

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::plain::{PlainAccount, PlainFolder};
 use super::support::*;
+use crate::model::expunges::MAX_RUNS;
 use crate::model::uploads::KEPT_SECONDS;
 use crate::model::{self, Stop};
 use crate::*;
@@ -113,7 +114,10 @@ impl<'r> World<'r> {
                 let session = self.below(self.sessions.len());
                 self.follow(session);
             }
-            89..95 => self.compare(person, name),
+            89..95 => {
+                self.compare(person, name);
+                self.claim(person, name);
+            }
             95..97 => self.lone.tidy(),
             97 => self.lone.restart(TINY_CACHE_BYTES),
             _ => self.settled_below = self.sent.len().saturating_sub(5) as u64,
@@ -202,6 +206,13 @@ impl<'r> World<'r> {
             }
         };
         self.make(person, change, &uploaded);
+    }
+
+    fn claim(&mut self, person: usize, name: &str) {
+        let plain = &self.accounts[person].folders[name];
+        let before = Uid(self.random.random_range(0..plain.uid_next + 3));
+        let folder = plain.id;
+        self.make(person, Change::ClaimRecent { folder, before }, &[]);
     }
 
     /// Gives Ann's INBOX more messages than one round of news can tell of.
@@ -305,6 +316,7 @@ impl<'r> World<'r> {
             messages: plain.messages.len() as u32,
             unseen: unseen.len() as u32,
             deleted: deleted.len() as u32,
+            recent: plain.uids(|it| it.uid >= plain.first_recent).len() as u32,
             bytes: plain.bytes(),
         };
         let opened = self.lone.open(who, name);
@@ -313,6 +325,7 @@ impl<'r> World<'r> {
             (expected, plain.uids(|_| true))
         );
         assert_eq!(opened.first_unseen, unseen.min().map(Uid));
+        assert_eq!(opened.first_recent, plain.first_recent);
         let marked = self.lone.ask(who, Query::Marked { folder: plain.id });
         assert_eq!(marked, Ok(Answer::Marked { unseen, deleted }));
         let messages = (account.folders.values()).map(|it| it.messages.len() as u64);
@@ -324,6 +337,15 @@ impl<'r> World<'r> {
 
         let uids = self.uids(plain);
         let since = ModSeq((self.below(2) * self.below(plain.modseq as usize + 1)) as u64);
+        let (folder, after) = (plain.id, since);
+        match self.lone.ask(who, Query::Expunges { folder, after }) {
+            Ok(Answer::Expunges(None)) => assert!(plain.expunges.len() as u64 > MAX_RUNS),
+            answer => {
+                let later = plain.expunges.iter().filter(|(_, at)| *at > after.0);
+                let gone = later.map(|(uid, _)| uid).collect();
+                assert_eq!(answer, Ok(Answer::Expunges(Some(gone))));
+            }
+        }
         let length = [0, 100, 5000][self.below(3)];
         let is_wanted = |it: &&Message| uids.contains(it.uid.0) && it.modseq > since;
         let expected = plain.messages.values().filter(is_wanted).map(|it| Message {

@@ -11,6 +11,9 @@ pub struct PlainFolder {
     pub id: FolderId,
     pub uid_next: u32,
     pub modseq: u64,
+    pub first_recent: Uid,
+    /// Every UID that has gone, with the MODSEQ at which it went.
+    pub expunges: Vec<(u32, u64)>,
     /// With their whole content.
     pub messages: BTreeMap<u32, Message>,
 }
@@ -27,6 +30,8 @@ impl PlainFolder {
             id,
             uid_next: 1,
             modseq: 1,
+            first_recent: Uid(1),
+            expunges: Vec::new(),
             messages: BTreeMap::new(),
         }
     }
@@ -48,6 +53,7 @@ impl PlainFolder {
 
     fn remove(&mut self, uids: &UidSet) {
         self.modseq += u64::from(!uids.is_empty());
+        (self.expunges).extend(uids.iter().map(|uid| (uid, self.modseq)));
         self.messages.retain(|&uid, _| !uids.contains(uid));
     }
 }
@@ -140,6 +146,12 @@ impl PlainAccount {
                 let folder = self.by_id(*folder);
                 let is_named = |uid: Uid| uids.as_ref().is_none_or(|uids| uids.contains(uid.0));
                 folder.remove(&folder.uids(|it| it.flags.has(Flags::DELETED) && is_named(it.uid)));
+            }
+            &Change::ClaimRecent { folder, before } => {
+                let folder = self.by_id(folder);
+                let first = folder.first_recent;
+                folder.first_recent = before.clamp(first, Uid(folder.uid_next));
+                return Ok(Answer::Claimed { first });
             }
             other => panic!("not modelled: {other:?}"),
         }

@@ -109,7 +109,7 @@ pub async fn status(
     for item in items {
         let (label, value) = match item {
             StatusItem::Messages => ("MESSAGES ", folder.messages),
-            StatusItem::Recent => ("RECENT ", 0),
+            StatusItem::Recent => ("RECENT ", folder.recent),
             StatusItem::UidNext => ("UIDNEXT ", folder.uid_next.0),
             StatusItem::UidValidity => ("UIDVALIDITY ", folder.uid_validity.0),
             StatusItem::Unseen => ("UNSEEN ", folder.unseen),

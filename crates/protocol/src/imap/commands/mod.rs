@@ -5,6 +5,7 @@ pub mod copy;
 pub mod expunge;
 pub mod fetch;
 pub mod folders;
+mod resync;
 pub mod search;
 pub mod select;
 pub mod store;

@@ -1,46 +1,64 @@
 //! SELECT and EXAMINE.
 
-use candor_mail::{Answer, Operation, Query};
+use candor_mail::{Answer, Operation, Query, SEPARATOR};
 
-use super::stored_name;
+use super::{resync, stored_name};
 use crate::MailService;
+use crate::imap::connection::{Connection, Stream};
 use crate::imap::outcome::{Done, Failure, Outcome};
-use crate::imap::output::Output;
-use crate::imap::syntax::Name;
+use crate::imap::selection::Selection;
+use crate::imap::syntax::Select;
 use crate::imap::user::User;
 use crate::imap::view::View;
 
 pub async fn select(
-    out: &mut Output,
+    connection: &mut Connection<impl Stream>,
     user: &User<impl MailService>,
     selected: &mut Option<View>,
-    name: Name,
-    is_read_only: bool,
+    command: Select,
 ) -> Outcome {
+    let out = &mut connection.out;
+    if command.cache.is_some() && !out.enabled.qresync {
+        return Err(resync::NOT_ENABLED);
+    }
+    out.enabled.condstore |= command.enables_condstore;
     // Even if the new folder can't be opened.
     if selected.take().is_some() {
         out.put("* OK [CLOSED] The previous folder is closed\r\n");
     }
-    let name = stored_name(&name)?;
-    let opened = match user.ask(Operation::Query(Query::Open { name })).await? {
+    let name = stored_name(&command.name)?;
+    let mut opened = match user.ask(Operation::Query(Query::Open { name })).await? {
         Answer::Opened(opened) => opened,
         other => return Err(Failure::unexpected(other)),
     };
-    let view = View::new(opened.uids, opened.keywords, opened.watch, is_read_only);
+    let mut view = View::new(&mut opened, command.is_read_only, out.enabled);
+    let folder = &opened.folder;
     view.tell_flag_names(out);
     out.put("* ").number(view.count()).put(" EXISTS\r\n");
-    out.put("* 0 RECENT\r\n");
-    let mut put_code = |name: &str, value: u32, text: &str| {
-        out.put("* OK [").put(name).put(" ").number(value);
-        out.put("] ").put(text).put("\r\n");
-    };
-    if let Some(uid) = opened.first_unseen {
-        put_code("UNSEEN", view.sequence_number(uid), "First unseen");
+    view.settle_recent(user, out).await;
+    if out.enabled.rev2 {
+        out.put(format!("* LIST () \"{SEPARATOR}\" "));
+        out.string(&folder.name).put("\r\n");
+    } else if let Some(uid) = opened.first_unseen {
+        out.code("UNSEEN", view.sequence_number(uid), "First unseen");
     }
-    put_code("UIDVALIDITY", opened.folder.uid_validity.0, "UIDs valid");
-    put_code("UIDNEXT", opened.folder.uid_next.0, "Next UID");
+    out.code("UIDVALIDITY", folder.uid_validity.0, "UIDs valid");
+    out.code("UIDNEXT", folder.uid_next.0, "Next UID");
+    if let Some(cache) = command.cache
+        && cache.uid_validity == folder.uid_validity
+        && cache.modseq < folder.highest_modseq
+    {
+        let selection = &mut Selection {
+            connection,
+            user,
+            view: &mut view,
+        };
+        Box::pin(resync::update(selection, &cache, opened.last_expunge)).await?;
+    }
+    // Last, so that a client that is cut off can't have it without the changes up to it.
+    connection.out.highest_modseq(folder.highest_modseq);
     *selected = Some(view);
-    Ok(Done::With(match is_read_only {
+    Ok(Done::With(match command.is_read_only {
         true => "READ-ONLY".to_owned(),
         false => "READ-WRITE".to_owned(),
     }))

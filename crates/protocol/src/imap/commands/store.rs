@@ -3,14 +3,18 @@ use candor_mail::{Answer, Change, FlagEdit, Uid, UidSet};
 use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::output::spell_set;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::Selection;
-use crate::imap::syntax::Store;
+use crate::imap::syntax::{Store, Target};
+use crate::imap::view::{Telling, View};
 
 pub async fn store(
     selection: &mut Selection<'_, impl Stream, impl MailService>,
     command: Store,
 ) -> Outcome {
+    let is_conditional = command.unchanged_since.is_some();
+    selection.connection.out.enabled.condstore |= is_conditional;
     if selection.view.is_read_only {
         return Err(Failure::READ_ONLY);
     }
@@ -21,29 +25,41 @@ pub async fn store(
         uids: uids.clone(),
         edit: command.edit,
         flags: command.flags,
-        unchanged_since: None,
+        unchanged_since: command.unchanged_since,
     };
-    let modseq = match selection.change(change).await? {
-        Answer::Stored { modseq, .. } => modseq,
+    let (modseq, conflicts) = match selection.change(change).await? {
+        Answer::Stored { modseq, conflicts } => (modseq, conflicts),
         other => return Err(Failure::unexpected(other)),
     };
-    let told = if command.silent {
-        // The news shows only a message's latest change. If another came just before ours, it
-        // may be hiding behind ours, and then even a silent STORE has to give the flags.
-        let is_alone = !was_behind && modseq.is_some_and(|ours| ours.0 == known.0 + 1);
-        let can_hide = is_alone || command.edit == FlagEdit::Replace;
-        let is_told =
-            |uid: Uid, change| !(can_hide && Some(change) == modseq && uids.contains(uid.0));
-        selection.catch_up_telling(is_told).await
-    } else {
-        tell_all(selection, &uids).await
+    // The news shows only a message's latest change. If another came just before ours, it may be
+    // hiding behind ours, and then even a silent STORE has to give the flags.
+    let is_alone = !was_behind && modseq.is_some_and(|ours| ours.0 == known.0 + 1);
+    let can_hide = command.silent && (is_alone || command.edit == FlagEdit::Replace);
+    // Each of these gets a response: from the news if it changed, or else by asking.
+    let mut owed = match command.silent && !is_conditional {
+        true => UidSet::new(),
+        false => uids.clone(),
     };
+    let telling = |uid: Uid, change| {
+        owed.remove(uid.0);
+        match can_hide && Some(change) == modseq {
+            true => Telling::WithoutFlags,
+            false => Telling::InFull,
+        }
+    };
+    let mut told = selection.catch_up_telling(telling).await;
+    if told.is_ok() {
+        let rows = Rows::of(selection.view.existing_among(owed), Extras::default());
+        told = rows.tell_flags(selection).await;
+    }
     // The change is saved, so nothing that fails now may make the client think otherwise.
     if let Err(Failure::Broken) = told {
         return Err(Failure::Broken);
     }
     let expunged = uids.intersection_len(selection.view.expunged());
-    if command.silent || expunged == 0 || !command.target.is_by_sequence() {
+    if is_conditional {
+        Ok(modified(selection.view, &command.target, &uids, conflicts))
+    } else if command.silent || expunged == 0 || !command.target.is_by_sequence() {
         Ok(Done::Plainly)
     } else if expunged == uids.len() {
         Err(Failure::EXPUNGED)
@@ -52,24 +68,15 @@ pub async fn store(
     }
 }
 
-/// Gives the flags of each of `uids` once: from the news if they changed, or else by asking.
-async fn tell_all(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
-    uids: &UidSet,
-) -> Result<(), Failure> {
-    let mut untold = uids.clone();
-    let note = |uid: Uid, _| {
-        untold.remove(uid.0);
-        true
-    };
-    selection.catch_up_telling(note).await?;
-    let mut rows = Rows::of(selection.view.existing_among(untold), Extras::default());
-    while let Some(messages) = rows.next(selection).await? {
-        for message in messages {
-            let out = &mut selection.connection.out;
-            selection.view.tell_flags(message.uid, &message.flags, out);
-            selection.view.note_flags_told(message.uid);
-        }
+/// An expunged message counts as modified, or a client could think that it had won it.
+fn modified(view: &View, target: &Target, uids: &UidSet, conflicts: UidSet) -> Done {
+    let mut failed = conflicts | (uids & view.expunged());
+    if target.is_by_sequence() {
+        let numbers = failed.iter().map(|uid| view.sequence_number(Uid(uid)));
+        failed = numbers.collect();
     }
-    Ok(())
+    match failed.is_empty() {
+        true => Done::Plainly,
+        false => Done::With(format!("MODIFIED {}", spell_set(&failed))),
+    }
 }

@@ -1,7 +1,7 @@
-use candor_mail::{FlagEdit, Flags, InternalDate};
+use candor_mail::{FlagEdit, Flags, InternalDate, ModSeq};
 
 use super::cursor::{Cursor, is_atom_byte};
-use super::{Fetch, Literal, Malformed, Numbering, Parsed, Search, SequenceSet, Target};
+use super::{Fetch, Literal, Malformed, Numbering, Parsed, Search, Select, SequenceSet, Target};
 use super::{date, flags, resync};
 use crate::imap::enabled::Enabled;
 
@@ -17,7 +17,7 @@ pub enum Command {
     Login { user: Vec<u8>, password: Vec<u8> },
     List(List),
     Create(Name),
-    Select { name: Name, is_read_only: bool },
+    Select(Select),
     Status(Name, Vec<StatusItem>),
     Append(Append),
     Enable(Enabled),
@@ -64,6 +64,7 @@ pub struct Append {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Store {
     pub target: Target,
+    pub unchanged_since: Option<ModSeq>,
     pub edit: FlagEdit,
     pub silent: bool,
     pub flags: Flags,
@@ -123,10 +124,9 @@ fn command(cursor: &mut Cursor) -> Parsed<Command> {
             pattern: pattern(cursor)?,
         }),
         b"CREATE" => Command::Create(name(cursor)?),
-        word @ (b"SELECT" | b"EXAMINE") => Command::Select {
-            name: name(cursor)?,
-            is_read_only: word == b"EXAMINE",
-        },
+        word @ (b"SELECT" | b"EXAMINE") => {
+            Command::Select(resync::select(name(cursor)?, word == b"EXAMINE", cursor)?)
+        }
         b"STATUS" => Command::Status(name(cursor)?, status_items(cursor)?),
         b"APPEND" => Command::Append(append(cursor)?),
         word => message_command(word, cursor, Numbering::Sequence)?,
@@ -219,6 +219,7 @@ fn append(cursor: &mut Cursor) -> Parsed<Append> {
 }
 
 fn store(target: Target, cursor: &mut Cursor) -> Parsed<Store> {
+    let unchanged_since = resync::unchanged_since(cursor)?;
     cursor.space()?;
     let edit = if cursor.eat(b'+') {
         FlagEdit::Add
@@ -235,6 +236,7 @@ fn store(target: Target, cursor: &mut Cursor) -> Parsed<Store> {
     cursor.space()?;
     Ok(Store {
         target,
+        unchanged_since,
         edit,
         silent,
         flags: flags::parse(cursor)?,

@@ -1,4 +1,5 @@
 use super::cursor::Cursor;
+use super::resync::{self, ChangedSince};
 use super::{Malformed, Numbering, Parsed, Target};
 
 const MAX_EXCERPTS: usize = 256;
@@ -11,6 +12,7 @@ pub struct Fetch {
     /// Each at most once.
     pub attributes: Vec<Attribute>,
     pub excerpts: Vec<Excerpt>,
+    pub changed_since: Option<ChangedSince>,
 }
 
 /// An item that needs none of the message's own bytes.
@@ -18,6 +20,7 @@ pub struct Fetch {
 pub enum Attribute {
     Uid,
     Flags,
+    ModSeq,
     InternalDate,
     Size,
     Envelope,
@@ -70,6 +73,7 @@ impl Fetch {
             target,
             attributes: Vec::new(),
             excerpts: Vec::new(),
+            changed_since: None,
         };
         if fetch.target.numbering == Numbering::Uid {
             fetch.add(&[Uid]);
@@ -84,6 +88,10 @@ impl Fetch {
             fetch.add(&[Flags, InternalDate, Size, Envelope, Body]);
         } else {
             fetch.add_item(cursor)?;
+        }
+        fetch.changed_since = resync::changed_since(cursor, fetch.target.numbering)?;
+        if fetch.changed_since.is_some() {
+            fetch.add(&[ModSeq]);
         }
         Ok(fetch)
     }
@@ -126,6 +134,7 @@ fn attribute(word: &[u8]) -> Parsed<Attribute> {
     Ok(match word {
         b"UID" => Attribute::Uid,
         b"FLAGS" => Attribute::Flags,
+        b"MODSEQ" => Attribute::ModSeq,
         b"INTERNALDATE" => Attribute::InternalDate,
         b"RFC822.SIZE" => Attribute::Size,
         b"ENVELOPE" => Attribute::Envelope,

@@ -17,6 +17,7 @@ pub use command::{Append, Command, List, Name, StatusItem, Store, awaits_message
 pub use cursor::is_atom_byte;
 pub use fetch::{Attribute, Excerpt, Fetch, Label, Partial, Section, SectionText};
 pub use literal::Literal;
+pub use resync::{Cache, Samples, Select};
 pub use search::{Key, Place, Search};
 pub use sequence::{Numbering, SequenceSet, Target};
 

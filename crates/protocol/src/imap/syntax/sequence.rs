@@ -1,5 +1,7 @@
 use std::ops::RangeInclusive;
 
+use candor_mail::UidSet;
+
 use super::Parsed;
 use super::cursor::Cursor;
 
@@ -33,6 +35,11 @@ pub struct SequenceSet {
 }
 
 impl SequenceSet {
+    pub(super) const ALL: Self = Self {
+        closed: Vec::new(),
+        open_from: Some(1),
+    };
+
     pub(super) fn parse(cursor: &mut Cursor) -> Parsed<Self> {
         let mut set = Self::default();
         loop {
@@ -77,6 +84,15 @@ impl SequenceSet {
         (self.closed.iter().cloned().chain(open))
             .map(move |range| first.max(*range.start())..=last.min(*range.end()))
             .filter(|range| !range.is_empty())
+    }
+
+    /// The set's numbers up to `last`, which the star stands for.
+    pub fn to_bitmap(&self, last: u32) -> UidSet {
+        let mut numbers = UidSet::new();
+        for range in self.within(1, last) {
+            numbers.insert_range(range);
+        }
+        numbers
     }
 
     pub fn contains(&self, number: u32, star: u32) -> bool {

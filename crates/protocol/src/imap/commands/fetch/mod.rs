@@ -1,17 +1,19 @@
 mod excerpt;
 mod structure;
 
-use candor_mail::{Answer, Change, FlagEdit, Flags, Message, Query, Refusal, UidSet};
+use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refusal, UidSet};
 use candor_mime::Structure;
 
+use super::resync;
 use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::content::{Content, structure_of};
+use crate::imap::enabled::Enabled;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::{OUT_OF_RANGE, Selection};
-use crate::imap::syntax::{Attribute, Fetch, date};
+use crate::imap::syntax::{Attribute, Fetch, Numbering, date};
 use crate::imap::view::View;
 
 pub async fn fetch(
@@ -20,6 +22,21 @@ pub async fn fetch(
 ) -> Outcome {
     let target = &command.target;
     let extras = extras(command);
+    let enabled = &mut selection.connection.out.enabled;
+    let vanished_since = command.changed_since.filter(|since| since.with_vanished);
+    if vanished_since.is_some() && !enabled.qresync {
+        return Err(resync::NOT_ENABLED);
+    }
+    enabled.condstore |= command.attributes.contains(&Attribute::ModSeq);
+    if let Some(since) = vanished_since {
+        Box::pin(resync::tell_vanished(
+            selection,
+            &target.set,
+            since.modseq,
+            None,
+        ))
+        .await?;
+    }
     let (mut rows, mut missing);
     if target.is_by_sequence() {
         if !selection.view.is_in_range(target) {
@@ -30,11 +47,16 @@ pub async fn fetch(
             return Err(OUT_OF_RANGE);
         }
         let uids = selection.view.resolve(target);
-        missing = uids.len();
+        // An expunged message is not among those that have changed.
+        missing = uids.len() * u64::from(command.changed_since.is_none());
         rows = Rows::of(uids, extras);
     } else {
         let guess = selection.view.lookahead_for(&target.set);
-        let choose = |view: &View| view.resolve(target);
+        let choose = |view: &View| match command.changed_since {
+            // Ranges stay small, however scattered the folder's UIDs are.
+            Some(_) => target.set.to_bitmap(view.star(Numbering::Uid)),
+            None => view.resolve(target),
+        };
         rows = Rows::fresh(selection, choose, guess, extras).await?;
         missing = 0;
     }
@@ -67,6 +89,7 @@ fn extras(command: &Fetch) -> Extras {
         structure: command.attributes.iter().any(is_structural)
             || excerpts.clone().any(excerpt::needs_structure),
         content_bytes: excerpts.map(excerpt::likely_reach).max().unwrap_or(0),
+        changed_since: (command.changed_since).map_or(ModSeq(0), |since| since.modseq),
     }
 }
 
@@ -116,8 +139,20 @@ async fn respond(
     } = selection;
     connection.make_room().await?;
     let structure = (extras.structure.then(|| structure_of(&message))).transpose()?;
-    let adds_flags = is_newly_seen && !command.attributes.contains(&Attribute::Flags);
     let has_flags = is_newly_seen || command.attributes.contains(&Attribute::Flags);
+    // This response then stands in for an unsolicited one, and needs the items of one.
+    let is_news = is_newly_seen || has_flags && view.has_untold_flags(message.uid);
+    let Enabled {
+        rev2, condstore, ..
+    } = connection.out.enabled;
+    let added = [
+        (Attribute::Uid, rev2 || condstore),
+        (Attribute::Flags, true),
+        (Attribute::ModSeq, condstore),
+    ];
+    let added = added.into_iter().filter_map(|(attribute, is_due)| {
+        (is_news && is_due && !command.attributes.contains(&attribute)).then_some(attribute)
+    });
     if has_flags {
         message.flags.system |= if is_newly_seen { Flags::SEEN } else { 0 };
         view.freshen(&mut message);
@@ -127,9 +162,8 @@ async fn respond(
     let out = &mut connection.out;
     out.put("* ").number(view.sequence_number(message.uid));
     let mut gap = " FETCH (";
-    let added = adds_flags.then_some(Attribute::Flags);
     for attribute in command.attributes.iter().copied().chain(added) {
-        put_attribute(out.put(gap), attribute, &message, structure.as_ref());
+        put_attribute(out.put(gap), attribute, view, &message, structure.as_ref());
         gap = " ";
     }
     let mut content = Content::new(user, view.folder(), &mut message);
@@ -156,13 +190,17 @@ async fn respond(
 fn put_attribute(
     out: &mut Output,
     attribute: Attribute,
+    view: &View,
     message: &Message,
     structure: Option<&Structure>,
 ) {
     let structure = || structure.expect("`extras` asks for it");
     match attribute {
         Attribute::Uid => _ = out.put("UID ").number(message.uid.0),
-        Attribute::Flags => _ = out.flags_item(&message.flags),
+        Attribute::Flags => {
+            _ = out.flags_item(&message.flags, view.recent().contains(message.uid.0))
+        }
+        Attribute::ModSeq => _ = out.modseq_item(message.modseq),
         Attribute::InternalDate => _ = out.put("INTERNALDATE ").string(date::spell(message.date)),
         Attribute::Size => _ = out.put("RFC822.SIZE ").number(message.bytes),
         Attribute::Envelope => structure::put_envelope(out.put("ENVELOPE "), &structure().envelope),

@@ -62,6 +62,7 @@ async fn find(
             () if strings.reach_header() => LIKELY_HEADER_BYTES,
             () => 0,
         },
+        ..Extras::default()
     };
     let mut extras = match key.any_leaf(&|key| !is_set(key) && !needs_text(key)) {
         true => Extras::default(),

@@ -1,0 +1,77 @@
+//! QRESYNC (RFC 7162): what has happened to a folder since a client last saw it.
+
+use candor_mail::{Answer, ModSeq, Query};
+
+use crate::MailService;
+use crate::imap::connection::Stream;
+use crate::imap::outcome::Failure;
+use crate::imap::rows::{Extras, Rows};
+use crate::imap::selection::Selection;
+use crate::imap::syntax::{Cache, Samples, SequenceSet};
+use crate::imap::view::View;
+
+pub const NOT_ENABLED: Failure = Failure::Bad("QRESYNC has not been enabled");
+
+/// For a folder that has just been opened.
+pub async fn update(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    cache: &Cache,
+    last_expunge: ModSeq,
+) -> Result<(), Failure> {
+    let uids = selection.view.used_uids(&cache.uids);
+    if cache.modseq < last_expunge {
+        tell_vanished(selection, &cache.uids, cache.modseq, cache.samples.as_ref()).await?;
+    }
+    let extras = Extras {
+        changed_since: cache.modseq,
+        ..Extras::default()
+    };
+    Rows::of(uids, extras).tell_flags(selection).await
+}
+
+/// Leaves out those that still have sequence numbers. They are told in the usual way, later.
+pub async fn tell_vanished(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    among: &SequenceSet,
+    after: ModSeq,
+    samples: Option<&Samples>,
+) -> Result<(), Failure> {
+    let folder = selection.view.folder();
+    let recorded = match selection.query(Query::Expunges { folder, after }).await? {
+        Answer::Expunges(recorded) => recorded,
+        other => return Err(Failure::unexpected(other)),
+    };
+    let view = &*selection.view;
+    let mut uids = view.used_uids(among);
+    match (recorded, samples) {
+        (Some(recorded), _) => uids &= recorded,
+        (None, Some(samples)) => _ = uids.remove_range(..=intact_through(view, samples)),
+        (None, None) => {}
+    }
+    let mut uids = view.unnumbered_among(uids);
+    while !uids.is_empty() {
+        selection.connection.make_room().await?;
+        let out = selection.connection.out.put("* VANISHED (EARLIER) ");
+        let last = out.start_of_set(&uids);
+        out.put("\r\n");
+        uids.remove_range(..=last);
+    }
+    Ok(())
+}
+
+/// A UID up to which the client has missed no expunge, because it still has the same sequence
+/// number. One expunge spoils all later samples, so the last good one can be found by halving.
+fn intact_through(view: &View, samples: &Samples) -> u32 {
+    let numbers = samples.numbers.to_bitmap(view.count());
+    let uids = view.used_uids(&samples.uids);
+    let (mut low, mut high, mut intact) = (0, numbers.len() as u32, 0);
+    while low < high {
+        let middle = low.midpoint(high);
+        let now = numbers.select(middle).and_then(|it| view.uid_of(it));
+        match uids.select(middle) {
+            Some(uid) if Some(uid) == now => (low, intact) = (middle + 1, uid),
+            _ => high = middle,
+        }
+    }
+    intact
+}
