@@ -22,6 +22,16 @@ pub struct Address {
 }
 
 impl Address {
+    /// Without the word that stands in for a missing one.
+    pub fn given_mailbox(&self) -> Option<&[u8]> {
+        (self.mailbox.as_deref()).filter(|&mailbox| mailbox != MISSING_MAILBOX.as_bytes())
+    }
+
+    /// Without the word that stands in for a missing one.
+    pub fn given_host(&self) -> Option<&[u8]> {
+        (self.host.as_deref()).filter(|&host| host != MISSING_HOST.as_bytes())
+    }
+
     fn new(name: Vec<u8>, route: Vec<u8>, mailbox: Vec<u8>, host: Vec<u8>) -> Self {
         let present = |text: Vec<u8>| (!text.is_empty()).then(|| Bytes::from(text));
         Self {

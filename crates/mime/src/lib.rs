@@ -5,7 +5,9 @@
 //! room, we do as Dovecot does, because that is what mail apps are tested against.
 
 mod address;
+mod charset;
 mod codec;
+mod collation;
 mod content;
 mod envelope;
 mod header;
@@ -14,10 +16,14 @@ mod message_id;
 mod parameters;
 mod scanner;
 mod structure;
+mod subject;
 mod text;
+mod transfer;
 
 pub use address::Address;
+pub use charset::{Charset, TextDecoder};
 pub use codec::{BadStructure, MAX_ENCODED_BYTES};
+pub use collation::{fold, fold_into, squeeze};
 pub use content::{Content, Disposition};
 pub use envelope::Envelope;
 pub use header::{Field, fields};
@@ -25,4 +31,6 @@ pub use message_id::MessageId;
 pub use parameters::Parameter;
 pub use scanner::{MAX_DEPTH, Scanner};
 pub use structure::{Inside, Part, Section, Structure};
-pub use text::{Date, decode_body, decode_header, format_date, parse_date};
+pub use subject::BaseSubject;
+pub use text::{Date, decode_header, format_date, parse_date};
+pub use transfer::TransferDecoder;

@@ -1,6 +1,8 @@
 //! What a search decodes: encoded words, dates, transfer encodings and character sets.
 
-use candor_mime::{decode_body, decode_header, fields, format_date, parse_date};
+use candor_mime::{
+    BaseSubject, TextDecoder, TransferDecoder, decode_header, fields, format_date, parse_date,
+};
 
 use crate::samples::{MESSAGES, scan};
 
@@ -12,12 +14,20 @@ pub fn run(message: &[u8]) {
         for field in fields(&message[part.header.start as usize..part.header.end as usize]) {
             let value = field.value();
             assert!(decode_header(&value).len() <= MAX_GROWTH * value.len());
+            BaseSubject::of(&value);
             if let Some(date) = parse_date(&value) {
                 format_date(date.unix_seconds);
             }
         }
         let body = &message[part.body.start as usize..part.body.end as usize];
-        assert!(decode_body(&part.content, body).len() <= MAX_GROWTH * body.len());
+        let bytes = TransferDecoder::new(&part.content).decode(body, true);
+        let mut transfer = TransferDecoder::new(&part.content);
+        let (first, second) = body.split_at(body.len() / 2);
+        let halves = [transfer.decode(first, false), transfer.decode(second, true)];
+        assert_eq!(halves.concat(), *bytes);
+        let charset = part.content.parameter("charset");
+        let text = TextDecoder::new(charset.map_or(b"", |name| name)).decode(&bytes, true);
+        assert!(text.len() <= MAX_GROWTH * body.len());
     }
 }
 

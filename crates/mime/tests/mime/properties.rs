@@ -98,6 +98,7 @@ proptest! {
         decode_header(text.as_bytes());
         parse_date(text.as_bytes());
         let header = format!("Content-Type: text/a; charset={charset}\nContent-Transfer-Encoding: {encoding}");
-        decode_body(&scan(header).root.content, text.as_bytes());
+        crate::text::decode_body(&scan(header).root.content, text.as_bytes(), 7);
+        BaseSubject::of(text.as_bytes());
     }
 }

@@ -2,6 +2,15 @@ use candor_mime::*;
 
 use crate::scan;
 
+pub fn decode_body(content: &Content, body: &[u8], piece_bytes: usize) -> String {
+    let mut transfer = TransferDecoder::new(content);
+    let mut text = TextDecoder::new(content.parameter("charset").map_or(b"", |name| name));
+    let pieces = body.chunks(piece_bytes).map(|piece| (piece, false));
+    (pieces.chain([(&[][..], true)]))
+        .map(|(piece, is_last)| text.decode(&transfer.decode(piece, is_last), is_last))
+        .collect()
+}
+
 #[test]
 fn fields_keep_their_bytes_and_unfold_their_values() {
     let header = b"A : one\r\n\ttwo\r\nodd\nb:\r\n\r\nC: in the body\r\n";
@@ -33,19 +42,26 @@ fn encoded_words_are_decoded_and_joined() {
 }
 
 #[test]
-fn bodies_are_decoded_even_around_flaws() {
+fn bodies_are_decoded_even_around_flaws_and_cuts() {
     for (charset, encoding, body, text) in [
         ("latin1", "Quoted-Printable", "gr=FC=\r\nn", "grün"),
         ("latin1", "quoted-printable", "a=ZZ\n=FC", "a=ZZ\nü"),
         ("shift_jis", "base64", "k/qW\r\new==", "日本"),
-        ("utf-8", "base64", "YWJj\r\n-- footer", "abc-- footer"),
+        ("utf-8", "base64", "YWI=\r\n!Yw==\r\n-- ", "abc"),
+        ("utf-8", "quoted-printable", "a= \t\r\nb==41=4", "ab=A=4"),
+        ("ISO-2022-JP", "7bit", "\x1b$BF|K\\\x1b(Ba", "日本a"),
+        ("utf-16", "base64", "/v8AYWXl", "a日"),
+        ("utf-7", "7bit", "gr+APw-n\nx", "grün\nx"),
+        ("unheard-of", "8bit", "grün", "grün"),
         ("us-ascii", "7bit", "grün", "grün"),
     ] {
         let header = format!(
             "Content-Type: text/plain; charset={charset}\nContent-Transfer-Encoding: {encoding}"
         );
         let content = scan(header).root.content;
-        assert_eq!(decode_body(&content, body.as_bytes()), text);
+        for piece_bytes in 1..=body.len() {
+            assert_eq!(decode_body(&content, body.as_bytes(), piece_bytes), text);
+        }
     }
 }
 
@@ -87,4 +103,36 @@ fn very_many_references_keep_the_first_and_the_last() {
     let all: Vec<_> = MessageId::all_in(list.as_bytes()).collect();
     let kept = scan(format!("References:{list}\r\n")).envelope.references;
     assert_eq!(kept, [&all[..1], &all[873..]].concat());
+}
+
+#[test]
+fn folding_hides_case_and_composition() {
+    for (one, other) in [
+        ("Café", "CAFE\u{301}"),
+        ("οδός", "ΟΔΌΣ"),
+        ("ǆ ﬁ ｗ", "DŽ FI W"),
+        ("привет", "ПРИВЕТ"),
+    ] {
+        assert_eq!(fold(one), fold(other));
+    }
+    assert_ne!(fold("e"), fold("é"));
+    assert_eq!(fold("straße"), "STRAßE");
+}
+
+#[test]
+fn a_base_subject_has_no_marks_of_replies_or_lists() {
+    let nested = format!("{}x{}", "[fwd: ".repeat(9000), "]".repeat(9000));
+    for (subject, text, is_reply) in [
+        ("[list]  a \t b ", "A B", false),
+        ("[a] Fwd: [b] Re[2] : fw: b (fWd)  (fwd)", "B", true),
+        ("re: [fwd: [fwd: re: x (fwd)]]", "X", true),
+        ("=?utf-8?q?Re=3A_a?=", "A", true),
+        ("[a][b]", "[B]", false),
+        ("Reply: a", "REPLY: A", false),
+        ("Re:", "", true),
+        (&nested, "X", true),
+    ] {
+        let base = BaseSubject::of(subject.as_bytes());
+        assert_eq!((&*base.text, base.is_reply), (text, is_reply), "{subject}");
+    }
 }

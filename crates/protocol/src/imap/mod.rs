@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use crate::intake::Budget;
 use crate::{Login, MailService, Transport};
+pub use commands::search::SearchBudget;
 use connection::Connection;
 use session::Session;
 
@@ -43,6 +44,7 @@ pub struct Settings {
     pub idle_timeout: Duration,
     /// For any progress in sending a response, or in receiving a message.
     pub transfer_timeout: Duration,
+    pub searches: SearchBudget,
 }
 
 impl Default for Settings {
@@ -54,6 +56,7 @@ impl Default for Settings {
             // RFC 9051 allows no less than 30 minutes.
             idle_timeout: Duration::from_secs(31 * 60),
             transfer_timeout: Duration::from_secs(120),
+            searches: SearchBudget::default(),
         }
     }
 }

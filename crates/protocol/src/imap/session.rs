@@ -297,12 +297,13 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
 /// Whether EXPUNGE responses may be sent. Around some commands, the client could not tell which
 /// numbering the sequence numbers belong to.
 fn may_renumber(command: &Command) -> bool {
-    let by_sequence = |key: &Key| matches!(key, Key::Among(target) if target.is_by_sequence());
+    let by_sequence =
+        |key: &Key| matches!(key, Key::Among(target) if target.has_sequence_numbers());
     match command {
         Command::Fetch(fetch) => !fetch.target.is_by_sequence(),
         Command::Store(store) => !store.target.is_by_sequence(),
         Command::Search(search) => {
-            search.numbering == Numbering::Uid && !search.key.any_leaf(&by_sequence)
+            search.numbering == Numbering::Uid && !search.criteria.key.any_leaf(&by_sequence)
         }
         _ => true,
     }

@@ -30,6 +30,8 @@ pub enum Telling {
 
 pub struct View {
     pub is_read_only: bool,
+    /// What `$` stands for, as far as the messages still exist.
+    pub saved: UidSet,
     /// Every message that has a sequence number.
     numbered: UidSet,
     /// Those of them that are gone, but keep their numbers until the client may be told.
@@ -57,6 +59,7 @@ impl View {
         recent.note_arrivals(&uids, opened.first_recent, is_read_only);
         Self {
             is_read_only,
+            saved: UidSet::new(),
             numbered: uids,
             expunged: UidSet::new(),
             untold_flags: BTreeMap::new(),
@@ -140,7 +143,7 @@ impl View {
 
     /// It is an error to name a sequence number that no message has, but not such a UID.
     pub fn is_in_range(&self, target: &Target) -> bool {
-        target.numbering == Numbering::Uid || target.set.highest_named().max(1) <= self.count()
+        !target.has_sequence_numbers() || target.set.highest_named().max(1) <= self.count()
     }
 
     /// The known messages that `target` names. Only sequence numbers can name expunged ones.
@@ -156,6 +159,9 @@ impl View {
             if let (Some(first), Some(last)) = (uid_of(first), uid_of(last)) {
                 uids.insert_range(first..=last);
             }
+        }
+        if target.set.has_saved() {
+            uids |= &self.saved - &self.expunged;
         }
         uids &= &self.numbered;
         if target.numbering == Numbering::Uid {

@@ -74,7 +74,7 @@ async fn every_key_picks_its_messages() {
         .check("UID SEARCH 1:2", &["* SEARCH 2 3", "a OK"])
         .await;
     client
-        .check("SEARCH CHARSET KOI8-R ALL", &["a NO [BADCHARSET"])
+        .check("SEARCH CHARSET X-UNKNOWN ALL", &["a NO [BADCHARSET"])
         .await;
 }
 

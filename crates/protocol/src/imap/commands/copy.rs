@@ -44,7 +44,7 @@ async fn transfer(
 ) -> Result<Option<String>, Failure> {
     let to = stored_name(to)?;
     let uids = selection.uids_to_change(target).await?;
-    let is_by_sequence = target.is_by_sequence();
+    let is_by_sequence = target.has_sequence_numbers();
     if is_by_sequence {
         // RFC 2180 wants none copied if one is gone, but the store would copy the others. One
         // that goes after this look is merely missing from COPYUID, as it would be by UID.

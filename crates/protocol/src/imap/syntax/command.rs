@@ -93,13 +93,16 @@ pub fn awaits_message(text: &[u8]) -> bool {
 /// `text` is a command with its tag and its literals, but without its last line break.
 pub fn parse(text: &[u8]) -> Parsed<Command> {
     let cursor = &mut Cursor::new(text);
-    take_tag(cursor).ok_or(Malformed("A command must start with a tag"))?;
+    let tag = take_tag(cursor).ok_or(Malformed("A command must start with a tag"))?;
     cursor.expect(b' ', "Expected a command after the tag")?;
-    let command = match cursor.eat_text("UID ") {
+    let mut command = match cursor.eat_text("UID ") {
         true => message_command(cursor.keyword().as_bytes(), cursor, Numbering::Uid)?,
         false => command(cursor)?,
     };
     cursor.end()?;
+    if let Command::Search(search) = &mut command {
+        search.tag = tag.to_vec();
+    }
     Ok(command)
 }
 
@@ -145,10 +148,7 @@ fn message_command(word: &[u8], cursor: &mut Cursor, numbering: Numbering) -> Pa
             cursor.space()?;
             Command::Fetch(Fetch::parse(cursor, target)?)
         }
-        b"SEARCH" => {
-            cursor.space()?;
-            Command::Search(Search::parse(cursor, numbering)?)
-        }
+        b"SEARCH" | b"SORT" | b"THREAD" => Command::Search(Search::parse(word, cursor, numbering)?),
         b"STORE" => Command::Store(store(target(cursor)?, cursor)?),
         b"COPY" => Command::Copy(target(cursor)?, name(cursor)?),
         b"MOVE" => Command::Move(target(cursor)?, name(cursor)?),

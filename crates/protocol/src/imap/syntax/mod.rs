@@ -6,6 +6,7 @@ pub mod date;
 mod fetch;
 pub mod flags;
 mod literal;
+mod query;
 mod resync;
 mod search;
 mod sequence;
@@ -17,8 +18,9 @@ pub use command::{Append, Command, List, Name, StatusItem, Store, awaits_message
 pub use cursor::is_atom_byte;
 pub use fetch::{Attribute, Excerpt, Fetch, Label, Partial, Section, SectionText};
 pub use literal::Literal;
+pub use query::{Arrangement, Direction, Returns, Search, SortKey, Threading};
 pub use resync::{Cache, Samples, Select};
-pub use search::{Key, Place, Search};
+pub use search::{Criteria, EnvelopeField, Key, Place};
 pub use sequence::{Numbering, SequenceSet, Target};
 
 /// What is wrong with a command, in words for the client.

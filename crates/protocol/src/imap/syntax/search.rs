@@ -1,18 +1,17 @@
-use candor_mail::Flags;
+//! The keys that pick messages.
+
+use candor_mail::{Flags, ModSeq};
 
 use super::cursor::Cursor;
 use super::date::{self, Day};
 use super::{Malformed, Numbering, Parsed, SequenceSet, Target};
 
-/// Clients chain `OR` to ask for many things at once, so this is not as generous as it looks.
+/// A chain of `OR` counts as one level, since clients use it to ask for many things at once.
 const MAX_DEPTH: usize = 128;
-const MAX_KEYS: usize = 512;
+const MAX_KEYS: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Search {
-    /// Of the result.
-    pub numbering: Numbering,
-    pub charset: Option<Vec<u8>>,
+pub struct Criteria {
     pub key: Key,
     /// What the [`Key::Contains`] keys look for, and where. They are kept apart from the tree
     /// so that one pass over a message can settle them all.
@@ -30,7 +29,9 @@ pub enum Key {
     Smaller(u64),
     Arrived(Relation, Day),
     Sent(Relation, Day),
-    /// An index into [`Search::strings`].
+    /// At this MODSEQ or later.
+    Changed(ModSeq),
+    /// An index into [`Criteria::strings`].
     Contains(usize),
     Not(Box<Key>),
     And(Vec<Key>),
@@ -46,9 +47,19 @@ pub enum Relation {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Place {
+    Envelope(EnvelopeField),
     Field(Vec<u8>),
     Body,
     Anywhere,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EnvelopeField {
+    Subject,
+    From,
+    To,
+    Cc,
+    Bcc,
 }
 
 impl Relation {
@@ -76,18 +87,11 @@ impl Key {
     }
 }
 
-impl Search {
-    pub(super) fn parse(cursor: &mut Cursor, numbering: Numbering) -> Parsed<Self> {
-        let mut charset = None;
-        if cursor.eat_text("CHARSET ") {
-            charset = Some(cursor.string()?.into_owned());
-            cursor.space()?;
-        }
+impl Criteria {
+    pub(super) fn parse(cursor: &mut Cursor) -> Parsed<Self> {
         let mut parser = KeyParser::default();
         let key = parser.conjunction(cursor, 0)?;
         Ok(Self {
-            numbering,
-            charset,
             key,
             strings: parser.strings,
         })
@@ -110,6 +114,21 @@ impl KeyParser {
         })
     }
 
+    /// What follows an `OR`. Each further `OR` in the chain calls for one more key.
+    fn disjunction(&mut self, cursor: &mut Cursor, depth: usize) -> Parsed<Key> {
+        let (mut keys, mut count) = (Vec::new(), 2);
+        loop {
+            while cursor.eat_text("OR ") {
+                count += 1;
+            }
+            keys.push(self.key(cursor, depth)?);
+            if keys.len() == count {
+                return Ok(Key::Or(keys));
+            }
+            cursor.space()?;
+        }
+    }
+
     fn key(&mut self, cursor: &mut Cursor, depth: usize) -> Parsed<Key> {
         self.keys += 1;
         if depth > MAX_DEPTH {
@@ -123,7 +142,7 @@ impl KeyParser {
             cursor.expect(b')', "Expected a closing parenthesis")?;
             return Ok(key);
         }
-        if cursor.at_digit() || cursor.peek() == Some(b'*') {
+        if cursor.at_digit() || matches!(cursor.peek(), Some(b'*' | b'$')) {
             return among(cursor, Numbering::Sequence);
         }
         let word = cursor.keyword();
@@ -133,11 +152,8 @@ impl KeyParser {
         cursor.expect(b' ', "Unknown or incomplete search key")?;
         Ok(match word.as_bytes() {
             b"NOT" => self.key(cursor, depth + 1)?.negated(),
-            b"OR" => {
-                let first = self.key(cursor, depth + 1)?;
-                cursor.space()?;
-                Key::Or(vec![first, self.key(cursor, depth + 1)?])
-            }
+            b"OR" => self.disjunction(cursor, depth + 1)?,
+            b"MODSEQ" => changed(cursor)?,
             b"UID" => among(cursor, Numbering::Uid)?,
             b"KEYWORD" => Key::Keyword(cursor.atom()?.to_owned()),
             b"UNKEYWORD" => Key::Keyword(cursor.atom()?.to_owned()).negated(),
@@ -151,9 +167,11 @@ impl KeyParser {
             b"SENTSINCE" => Key::Sent(Relation::Since, date::day(cursor)?),
             b"BODY" => self.contains(cursor, Place::Body)?,
             b"TEXT" => self.contains(cursor, Place::Anywhere)?,
-            name @ (b"FROM" | b"TO" | b"CC" | b"BCC" | b"SUBJECT") => {
-                self.contains(cursor, Place::Field(name.to_vec()))?
-            }
+            b"SUBJECT" => self.contains(cursor, Place::Envelope(EnvelopeField::Subject))?,
+            b"FROM" => self.contains(cursor, Place::Envelope(EnvelopeField::From))?,
+            b"TO" => self.contains(cursor, Place::Envelope(EnvelopeField::To))?,
+            b"CC" => self.contains(cursor, Place::Envelope(EnvelopeField::Cc))?,
+            b"BCC" => self.contains(cursor, Place::Envelope(EnvelopeField::Bcc))?,
             b"HEADER" => {
                 let name = cursor.string()?.into_owned();
                 cursor.space()?;
@@ -171,6 +189,23 @@ impl KeyParser {
 
 fn among(cursor: &mut Cursor, numbering: Numbering) -> Parsed<Key> {
     SequenceSet::parse(cursor).map(|set| Key::Among(Target { numbering, set }))
+}
+
+/// A message has one MODSEQ for all its flags, so RFC 7162 has us ignore the flag that is named.
+fn changed(cursor: &mut Cursor) -> Parsed<Key> {
+    if cursor.peek() == Some(b'"') {
+        let is_flag = cursor
+            .quoted()?
+            .to_ascii_lowercase()
+            .starts_with(b"/flags/");
+        let kinds = [" PRIV ", " SHARED ", " ALL "];
+        if !is_flag || !kinds.iter().any(|kind| cursor.eat_text(kind)) {
+            return Err(Malformed(
+                "Expected a flag's entry, and priv, shared or all",
+            ));
+        }
+    }
+    Ok(Key::Changed(ModSeq(cursor.number()?)))
 }
 
 fn bare_key(word: &[u8]) -> Option<Key> {

@@ -22,6 +22,11 @@ impl Target {
     pub fn is_by_sequence(&self) -> bool {
         self.numbering == Numbering::Sequence
     }
+
+    /// `$` alone holds none. Like a set of UIDs, it may be empty, and drops what is expunged.
+    pub fn has_sequence_numbers(&self) -> bool {
+        self.is_by_sequence() && (self.set.has_star() || self.set.highest_named() > 0)
+    }
 }
 
 /// A set of numbers, in a form whose cost does not depend on how the client spelled it.
@@ -32,27 +37,23 @@ pub struct SequenceSet {
     /// The least `n` of all `n:*`. A lone `*` counts as the highest `n`, since both name just the
     /// last message.
     open_from: Option<u32>,
+    /// It holds `$`, the result that a search has saved (RFC 5182). Only the view knows that.
+    has_saved: bool,
 }
 
 impl SequenceSet {
     pub(super) const ALL: Self = Self {
         closed: Vec::new(),
         open_from: Some(1),
+        has_saved: false,
     };
 
     pub(super) fn parse(cursor: &mut Cursor) -> Parsed<Self> {
         let mut set = Self::default();
         loop {
-            let first = number_or_star(cursor)?;
-            let second = match cursor.eat(b':') {
-                true => number_or_star(cursor)?,
-                false => first,
-            };
-            if let (Some(first), Some(second)) = (first, second) {
-                set.closed.push(first.min(second)..=first.max(second));
-            } else {
-                let from = first.or(second).unwrap_or(u32::MAX);
-                set.open_from = Some(set.open_from.map_or(from, |other| other.min(from)));
+            match cursor.eat(b'$') {
+                true => set.has_saved = true,
+                false => set.add_range(cursor)?,
             }
             if !cursor.eat(b',') {
                 break;
@@ -67,6 +68,25 @@ impl SequenceSet {
             touches
         });
         Ok(set)
+    }
+
+    fn add_range(&mut self, cursor: &mut Cursor) -> Parsed<()> {
+        let first = number_or_star(cursor)?;
+        let second = match cursor.eat(b':') {
+            true => number_or_star(cursor)?,
+            false => first,
+        };
+        if let (Some(first), Some(second)) = (first, second) {
+            self.closed.push(first.min(second)..=first.max(second));
+        } else {
+            let from = first.or(second).unwrap_or(u32::MAX);
+            self.open_from = Some(self.open_from.map_or(from, |other| other.min(from)));
+        }
+        Ok(())
+    }
+
+    pub fn has_saved(&self) -> bool {
+        self.has_saved
     }
 
     pub fn has_star(&self) -> bool {

@@ -91,7 +91,7 @@ fn append_stops_at_its_message() {
 #[test]
 fn searches_are_bounded_in_depth_and_breadth() {
     let chain = |length| format!("a SEARCH {}SEEN", "OR SEEN ".repeat(length));
-    parsed(&chain(100));
+    parsed(&chain(4000));
     for text in [
         chain(50_000),
         format!("a SEARCH {}", "(".repeat(100_000)),

@@ -38,7 +38,7 @@ pub async fn fetch(
         .await?;
     }
     let (mut rows, mut missing);
-    if target.is_by_sequence() {
+    if target.has_sequence_numbers() {
         if !selection.view.is_in_range(target) {
             // The client may have heard of new mail on another of its connections.
             selection.refresh().await?;

@@ -5,6 +5,9 @@ use candor_mail::{Flags, UidSet};
 use crate::imap::syntax::Key;
 use crate::imap::view::View;
 
+/// Work on whole sets can't pause. The keys beyond this many are left to be judged by rows.
+const MAX_KEYS: usize = 32;
+
 /// The sets that the store can give at once.
 pub struct Marks {
     pub unseen: UidSet,
@@ -24,12 +27,27 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    pub fn of(key: &Key, view: &View, marks: Option<&Marks>) -> Self {
-        Self::among(&view.existing(), key, view, marks)
+    /// Whether whole sets can decide a key that is not made of others.
+    pub fn decide(leaf: &Key) -> bool {
+        matches!(leaf, Key::All | Key::Among(_)) || Marks::cover(leaf)
     }
 
-    fn among(all: &UidSet, key: &Key, view: &View, marks: Option<&Marks>) -> Self {
-        let of = |key| Self::among(all, key, view, marks);
+    pub fn of(key: &Key, view: &View, marks: Option<&Marks>) -> Self {
+        Self::among(&view.existing(), key, view, marks, &mut { MAX_KEYS })
+    }
+
+    fn among(
+        all: &UidSet,
+        key: &Key,
+        view: &View,
+        marks: Option<&Marks>,
+        keys_left: &mut usize,
+    ) -> Self {
+        let Some(fewer) = keys_left.checked_sub(1) else {
+            return Self::unknown(all);
+        };
+        *keys_left = fewer;
+        let mut of = |key| Self::among(all, key, view, marks, keys_left);
         match (key, marks) {
             (Key::All, _) => Self::exactly(all.clone()),
             (Key::Among(target), _) => Self::exactly(view.resolve(target) & all),
@@ -42,22 +60,31 @@ impl Bounds {
                     possible: all - opposite.certain,
                 }
             }
+            // The last that is taken is unknown, and so stands for the rest.
             (Key::And(keys), _) => {
-                (keys.iter().map(of)).fold(Self::exactly(all.clone()), |a, b| Self {
-                    certain: a.certain & b.certain,
-                    possible: a.possible & b.possible,
+                (keys.iter().take(fewer + 1).map(of)).fold(Self::exactly(all.clone()), |a, b| {
+                    Self {
+                        certain: a.certain & b.certain,
+                        possible: a.possible & b.possible,
+                    }
                 })
             }
             (Key::Or(keys), _) => {
-                (keys.iter().map(of)).fold(Self::exactly(UidSet::new()), |a, b| Self {
-                    certain: a.certain | b.certain,
-                    possible: a.possible | b.possible,
+                (keys.iter().take(fewer + 1).map(of)).fold(Self::exactly(UidSet::new()), |a, b| {
+                    Self {
+                        certain: a.certain | b.certain,
+                        possible: a.possible | b.possible,
+                    }
                 })
             }
-            _ => Self {
-                certain: UidSet::new(),
-                possible: all.clone(),
-            },
+            _ => Self::unknown(all),
+        }
+    }
+
+    fn unknown(all: &UidSet) -> Self {
+        Self {
+            certain: UidSet::new(),
+            possible: all.clone(),
         }
     }
 

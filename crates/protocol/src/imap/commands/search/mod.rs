@@ -1,140 +1,134 @@
-//! SEARCH, in up to three stages: whole sets, then rows, then the messages' text. Each stage
-//! looks only at the messages that those before it could not decide.
+//! SEARCH, SORT and THREAD. `find` picks the messages, `sort` or `thread` arranges them, and
+//! `report` tells the client. `pace` sees to it that other users don't notice.
 
 mod bounds;
+mod envelope;
+mod find;
+mod pace;
+mod report;
+mod sort;
 mod text;
+mod thread;
 mod verdict;
 
-use candor_mail::{Answer, Message, PIECE_BYTES, Query, Refusal, Uid, UidSet};
+use candor_mail::{ModSeq, Uid, UidSet};
+use candor_mime::Charset;
 
 use crate::MailService;
 use crate::imap::connection::Stream;
-use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
 use crate::imap::outcome::{Done, Failure, Outcome};
-use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::Selection;
-use crate::imap::syntax::{Key, Numbering, Search};
-use crate::imap::view::View;
-use bounds::{Bounds, Marks};
+use crate::imap::syntax::{Arrangement, Key, Returns, Search};
+use find::{Depth, find, read_each};
+use pace::Pace;
+pub use pace::SearchBudget;
+use report::Report;
 use text::Strings;
-use verdict::{Facts, Stars, Text};
+
+/// It names only the commonest of those that work.
+const BAD_CHARSET: Failure = Failure::No(
+    "BADCHARSET (UTF-8 US-ASCII ISO-8859-1 ISO-8859-2 ISO-8859-15 WINDOWS-1251 WINDOWS-1252 \
+     KOI8-R ISO-2022-JP SHIFT_JIS EUC-JP EUC-KR GB2312 GB18030 BIG5)",
+    "Unknown charset",
+);
 
 pub async fn search(
     selection: &mut Selection<'_, impl Stream, impl MailService>,
     command: &Search,
 ) -> Outcome {
-    let is_known = |name: &Vec<u8>| {
-        name.eq_ignore_ascii_case(b"UTF-8") || name.eq_ignore_ascii_case(b"US-ASCII")
-    };
-    if !command.charset.as_ref().is_none_or(is_known) {
-        return Err(Failure::No(
-            "BADCHARSET (UTF-8 US-ASCII)",
-            "Unknown charset",
-        ));
+    let result = answer(selection, command).await;
+    // Or the commands that the client has sent after it would work on an older search's messages.
+    if command.returns.is_some_and(|returns| returns.save)
+        && matches!(result, Err(Failure::No(..) | Failure::Refused(_)))
+    {
+        selection.view.saved.clear();
     }
-    let strings = Strings::new(&command.strings)?;
-    let found = find(selection, &command.key, &strings).await?;
-    // Nothing is said until all is known, so that a failure can't pass for a shorter result.
-    let (connection, view) = (&mut *selection.connection, &*selection.view);
-    connection.out.put("* SEARCH");
-    for uid in found - view.expunged() {
-        connection.make_room().await?;
-        connection.out.put(" ").number(match command.numbering {
-            Numbering::Uid => uid,
-            Numbering::Sequence => view.sequence_number(Uid(uid)),
-        });
-    }
-    connection.out.put("\r\n");
-    Ok(Done::Plainly)
+    result.map(|()| Done::Plainly)
 }
 
-async fn find(
+/// Nothing is said until all is known, so that a failure can't pass for a shorter result.
+async fn answer(
     selection: &mut Selection<'_, impl Stream, impl MailService>,
-    key: &Key,
-    strings: &Strings<'_>,
-) -> Result<UidSet, Failure> {
-    let needs_text = |key: &Key| matches!(key, Key::Contains(_) | Key::Sent(..));
-    let is_set = |key: &Key| matches!(key, Key::All | Key::Among(_)) || Marks::cover(key);
-    let with_text = Extras {
-        structure: true,
-        content_bytes: match () {
-            () if strings.reach_body() => PIECE_BYTES as u64,
-            () if strings.reach_header() => LIKELY_HEADER_BYTES,
-            () => 0,
-        },
-        ..Extras::default()
+    command: &Search,
+) -> Result<(), Failure> {
+    let (settings, account) = (
+        selection.connection.settings.clone(),
+        &selection.user.account,
+    );
+    let mut pace = Pace::new(&settings.searches, account);
+    let charset = match &command.charset {
+        Some(name) => Charset::named(name).ok_or(BAD_CHARSET)?,
+        None => Charset::UTF_8,
     };
-    let mut extras = match key.any_leaf(&|key| !is_set(key) && !needs_text(key)) {
-        true => Extras::default(),
-        false => with_text,
-    };
-
-    let uses_marks = key.any_leaf(&Marks::cover);
-    let (mut found, mut rows);
-    if uses_marks || !key.any_leaf(&|key| !is_set(key)) {
-        let query = |view: &View| match uses_marks {
-            true => Query::Marked {
-                folder: view.folder(),
-            },
-            false => Query::Nothing,
-        };
-        let marks = match selection.settled_query(query).await? {
-            Answer::Marked { unseen, deleted } => Some(Marks { unseen, deleted }),
-            Answer::Done if !uses_marks => None,
-            other => return Err(Failure::unexpected(other)),
-        };
-        let bounds = Bounds::of(key, selection.view, marks.as_ref());
-        rows = Rows::of(bounds.possible - &bounds.certain, extras);
-        found = bounds.certain;
-    } else {
-        let guess = selection.view.lookahead();
-        let choose = |view: &View| Bounds::of(key, view, None).possible;
-        rows = Rows::fresh(selection, choose, guess, extras).await?;
-        found = UidSet::new();
+    let criteria = &command.criteria;
+    let strings = Strings::new(&criteria.strings, charset)?;
+    let has_modseq = criteria.key.any_leaf(&|key| matches!(key, Key::Changed(_)));
+    if has_modseq {
+        selection.connection.out.enabled.condstore = true;
     }
+    let found = find(selection, criteria, &strings, &mut pace).await? - selection.view.expunged();
 
-    let stars = Stars::of(selection.view);
-    loop {
-        let mut undecided = UidSet::new();
-        while let Some(messages) = rows.next(selection).await? {
-            for mut message in messages {
-                let mut text = None;
-                if extras.structure {
-                    text = read_text(selection, &mut message, strings).await?;
-                }
-                let facts = Facts {
-                    message: &message,
-                    sequence_number: selection.view.sequence_number(message.uid),
-                    stars,
-                    text: text.as_ref(),
-                };
-                match facts.verdict(key) {
-                    Some(true) => _ = found.insert(message.uid.0),
-                    None if !extras.structure => _ = undecided.insert(message.uid.0),
-                    _ => {}
-                }
-                tokio::task::coop::consume_budget().await;
-            }
+    let uids = match &command.arrangement {
+        Arrangement::Plain => {
+            drop(pace);
+            found.iter().map(Uid).collect()
         }
-        if undecided.is_empty() {
-            return Ok(found);
+        Arrangement::Sorted(keys) => sort::sort(selection, found, keys, pace).await?,
+        Arrangement::Threaded(threading) => {
+            let tokens = thread::thread(selection, found, *threading, pace).await?;
+            return report(selection, command).threads(&tokens).await;
         }
-        extras = with_text;
-        rows = Rows::of(undecided, extras);
+    };
+    let is_rev2_search =
+        selection.connection.out.enabled.rev2 && command.arrangement == Arrangement::Plain;
+    let returns = command.returns.or(is_rev2_search.then_some(Returns::ALL));
+    let is_silent = returns.is_some_and(Returns::is_silent);
+    let mut modseq = None;
+    if has_modseq && !is_silent {
+        let pace = Pace::new(&settings.searches, account);
+        modseq = highest_modseq(selection, returned(&uids, returns), pace).await?;
+    }
+    if returns.is_some_and(|returns| returns.save) {
+        selection.view.saved = returned(&uids, returns);
+    }
+    let report = report(selection, command);
+    match returns {
+        _ if is_silent => Ok(()),
+        Some(returns) => report.extended(returns, &uids, modseq).await,
+        None => report.classic(&uids, modseq).await,
     }
 }
 
-/// None if the message was expunged meanwhile.
-async fn read_text(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
-    message: &mut Message,
-    strings: &Strings<'_>,
-) -> Result<Option<Text>, Failure> {
-    let structure = structure_of(message)?;
-    let mut content = Content::new(selection.user, selection.view.folder(), message);
-    match strings.look_in(&structure, &mut content).await {
-        Ok(has_string) => Ok(Some(Text::new(&structure, has_string))),
-        Err(Failure::Refused(Refusal::NoSuchMessage)) => Ok(None),
-        Err(failure) => Err(failure),
+fn report<'a, T, S>(selection: &'a mut Selection<'_, T, S>, command: &'a Search) -> Report<'a, T> {
+    Report {
+        connection: selection.connection,
+        view: selection.view,
+        command,
     }
+}
+
+/// The messages that the response speaks of.
+fn returned(uids: &[Uid], returns: Option<Returns>) -> UidSet {
+    match returns {
+        Some(returns) if returns.is_of_ends_alone() => {
+            let first = uids.first().filter(|_| returns.min);
+            let last = uids.last().filter(|_| returns.max);
+            first.into_iter().chain(last).map(|uid| uid.0).collect()
+        }
+        _ => uids.iter().map(|uid| uid.0).collect(),
+    }
+}
+
+async fn highest_modseq(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    uids: UidSet,
+    mut pace: Pace<'_>,
+) -> Result<Option<ModSeq>, Failure> {
+    let mut highest = None;
+    read_each(selection, uids, Depth::Row, &mut pace, |message| {
+        highest = highest.max(Some(message.modseq));
+        Ok(())
+    })
+    .await?;
+    Ok(highest)
 }

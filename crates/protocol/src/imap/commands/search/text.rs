@@ -1,76 +1,79 @@
-//! Looks for all of a search's strings in one pass over a message, a window at a time.
+//! Looks for all of a search's strings in one pass over a message, a piece at a time.
 
 use std::ops::Range;
 
-use candor_mime::{Field, Inside, Part, Structure, decode_body, decode_header, fields};
+use candor_mime::{
+    Charset, Envelope, Field, Inside, Part, Structure, TextDecoder, TransferDecoder, decode_header,
+    fields, fold, fold_into,
+};
 use memchr::memmem::Finder;
 
+use super::envelope::spellings;
+use super::pace::Pace;
 use crate::MailService;
 use crate::imap::content::Content;
 use crate::imap::header::{Block, Blocks};
 use crate::imap::outcome::Failure;
-use crate::imap::syntax::Place;
+use crate::imap::syntax::{EnvelopeField, Place};
 
-const WINDOW_BYTES: usize = 64 * 1024;
-const MAX_STRING_BYTES: usize = 4096;
-/// The most that a charset and a transfer encoding together can lengthen a string, with a margin.
+const PIECE_BYTES: usize = 32 * 1024;
+/// Once folded.
+const MAX_STRING_BYTES: usize = 8192;
+const MAX_BYTES_OF_ALL_STRINGS: usize = 256 * 1024;
+/// The most that encoded words can lengthen a string, with a margin.
 const EXPANSION: usize = 12;
 /// A line as long as the RFCs allow.
 const LINE_BYTES: usize = 1000;
 
 pub struct Strings<'a> {
     sought: Vec<(&'a Place, Finder<'static>)>,
-    /// Windows share this many undecoded bytes, so that any match lies wholly in one of them.
-    overlap: usize,
+    longest_bytes: usize,
 }
 
 impl<'a> Strings<'a> {
-    pub fn new(strings: &'a [(Place, Vec<u8>)]) -> Result<Self, Failure> {
-        let longest = strings.iter().map(|(_, string)| string.len()).max();
-        if longest > Some(MAX_STRING_BYTES) {
-            return Err(Failure::No("LIMIT", "A search string is too long"));
-        }
-        let mut sought = Vec::new();
+    pub fn new(strings: &'a [(Place, Vec<u8>)], charset: Charset) -> Result<Self, Failure> {
+        let (mut sought, mut longest_bytes, mut all_bytes) = (Vec::new(), 0, 0);
         for (place, string) in strings {
-            let string = str::from_utf8(string)
-                .map_err(|_| Failure::Bad("A search string is not valid UTF-8"))?;
-            sought.push((place, Finder::new(&string.to_uppercase()).into_owned()));
+            let invalid = Failure::Bad("A search string is not valid in its charset");
+            let string = fold(&charset.decode(string).ok_or(invalid)?);
+            longest_bytes = string.len().max(longest_bytes);
+            all_bytes += string.len();
+            if longest_bytes > MAX_STRING_BYTES || all_bytes > MAX_BYTES_OF_ALL_STRINGS {
+                return Err(Failure::No("LIMIT", "The search strings are too long"));
+            }
+            sought.push((place, Finder::new(&string).into_owned()));
         }
         Ok(Self {
             sought,
-            overlap: longest.unwrap_or(0) * EXPANSION + LINE_BYTES,
+            longest_bytes,
         })
     }
 
-    pub fn reach_header(&self) -> bool {
-        self.sought.iter().any(|(place, _)| **place != Place::Body)
-    }
-
-    pub fn reach_body(&self) -> bool {
-        self.sought.iter().any(|(place, _)| is_in_body(place))
-    }
-
-    /// Tells for each string whether the message has it.
+    /// Tells for each string whether the message has it. Without `content`, that is known only of
+    /// those that the envelope settles.
     pub async fn look_in(
         &self,
         structure: &Structure,
-        content: &mut Content<'_, impl MailService>,
-    ) -> Result<Vec<bool>, Failure> {
+        content: Option<&mut Content<'_, impl MailService>>,
+        pace: &mut Pace<'_>,
+    ) -> Result<Vec<Option<bool>>, Failure> {
         let is_trivial =
             |(place, finder): &(&Place, Finder)| is_in_body(place) && finder.needle().is_empty();
         let mut pass = Pass {
             strings: self,
             found: self.sought.iter().map(is_trivial).collect(),
+            pace,
         };
-        for (index, part) in structure.parts().enumerate() {
-            pass.header(content, part.header.clone(), index == 0)
-                .await?;
-            let is_text = part.content.is_type("text") || part.content.is_type("message");
-            if is_text && part.inside == Inside::Nothing {
-                pass.body(content, part).await?;
-            }
+        pass.envelope(&structure.envelope).await?;
+        let is_whole = content.is_some();
+        if let Some(content) = content {
+            pass.parts(structure, content).await?;
         }
-        Ok(pass.found)
+        let is_settled = |place| is_whole || matches!(place, &Place::Envelope(_));
+        let results = self.sought.iter().zip(pass.found);
+        Ok(results
+            .map(|((place, _), found)| is_settled(place).then_some(found))
+            .collect())
     }
 }
 
@@ -78,25 +81,59 @@ fn is_in_body(place: &Place) -> bool {
     matches!(place, Place::Body | Place::Anywhere)
 }
 
-struct Pass<'a> {
+struct Pass<'a, 'pace> {
     strings: &'a Strings<'a>,
     found: Vec<bool>,
+    pace: &'a mut Pace<'pace>,
 }
 
-impl Pass<'_> {
+impl Pass<'_, '_> {
     fn seeks(&self, here: impl Fn(&Place) -> bool) -> bool {
         let mut sought = self.strings.sought.iter().zip(&self.found);
         sought.any(|((place, _), found)| !found && here(place))
     }
 
-    fn look(&mut self, here: impl Fn(&Place) -> bool, text: impl FnOnce() -> String) {
-        if !self.seeks(&here) {
-            return;
-        }
-        let text = text().to_uppercase();
+    async fn look(&mut self, here: impl Fn(&Place) -> bool, folded: &str) -> Result<(), Failure> {
         for ((place, finder), found) in self.strings.sought.iter().zip(&mut self.found) {
-            *found = *found || here(place) && finder.find(text.as_bytes()).is_some();
+            if !*found && here(place) {
+                *found = finder.find(folded.as_bytes()).is_some();
+                self.pace.step().await?;
+            }
         }
+        Ok(())
+    }
+
+    async fn envelope(&mut self, envelope: &Envelope) -> Result<(), Failure> {
+        use EnvelopeField::{Bcc, Cc, From, Subject, To};
+
+        for field in [Subject, From, To, Cc, Bcc] {
+            let here = |place: &Place| *place == Place::Envelope(field);
+            if self.seeks(here)
+                && let Some(text) = spellings(envelope, field)
+            {
+                self.look(here, &fold(&text)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn parts(
+        &mut self,
+        structure: &Structure,
+        content: &mut Content<'_, impl MailService>,
+    ) -> Result<(), Failure> {
+        for (index, part) in structure.parts().enumerate() {
+            (self.header(content, part.header.clone(), index == 0)).await?;
+            if !self.seeks(is_in_body) {
+                break;
+            }
+            let is_text = part.content.is_type("text") || part.content.is_type("message");
+            if is_text && part.inside == Inside::Nothing {
+                self.body(content, part).await?;
+            }
+            self.pace.step().await?;
+        }
+        Ok(())
     }
 
     async fn header(
@@ -107,37 +144,47 @@ impl Pass<'_> {
     ) -> Result<(), Failure> {
         let here = |place: &Place| match place {
             Place::Field(_) => is_top,
-            Place::Body => false,
+            Place::Envelope(_) | Place::Body => false,
             Place::Anywhere => true,
         };
+        let overlap = self.strings.longest_bytes * EXPANSION + LINE_BYTES;
         let mut blocks = Blocks::new(header);
         // The latest field, cut down to its name and its end, in case there is more of it.
         let mut latest = Vec::new();
         while self.seeks(here)
-            && let Some(block) = blocks.next(content).await?
+            && let Some(block) = self.pace.wait_for(blocks.next(content)).await?
         {
             let bytes = match block {
                 Block::Fields(bytes) => bytes,
                 Block::Rest(bytes) => [&latest, &bytes[..]].concat().into(),
             };
-            let last = fields(&bytes).inspect(|field| self.field(field, is_top));
-            if let Some(last) = last.last().filter(|_| blocks.has_more()) {
+            let mut last = None;
+            for field in fields(&bytes) {
+                self.field(&field, is_top).await?;
+                last = Some(field);
+            }
+            if let Some(last) = last.filter(|_| blocks.has_more()) {
                 let name = &last.name[..last.name.len().min(LINE_BYTES)];
-                let end = &last.raw[last.raw.len().saturating_sub(self.strings.overlap)..];
+                let end = &last.raw[last.raw.len().saturating_sub(overlap)..];
                 latest = [name, b":", end].concat();
             }
         }
         Ok(())
     }
 
-    fn field(&mut self, field: &Field, is_top: bool) {
-        let value = || decode_header(&field.value());
-        let is_named = |place: &Place| matches!(place, Place::Field(name) if field.is(name));
-        self.look(|place| is_top && is_named(place), value);
-        self.look(
-            |place| *place == Place::Anywhere,
-            || format!("{}: {}", String::from_utf8_lossy(field.name), value()),
-        );
+    async fn field(&mut self, field: &Field<'_>, is_top: bool) -> Result<(), Failure> {
+        let is_named =
+            |place: &Place| is_top && matches!(place, Place::Field(name) if field.is(name));
+        let is_anywhere = |place: &Place| *place == Place::Anywhere;
+        if self.seeks(|place| is_named(place) || is_anywhere(place)) {
+            let mut line = fold(&String::from_utf8_lossy(field.name)) + ": ";
+            let value_start = line.len();
+            // Many mail apps fold a line by putting a tab for a space.
+            fold_into(&mut line, &decode_header(&field.value()).replace('\t', " "));
+            self.look(is_named, &line[value_start..]).await?;
+            self.look(is_anywhere, &line).await?;
+        }
+        self.pace.step().await
     }
 
     async fn body(
@@ -145,26 +192,22 @@ impl Pass<'_> {
         content: &mut Content<'_, impl MailService>,
         part: &Part,
     ) -> Result<(), Failure> {
-        let is_base64 = part.content.encoding.eq_ignore_ascii_case(b"base64");
-        let is_digit = |byte: &u8| byte.is_ascii_alphanumeric() || b"+/=".contains(byte);
-        let (mut unread, mut window) = (part.body.clone(), Vec::new());
+        let mut transfer = TransferDecoder::new(&part.content);
+        let charset = part.content.parameter("charset");
+        let mut text = TextDecoder::new(charset.map_or(b"utf-8", |name| name));
+        let (mut unread, mut window) = (part.body.clone(), String::new());
         while self.seeks(is_in_body)
-            && let Some(piece) = content.next(&mut unread, WINDOW_BYTES).await?
+            && let Some(piece) = (self.pace)
+                .wait_for(content.next(&mut unread, PIECE_BYTES))
+                .await?
         {
-            match is_base64 {
-                true => window.extend(piece.iter().copied().filter(is_digit)),
-                false => window.extend_from_slice(&piece),
-            }
-            self.look(is_in_body, || decode_body(&part.content, &window));
-            // The next window must start where decoding can: at a line, if there are lines, or
-            // else at a whole group of base64 digits that is also a whole character of UTF-16.
-            let aligned = window.len().saturating_sub(self.strings.overlap) / 8 * 8;
-            let near = aligned.saturating_sub(LINE_BYTES);
-            let line_feed = memchr::memrchr(b'\n', &window[near..aligned]);
-            window.drain(..line_feed.map_or(aligned, |offset| near + offset + 1));
-            if !unread.is_empty() {
-                tokio::task::yield_now().await;
-            }
+            let is_last = unread.is_empty();
+            let bytes = transfer.decode(&piece, is_last);
+            fold_into(&mut window, &text.decode(&bytes, is_last));
+            self.look(is_in_body, &window).await?;
+            // What stays is enough to hold the start of any match that the next piece ends.
+            let spent = window.len().saturating_sub(self.strings.longest_bytes);
+            window.drain(..window.floor_char_boundary(spent));
         }
         Ok(())
     }

@@ -1,8 +1,9 @@
 //! Whether one message matches a search.
 
-use candor_mail::{InternalDate, Message};
-use candor_mime::{Structure, parse_date};
+use candor_mail::Message;
+use candor_mime::Structure;
 
+use super::envelope::sent;
 use crate::imap::syntax::date::Day;
 use crate::imap::syntax::flags::has_keyword;
 use crate::imap::syntax::{Key, Numbering};
@@ -24,22 +25,16 @@ impl Stars {
     }
 }
 
-/// What only the message's text can tell.
+/// What only the message's envelope or text can tell.
 pub struct Text {
     sent: Option<Day>,
-    /// For each of the search's strings.
-    has_string: Vec<bool>,
+    /// For each of the search's strings, if its place has been read.
+    has_string: Vec<Option<bool>>,
 }
 
 impl Text {
-    pub fn new(structure: &Structure, has_string: Vec<bool>) -> Self {
-        let date = structure.envelope.date.as_deref().and_then(parse_date);
-        let sent = date.map(|date| {
-            Day::of(InternalDate {
-                unix_seconds: date.unix_seconds,
-                zone_minutes: date.zone_minutes,
-            })
-        });
+    pub fn new(structure: &Structure, has_string: Vec<Option<bool>>) -> Self {
+        let sent = sent(&structure.envelope).map(Day::of);
         Self { sent, has_string }
     }
 }
@@ -47,6 +42,7 @@ impl Text {
 pub struct Facts<'a> {
     pub message: &'a Message,
     pub sequence_number: u32,
+    pub view: &'a View,
     pub stars: Stars,
     pub text: Option<&'a Text>,
 }
@@ -57,6 +53,11 @@ impl Facts<'_> {
         let message = self.message;
         Some(match key {
             Key::All => true,
+            Key::Among(target)
+                if target.set.has_saved() && self.view.saved.contains(message.uid.0) =>
+            {
+                true
+            }
             Key::Among(target) => match target.numbering {
                 Numbering::Uid => target.set.contains(message.uid.0, self.stars.uid),
                 Numbering::Sequence => {
@@ -71,7 +72,8 @@ impl Facts<'_> {
             Key::Sent(relation, day) => {
                 (self.text?.sent).is_some_and(|sent| relation.holds(sent, *day))
             }
-            Key::Contains(index) => self.text?.has_string[*index],
+            Key::Contains(index) => self.text?.has_string[*index]?,
+            Key::Changed(modseq) => message.modseq >= *modseq,
             Key::Not(key) => !self.verdict(key)?,
             Key::And(keys) => !self.any_is(false, keys)?,
             Key::Or(keys) => self.any_is(true, keys)?,

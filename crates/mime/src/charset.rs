@@ -1,0 +1,77 @@
+//! Character sets: of a client's search strings, and of text that arrives in pieces.
+
+use std::borrow::Cow;
+
+use encoding_rs::{Decoder, Encoding, UTF_8};
+use mail_parser::decoders::charsets::DecoderFnc;
+use mail_parser::decoders::charsets::map::charset_decoder;
+
+/// Far longer than the RFCs allow.
+const MAX_LINE_BYTES: usize = 16 * 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Charset(&'static Encoding);
+
+impl Charset {
+    pub const UTF_8: Self = Self(UTF_8);
+
+    pub fn named(name: &[u8]) -> Option<Self> {
+        // Text that claims to be ASCII and is not, is most often UTF-8.
+        if name.eq_ignore_ascii_case(b"us-ascii") {
+            return Some(Self::UTF_8);
+        }
+        Encoding::for_label_no_replacement(name).map(Self)
+    }
+
+    /// None if the bytes are not valid in it.
+    pub fn decode(self, bytes: &[u8]) -> Option<Cow<'_, str>> {
+        (self.0).decode_without_bom_handling_and_without_replacement(bytes)
+    }
+}
+
+/// Decodes a text in pieces, which may be cut anywhere. It never fails.
+pub struct TextDecoder(Method);
+
+enum Method {
+    Streaming(Decoder),
+    /// For UTF-7 and a few rare names, which only a decoder of whole texts knows.
+    ByLines {
+        decode: DecoderFnc,
+        held: Vec<u8>,
+    },
+}
+
+impl TextDecoder {
+    /// Text in an unknown charset is taken for UTF-8.
+    pub fn new(charset: &[u8]) -> Self {
+        Self(match (Charset::named(charset), charset_decoder(charset)) {
+            (Some(Charset(encoding)), _) => Method::Streaming(encoding.new_decoder()),
+            (None, Some(decode)) => Method::ByLines {
+                decode,
+                held: Vec::new(),
+            },
+            (None, None) => Method::Streaming(UTF_8.new_decoder()),
+        })
+    }
+
+    /// No piece may follow the last.
+    pub fn decode(&mut self, piece: &[u8], is_last: bool) -> String {
+        match &mut self.0 {
+            Method::Streaming(decoder) => {
+                let room = decoder.max_utf8_buffer_length(piece.len());
+                let mut text = String::with_capacity(room.expect("a piece fits in memory"));
+                // With that much room, it takes the whole piece.
+                _ = decoder.decode_to_string(piece, &mut text, is_last);
+                text
+            }
+            Method::ByLines { decode, held } => {
+                held.extend_from_slice(piece);
+                let mut end = memchr::memrchr(b'\n', held).map_or(0, |at| at + 1);
+                if is_last || held.len() - end > MAX_LINE_BYTES {
+                    end = held.len();
+                }
+                decode(held.drain(..end).as_slice())
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The forms in which searching, sorting and threading compare text.
+
+use unicode_normalization::char::decompose_compatible;
+
+/// Appends `text` without its differences of case and composition, after `i;unicode-casemap`
+/// (RFC 5051). Each character is folded by itself, so a text may be folded in pieces.
+pub fn fold_into(folded: &mut String, mut text: &str) {
+    while !text.is_empty() {
+        let (ascii, rest) =
+            text.split_at(encoding_rs::Encoding::ascii_valid_up_to(text.as_bytes()));
+        let start = folded.len();
+        folded.push_str(ascii);
+        folded[start..].make_ascii_uppercase();
+        let end = rest.bytes().position(|byte| byte.is_ascii());
+        let other;
+        (other, text) = rest.split_at(end.unwrap_or(rest.len()));
+        for character in other.chars() {
+            decompose_compatible(character, |part| folded.push(capital(part)));
+        }
+    }
+}
+
+pub fn fold(text: &str) -> String {
+    let mut folded = String::with_capacity(text.len());
+    fold_into(&mut folded, text);
+    folded
+}
+
+/// The collation knows no mapping to several characters, such as that of ß to SS.
+fn capital(character: char) -> char {
+    let mut capitals = character.to_uppercase();
+    match (capitals.next(), capitals.next()) {
+        (Some(only), None) => only,
+        _ => character,
+    }
+}
+
+/// With one space for each run of blanks, and none at the ends.
+pub fn squeeze(text: &str) -> String {
+    text.split_ascii_whitespace().collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,180 @@
+//! Finds the messages that match, in stages: whole sets, rows, stored envelopes, and the messages'
+//! text. Each stage looks only at the messages that those before it could not decide.
+
+use candor_mail::{Answer, Message, ModSeq, PIECE_BYTES, Query, Refusal, UidSet};
+
+use super::bounds::{Bounds, Marks};
+use super::pace::Pace;
+use super::text::Strings;
+use super::verdict::{Facts, Stars, Text};
+use crate::MailService;
+use crate::imap::connection::Stream;
+use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
+use crate::imap::outcome::Failure;
+use crate::imap::rows::{Extras, Rows};
+use crate::imap::selection::Selection;
+use crate::imap::syntax::{Criteria, Key, Place};
+use crate::imap::view::View;
+
+/// How much of a message must be read. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Depth {
+    Row,
+    Envelope,
+    Header,
+    Body,
+}
+
+impl Depth {
+    /// None if whole sets decide the key.
+    fn of(leaf: &Key, criteria: &Criteria) -> Option<Self> {
+        Some(match leaf {
+            leaf if Bounds::decide(leaf) => return None,
+            Key::Sent(..) => Self::Envelope,
+            Key::Contains(index) => match criteria.strings[*index].0 {
+                Place::Envelope(_) => Self::Envelope,
+                Place::Field(_) => Self::Header,
+                Place::Body | Place::Anywhere => Self::Body,
+            },
+            _ => Self::Row,
+        })
+    }
+
+    pub fn extras(self) -> Extras {
+        Extras {
+            structure: self > Self::Row,
+            content_bytes: match self {
+                Self::Row | Self::Envelope => 0,
+                Self::Header => LIKELY_HEADER_BYTES,
+                Self::Body => PIECE_BYTES as u64,
+            },
+            ..Extras::default()
+        }
+    }
+}
+
+pub async fn find(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    criteria: &Criteria,
+    strings: &Strings<'_>,
+    pace: &mut Pace<'_>,
+) -> Result<UidSet, Failure> {
+    let key = &criteria.key;
+    let is_needed = |depth| key.any_leaf(&|leaf| Depth::of(leaf, criteria) == Some(depth));
+    // One pass over the text settles the strings of header and body alike.
+    let text = [Depth::Body, Depth::Header]
+        .into_iter()
+        .find(|&it| is_needed(it));
+    let stored = [Depth::Row, Depth::Envelope].into_iter();
+    let mut depths = stored.filter(|&it| is_needed(it)).chain(text);
+    let first = depths.next();
+    let (mut found, mut rows) = pace.wait_for(start(selection, key, first)).await?;
+    let mut depth = first.unwrap_or(Depth::Row);
+    let stars = Stars::of(selection.view);
+    loop {
+        let mut undecided = UidSet::new();
+        while let Some(messages) = pace.wait_for(rows.next(selection)).await? {
+            for mut message in messages {
+                let text = match read(selection, &mut message, depth, strings, pace).await {
+                    Err(Failure::Refused(Refusal::NoSuchMessage)) => continue,
+                    text => text?,
+                };
+                let facts = Facts {
+                    message: &message,
+                    sequence_number: selection.view.sequence_number(message.uid),
+                    view: selection.view,
+                    stars,
+                    text: text.as_ref(),
+                };
+                match facts.verdict(key) {
+                    Some(true) => _ = found.insert(message.uid.0),
+                    Some(false) => {}
+                    None => _ = undecided.insert(message.uid.0),
+                }
+                pace.step().await?;
+            }
+        }
+        let Some(deeper) = depths.next() else {
+            return Ok(found);
+        };
+        depth = deeper;
+        rows = Rows::of(undecided, depth.extras());
+    }
+}
+
+/// Brings the view up to date. Gives the messages that surely match, and the rows of the doubtful.
+async fn start(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    key: &Key,
+    depth: Option<Depth>,
+) -> Result<(UidSet, Rows), Failure> {
+    let extras = Extras {
+        changed_since: all_changed_since(key),
+        ..depth.unwrap_or(Depth::Row).extras()
+    };
+    let uses_marks = key.any_leaf(&Marks::cover);
+    if !uses_marks && depth.is_some() {
+        let guess = selection.view.lookahead();
+        let choose = |view: &View| Bounds::of(key, view, None).possible;
+        let rows = Rows::fresh(selection, choose, guess, extras).await?;
+        return Ok((UidSet::new(), rows));
+    }
+    let query = |view: &View| match uses_marks {
+        true => Query::Marked {
+            folder: view.folder(),
+        },
+        false => Query::Nothing,
+    };
+    let marks = match selection.settled_query(query).await? {
+        Answer::Marked { unseen, deleted } => Some(Marks { unseen, deleted }),
+        Answer::Done if !uses_marks => None,
+        other => return Err(Failure::unexpected(other)),
+    };
+    let bounds = Bounds::of(key, selection.view, marks.as_ref());
+    let rows = Rows::of(bounds.possible - &bounds.certain, extras);
+    Ok((bounds.certain, rows))
+}
+
+/// Lets the store use its index of changes.
+fn all_changed_since(key: &Key) -> ModSeq {
+    match key {
+        Key::Changed(modseq) => ModSeq(modseq.0.saturating_sub(1)),
+        Key::And(keys) => keys.iter().map(all_changed_since).max().unwrap_or_default(),
+        _ => ModSeq::default(),
+    }
+}
+
+async fn read(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    message: &mut Message,
+    depth: Depth,
+    strings: &Strings<'_>,
+    pace: &mut Pace<'_>,
+) -> Result<Option<Text>, Failure> {
+    if depth == Depth::Row {
+        return Ok(None);
+    }
+    let structure = structure_of(message)?;
+    let mut content = Content::new(selection.user, selection.view.folder(), message);
+    let content = (depth > Depth::Envelope).then_some(&mut content);
+    let has_string = strings.look_in(&structure, content, pace).await?;
+    Ok(Some(Text::new(&structure, has_string)))
+}
+
+/// Shows `visit` each of the messages that still exists, in order.
+pub async fn read_each(
+    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    uids: UidSet,
+    depth: Depth,
+    pace: &mut Pace<'_>,
+    mut visit: impl FnMut(Message) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let mut rows = Rows::of(uids, depth.extras());
+    while let Some(messages) = pace.wait_for(rows.next(selection)).await? {
+        for message in messages {
+            visit(message)?;
+            pace.step().await?;
+        }
+    }
+    Ok(())
+}

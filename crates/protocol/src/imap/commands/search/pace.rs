@@ -1,0 +1,220 @@
+//! Shares a node's threads and memory between searches, and keeps most of both for other work.
+//!
+//! A search runs in short stretches. The first few are free, so that an ordinary search waits for
+//! nobody. For each later one it needs its account's turn and then one of the node's. So an account
+//! gets no more with a thousand connections than with one, and has one long read at the store.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use candor_mail::Address;
+use futures_util::future::poll_immediate;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout_at;
+
+use crate::imap::outcome::Failure;
+
+const STRETCH: Duration = Duration::from_micros(500);
+const FREE_STRETCHES: u32 = 4;
+/// Nothing else ends a search whose client has gone.
+const PATIENCE: Duration = Duration::from_secs(10 * 60);
+/// Memory is claimed in steps of this. The first is free, so a small folder is never refused.
+const STEP_BYTES: usize = 256 * 1024;
+const COMMANDS_OF_AN_ACCOUNT: usize = 2;
+const COMMANDS_OF_A_NODE: usize = 6;
+
+const TOO_LONG: Failure = Failure::No("LIMIT", "The search takes too long");
+const TOO_LARGE: Failure = Failure::No("LIMIT", "Too many messages to sort or thread at once");
+const TOO_MANY: Failure = Failure::No("LIMIT", "Too much is being sorted just now; try again");
+
+/// What all the searches of a node may use. Clones share it.
+#[derive(Clone, Debug)]
+pub struct SearchBudget {
+    command_bytes: usize,
+    node: Share,
+    accounts: Arc<Mutex<HashMap<Address, Weak<Share>>>>,
+}
+
+#[derive(Clone, Debug)]
+struct Share {
+    turns: Arc<Semaphore>,
+    bytes: Arc<Semaphore>,
+}
+
+impl Share {
+    fn new(turns: usize, bytes: usize) -> Self {
+        Self {
+            turns: Arc::new(Semaphore::new(turns)),
+            bytes: Arc::new(Semaphore::new(bytes)),
+        }
+    }
+}
+
+impl SearchBudget {
+    /// Long searches get `threads` between them. One SORT or THREAD may hold `command_bytes`, an
+    /// account twice that, and the node six times.
+    pub fn new(threads: usize, command_bytes: usize) -> Self {
+        Self {
+            command_bytes,
+            node: Share::new(threads.max(1), COMMANDS_OF_A_NODE * command_bytes),
+            accounts: Arc::default(),
+        }
+    }
+
+    fn share_of(&self, account: &Address) -> Arc<Share> {
+        let mut accounts = self.accounts.lock();
+        if let Some(share) = accounts.get(account).and_then(Weak::upgrade) {
+            return share;
+        }
+        if accounts.len() == accounts.capacity() {
+            accounts.retain(|_, share| share.strong_count() > 0);
+        }
+        let share = Arc::new(Share::new(1, COMMANDS_OF_AN_ACCOUNT * self.command_bytes));
+        accounts.insert(account.clone(), Arc::downgrade(&share));
+        share
+    }
+}
+
+impl Default for SearchBudget {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::new(cores / 4, 96 << 20)
+    }
+}
+
+/// One command's use of the threads.
+pub struct Pace<'a> {
+    budget: &'a SearchBudget,
+    account: &'a Address,
+    share: Option<Arc<Share>>,
+    account_turn: Option<OwnedSemaphorePermit>,
+    node_turn: Option<OwnedSemaphorePermit>,
+    free_stretches: u32,
+    stretch_began: Instant,
+    deadline: tokio::time::Instant,
+}
+
+impl<'a> Pace<'a> {
+    pub fn new(budget: &'a SearchBudget, account: &'a Address) -> Self {
+        Self {
+            budget,
+            account,
+            share: None,
+            account_turn: None,
+            node_turn: None,
+            free_stretches: FREE_STRETCHES,
+            stretch_began: Instant::now(),
+            deadline: tokio::time::Instant::now() + PATIENCE,
+        }
+    }
+
+    /// To be called between any two pieces of work.
+    pub async fn step(&mut self) -> Result<(), Failure> {
+        if self.stretch_began.elapsed() < STRETCH {
+            return Ok(());
+        }
+        tokio::task::yield_now().await;
+        self.next_stretch().await
+    }
+
+    /// Waits for the store or the client. Neither may hold up the searches of other accounts.
+    pub async fn wait_for<T>(
+        &mut self,
+        event: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let mut event = pin!(event);
+        if let Some(result) = poll_immediate(&mut event).await {
+            self.step().await?;
+            return result;
+        }
+        self.node_turn = None;
+        let result = event.await;
+        self.next_stretch().await?;
+        result
+    }
+
+    /// Does work that can't be cut into stretches. Unless it is little, it leaves the runtime.
+    pub async fn finish<T: Send + 'static>(
+        mut self,
+        memory: Memory,
+        work: impl FnOnce(&mut Memory) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let is_little = memory.used_bytes < STEP_BYTES / 8;
+        let work = move || work(&mut { memory });
+        if is_little {
+            return work();
+        }
+        self.free_stretches = 0;
+        self.next_stretch().await?;
+        (tokio::task::spawn_blocking(work).await).unwrap_or(Err(Failure::Broken))
+    }
+
+    pub fn memory(&mut self) -> Memory {
+        Memory {
+            account: self.share(),
+            node: self.budget.node.clone(),
+            limit_bytes: self.budget.command_bytes,
+            used_bytes: 0,
+            claims: Vec::new(),
+        }
+    }
+
+    async fn next_stretch(&mut self) -> Result<(), Failure> {
+        if self.free_stretches > 0 {
+            self.free_stretches -= 1;
+        } else {
+            (self.account_turn, self.node_turn) = (None, None);
+            let share = self.share();
+            self.account_turn = Some(turn_of(&share, self.deadline).await?);
+            self.node_turn = Some(turn_of(&self.budget.node, self.deadline).await?);
+        }
+        self.stretch_began = Instant::now();
+        Ok(())
+    }
+
+    fn share(&mut self) -> Arc<Share> {
+        let share = (self.share).get_or_insert_with(|| self.budget.share_of(self.account));
+        share.clone()
+    }
+}
+
+async fn turn_of(
+    share: &Share,
+    deadline: tokio::time::Instant,
+) -> Result<OwnedSemaphorePermit, Failure> {
+    match timeout_at(deadline, share.turns.clone().acquire_owned()).await {
+        Ok(Ok(turn)) if tokio::time::Instant::now() < deadline => Ok(turn),
+        _ => Err(TOO_LONG),
+    }
+}
+
+/// One command's use of memory, until it is dropped.
+pub struct Memory {
+    account: Arc<Share>,
+    node: Share,
+    limit_bytes: usize,
+    used_bytes: usize,
+    /// For each step, the account's and the node's.
+    claims: Vec<[OwnedSemaphorePermit; 2]>,
+}
+
+impl Memory {
+    /// It never waits, or commands that each hold a part could wait for one another.
+    pub fn claim(&mut self, bytes: usize) -> Result<(), Failure> {
+        self.used_bytes += bytes;
+        if self.used_bytes > self.limit_bytes {
+            return Err(TOO_LARGE);
+        }
+        while self.claims.len() < self.used_bytes / STEP_BYTES {
+            let step = |share: &Share| {
+                let claim = (share.bytes.clone()).try_acquire_many_owned(STEP_BYTES as u32);
+                claim.map_err(|_| TOO_MANY)
+            };
+            self.claims.push([step(&self.account)?, step(&self.node)?]);
+        }
+        Ok(())
+    }
+}
