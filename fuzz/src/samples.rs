@@ -97,7 +97,11 @@ pub fn append(text: &[u8], system_flags: u8) -> Change {
 pub fn first_changes() -> Vec<Change> {
     let mut changes = vec![
         create_accounts(),
-        Change::CreateFolder { name: "a/b".into() },
+        Change::CreateFolder {
+            name: "a/b".into(),
+            uses: Uses::NONE,
+        },
+        Change::Subscribe { name: "a/c".into() },
     ];
     let flags = [0, Flags::SEEN, Flags::DELETED, Flags::FLAGGED];
     changes.extend((MESSAGES.iter().zip(flags)).map(|(text, bits)| append(text.as_bytes(), bits)));
@@ -132,8 +136,11 @@ pub fn every_request() -> Vec<Request> {
         Query::Account,
         Query::Usage,
         Query::Accounts { after: None },
+        Query::Names {
+            with_subscriptions: true,
+        },
         Query::Folders {
-            after: Some("A".into()),
+            names: vec!["a".into(), "b".into()],
         },
         Query::Folder { name: "a/b".into() },
         Query::Open { name: INBOX.into() },
@@ -169,7 +176,12 @@ pub fn every_request() -> Vec<Request> {
         Change::SetQuota {
             bytes: Some(1 << 30),
         },
-        Change::CreateFolder { name: "c/d".into() },
+        Change::CreateFolder {
+            name: "c/d".into(),
+            uses: Uses::SENT,
+        },
+        Change::Subscribe { name: "c".into() },
+        Change::Unsubscribe { name: "a/c".into() },
         append(b"\r\nshort\r\n", 0),
         Change::Append {
             folder: "a".into(),
@@ -207,6 +219,15 @@ pub fn every_request() -> Vec<Request> {
             uids: uids(),
             to: "a/b".into(),
             remove: true,
+        },
+        Change::RenameFolder {
+            from: "a".into(),
+            to: "e/f".into(),
+        },
+        Change::DeleteFolder { name: "e/f".into() },
+        Change::RenameFolder {
+            from: INBOX.into(),
+            to: "g".into(),
         },
         Change::DeleteAccount,
     ];

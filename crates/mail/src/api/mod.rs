@@ -1,11 +1,13 @@
 //! Requests and replies. They travel between nodes, and each is bounded in size.
 
 mod address;
+mod names;
 mod reply;
 mod request;
 mod values;
 
 pub use address::*;
+pub use names::*;
 pub use reply::*;
 pub use request::*;
 pub use values::*;

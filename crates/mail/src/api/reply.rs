@@ -21,6 +21,8 @@ pub enum Answer {
     },
     Accounts(Vec<Address>),
     Created(u32),
+    Names(Vec<ListedName>),
+    FolderDeleted(FolderId),
     Folders(Vec<Folder>),
     Folder(Folder),
     Opened(Opened),
@@ -150,6 +152,8 @@ pub enum Refusal {
     NoSuchFolder,
     #[error("the folder exists already")]
     FolderExists,
+    #[error("the name is only the parent of other folders")]
+    OnlyParent,
     #[error("the message has been expunged")]
     NoSuchMessage,
     #[error("the mailbox is over its quota")]

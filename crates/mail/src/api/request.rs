@@ -42,8 +42,10 @@ pub enum Query {
     Usage,
     /// `Accounts`: the next few of the database, in order. None means the end.
     Accounts { after: Option<Address> },
-    /// `Folders`: the next few by name, INBOX among them. None means the end.
-    Folders { after: Option<String> },
+    /// `Names`: all of them as they are at one moment, each followed by those under it.
+    Names { with_subscriptions: bool },
+    /// `Folders`: those that exist, in the same order. At most [`MAX_DESCRIBED`].
+    Folders { names: Vec<String> },
     /// `Folder`.
     Folder { name: String },
     /// `Opened`.
@@ -84,7 +86,16 @@ pub enum Change {
     /// `Done`. Its mail goes too.
     DeleteAccount,
     /// `Done`. Missing parents are created too.
-    CreateFolder { name: String },
+    CreateFolder { name: String, uses: Uses },
+    /// `FolderDeleted`. Its mail goes too, but the folders under it stay.
+    DeleteFolder { name: String },
+    /// `Done`. The folders under it go along, and missing parents are created. INBOX and its
+    /// children stay: only its messages go, to a new folder.
+    RenameFolder { from: String, to: String },
+    /// `Done`. No folder need have the name.
+    Subscribe { name: String },
+    /// `Done`, even if it was not subscribed.
+    Unsubscribe { name: String },
     /// `Done`. One whole piece of a long message. Pieces go in order.
     Upload {
         upload: UploadId,

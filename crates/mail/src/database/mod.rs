@@ -363,8 +363,11 @@ impl Database {
         let new_end = self.replica.store().end().position;
         self.upkeep.wants_tidying |= new_end > end;
         let operation = &job.call.request.operation;
-        let expunged =
-            new_end > end && matches!(operation, Operation::Change(Change::Expunge { .. }));
+        let expunged = new_end > end
+            && matches!(
+                operation,
+                Operation::Change(Change::Expunge { .. } | Change::DeleteFolder { .. })
+            );
         if let Stage::Answered(result) = &job.stage {
             job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
             self.reply_bytes += job.reply_bytes;
@@ -408,6 +411,7 @@ fn change_bytes(change: &Change) -> usize {
 fn reply_bytes(reply: &Reply) -> usize {
     match &reply.answer {
         Answer::Content(content) => content.len(),
+        Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
         Answer::Messages { messages, .. } => (messages.iter())
             .map(|message| size_of_val(message) + message.structure.len() + message.content.len())
             .sum(),

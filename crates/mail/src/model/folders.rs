@@ -1,4 +1,4 @@
-//! Folders: their names, their counters, and opening one.
+//! Folders: their ids, their counters, and opening one.
 //!
 //! A folder's id is also its UIDVALIDITY. Ids rise within an account, and a new account starts above
 //! all that deleted accounts had. So neither a client's cache nor an open session can take a new
@@ -12,14 +12,11 @@ use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
 use super::stop::increase;
 use super::{Result, Stop, keys, records};
-use crate::{Folder, FolderId, INBOX, ModSeq, Opened, Refusal, SEPARATOR, Uid, UidValidity, Watch};
+use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, UidValidity, Watch};
+use crate::{MAX_DESCRIBED, canonical_name};
 
-pub(super) const MAX_FOLDERS: u32 = 10_000;
 /// It bounds the bitmaps, which one job must be able to read.
 pub(super) const MAX_FOLDER_MESSAGES: u64 = 1_000_000;
-const MAX_NAME_BYTES: usize = 1000;
-const MAX_LEVELS: usize = 64;
-const MAX_LISTED: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct FolderState {
@@ -55,11 +52,6 @@ impl FolderState {
             first_recent: Uid(1),
             recent: 0,
         }
-    }
-
-    pub fn add(&self, pages: &mut dyn WritePages, tree: Tree, name: &str) -> Result<()> {
-        records::put(pages, tree, &keys::name(name), &self.id)?;
-        self.save(pages, tree)
     }
 
     pub fn save(&self, pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
@@ -125,33 +117,26 @@ impl Mailbox<'_> {
     }
 
     pub fn folder_named(&self, pages: &mut dyn ReadPages, name: &str) -> Result<FolderState> {
-        let id = self.folder_id(pages, &canonical(name))?;
-        self.folder(pages, id.ok_or(Refusal::NoSuchFolder)?)
-    }
-
-    fn folder_id(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Option<FolderId>> {
-        match self.tree {
-            Some(tree) => records::get(pages, tree, &keys::name(name)),
-            None => Ok((name == INBOX).then_some(self.inbox)),
-        }
+        let named = self.named(pages, &canonical_name(name))?;
+        self.folder(pages, named.ok_or(Refusal::NoSuchFolder)?.id)
     }
 
     pub fn describe_folder(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Folder> {
-        Ok(self.folder_named(pages, name)?.describe(canonical(name)))
+        Ok(self
+            .folder_named(pages, name)?
+            .describe(canonical_name(name)))
     }
 
-    pub fn list_folders(
+    pub fn describe_folders(
         &self,
         pages: &mut dyn ReadPages,
-        after: Option<&str>,
+        names: &[String],
     ) -> Result<Vec<Folder>> {
-        let after = after.unwrap_or_default();
-        let found = match self.tree {
-            Some(tree) => records::keys(pages, tree, keys::names_after(after), MAX_LISTED)?,
-            None => Vec::from_iter((after < INBOX).then(|| keys::name(INBOX))),
-        };
-        (found.iter())
-            .map(|key| self.describe_folder(pages, keys::parse_name(key)?))
+        if names.len() > MAX_DESCRIBED {
+            return Err(Stop::over_limit("too many folders are named at once"));
+        }
+        (names.iter().map(|name| self.describe_folder(pages, name)))
+            .filter(|it| !matches!(it, Err(Stop::Refused(Refusal::NoSuchFolder))))
             .collect()
     }
 
@@ -162,7 +147,7 @@ impl Mailbox<'_> {
             None => None,
         };
         Ok(Opened {
-            folder: folder.describe(canonical(name)),
+            folder: folder.describe(canonical_name(name)),
             uids: self.marked(pages, &folder, Mark::Present, marks::ALL)?,
             first_unseen: self.first_marked(pages, &folder, Mark::Unseen)?,
             first_recent: folder.first_recent,
@@ -171,52 +156,4 @@ impl Mailbox<'_> {
             watch: folder.watch(),
         })
     }
-
-    pub fn create_folder(mut self, pages: &mut dyn WritePages, name: &str) -> Result<()> {
-        // A separator at the end only says that the folder will have children.
-        let name = canonical(name.strip_suffix(SEPARATOR).unwrap_or(name));
-        check_name(&name)?;
-        if self.folder_id(pages, &name)?.is_some() {
-            return Err(Refusal::FolderExists.into());
-        }
-        let tree = self.ensure_tree(pages)?;
-        let parents = name.match_indices(SEPARATOR).map(|(end, _)| &name[..end]);
-        for name in parents.chain([name.as_str()]) {
-            if self.folder_id(pages, name)?.is_some() {
-                continue;
-            }
-            if self.header.folders >= MAX_FOLDERS {
-                let why = format!("an account has at most {MAX_FOLDERS} folders");
-                return Err(Stop::over_limit(why));
-            }
-            self.header.folders += 1;
-            self.header.last_folder = id_after(self.header.last_folder)?;
-            FolderState::new(self.header.last_folder).add(pages, tree, name)?;
-        }
-        self.save(pages)
-    }
-}
-
-/// INBOX has no case, as a parent too.
-fn canonical(name: &str) -> String {
-    let (first, rest) = name.split_at(name.find(SEPARATOR).unwrap_or(name.len()));
-    match first.eq_ignore_ascii_case(INBOX) {
-        true => [INBOX, rest].concat(),
-        false => name.to_owned(),
-    }
-}
-
-fn check_name(name: &str) -> Result<()> {
-    if name.len() > MAX_NAME_BYTES || name.split(SEPARATOR).count() > MAX_LEVELS {
-        return Err(Stop::over_limit(format!(
-            "a folder's name has at most {MAX_NAME_BYTES} bytes and {MAX_LEVELS} levels"
-        )));
-    }
-    let is_odd = |c: char| c.is_control() || matches!(c, '\u{2028}' | '\u{2029}');
-    if name.split(SEPARATOR).any(str::is_empty) || name.contains(is_odd) {
-        return Err(Stop::invalid(
-            "a folder's name must have no empty level and no control character",
-        ));
-    }
-    Ok(())
 }

@@ -5,7 +5,7 @@
 //! ```text
 //! key                                value
 //! 0                                  Header
-//! 1, name                            FolderId
+//! 1, name                            Named
 //! 2, folder u32                      FolderState
 //! 3, folder u32, mark u8, chunk u32  the UIDs of one chunk that have the mark
 //! 4, folder u32                      keywords that have been used
@@ -17,6 +17,7 @@
 //! 9, stored id u64, 1 or 2, ...      large values: its structure, and its last piece
 //! 10, upload id, 0                   how many stored messages use the upload
 //! 10, upload id, 1, ...              large value: the uploaded pieces
+//! 12, name                           (empty) a subscription
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
@@ -28,10 +29,9 @@ use super::marks::Mark;
 use super::records::SPILLED;
 use super::stored::StoredId;
 use super::{Result, Stop};
-use crate::{FolderId, ModSeq, Uid, UploadId};
+use crate::{FolderId, ModSeq, SEPARATOR, Uid, UploadId};
 
 pub(super) const HEADER: &[u8] = &[0];
-const NAME: u8 = 1;
 const FOLDER: u8 = 2;
 const MARKS: u8 = 3;
 const KEYWORDS: u8 = 4;
@@ -40,6 +40,13 @@ pub(super) const ADVANCE: &[u8] = &[6, 1];
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
+
+/// In their keys the separator is the lowest byte, so a name's descendants follow it directly.
+#[derive(Clone, Copy)]
+pub(super) enum NameList {
+    Folders = 1,
+    Subscriptions = 12,
+}
 
 /// The two lists of a folder that are in the order of its changes.
 #[derive(Clone, Copy)]
@@ -69,18 +76,39 @@ fn tail<const BYTES: usize>(key: &[u8]) -> Result<(&[u8], [u8; BYTES])> {
     Ok((rest, *last))
 }
 
-pub(super) fn name(name: &str) -> Vec<u8> {
-    [&[NAME], name.as_bytes()].concat()
+impl NameList {
+    pub fn key(self, name: &str) -> Vec<u8> {
+        let name = name.bytes().map(swap_separator);
+        [self as u8].into_iter().chain(name).collect()
+    }
+
+    pub fn all(self) -> KeyRange {
+        KeyRange::prefix(&[self as u8])
+    }
+
+    /// The name, and all that lie under it.
+    pub fn family(self, name: &str) -> KeyRange {
+        let start = self.key(name);
+        KeyRange::new(&start[..]..&[&start[..], &[1]].concat()[..])
+    }
+
+    /// What orders a key within its list. At the top level, that is just the name.
+    pub fn place(key: &[u8]) -> &[u8] {
+        key.get(1..).unwrap_or_default()
+    }
+
+    pub fn parse(key: &[u8]) -> Result<String> {
+        let name = Self::place(key).iter().copied().map(swap_separator);
+        String::from_utf8(name.collect()).map_err(|_| Stop::broken("a name is not UTF-8"))
+    }
 }
 
-pub(super) fn names_after(after: &str) -> KeyRange {
-    let (start, end) = (name(after), [NAME + 1]);
-    KeyRange::new((Bound::Excluded(&start[..]), Bound::Excluded(&end[..])))
-}
-
-pub(super) fn parse_name(key: &[u8]) -> Result<&str> {
-    let name = key.get(1..).and_then(|name| str::from_utf8(name).ok());
-    name.ok_or_else(|| Stop::broken("a folder's name is not UTF-8"))
+fn swap_separator(byte: u8) -> u8 {
+    match char::from(byte) {
+        SEPARATOR => 0,
+        '\0' => SEPARATOR as u8,
+        _ => byte,
+    }
 }
 
 pub(super) fn folder(folder: FolderId) -> Vec<u8> {
@@ -125,6 +153,16 @@ pub(super) fn end_of(modseq: ModSeq) -> (ModSeq, Uid) {
 
 pub(super) fn entry(folder: FolderId, uid: Uid) -> Vec<u8> {
     of_folder(ENTRY, folder, &[&uid.0.to_be_bytes()])
+}
+
+pub(super) fn entries(folder: FolderId) -> KeyRange {
+    KeyRange::prefix(&of_folder(ENTRY, folder, &[]))
+}
+
+/// All that a folder has, but for its name, its entries and their index.
+pub(super) fn records_of(folder: FolderId) -> [KeyRange; 4] {
+    [MARKS, KEYWORDS, History::Expunges as u8, FOLDER]
+        .map(|tag| KeyRange::prefix(&of_folder(tag, folder, &[])))
 }
 
 pub(super) fn stored(id: StoredId, part: Part) -> Vec<u8> {

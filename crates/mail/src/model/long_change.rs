@@ -1,32 +1,71 @@
 //! Makes a change atomic although it takes many transactions.
 //!
-//! If a plan's first step does not finish it, the plan is saved and the mailbox is closed to every
-//! request. Whoever finds it so takes the plan further, on this active or a later one. The last step
+//! If a task's first step does not finish it, the task is saved and the mailbox is closed to every
+//! request. Whoever finds it so takes the task further, on this active or a later one. The last step
 //! opens the mailbox and leaves the receipt.
 
-use candor_store::WritePages;
+use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
+use serde::{Deserialize, Serialize};
 
 use super::bulk::{Advance, Plan};
 use super::mailbox::Mailbox;
-use super::meter::Meter;
+use super::meter::{Meter, WriteMeter};
 use super::receipts::{self, Receipt};
-use super::{Result, Stop, keys, records};
-use crate::{Answer, CallId};
+use super::renaming::Renaming;
+use super::{Result, Stop, keys, records, removal};
+use crate::{Answer, CallId, FolderId};
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Task {
+    Messages(Plan),
+    /// What renaming INBOX comes to.
+    EmptyInbox(Plan),
+    Rename(Renaming),
+    Remove(FolderId),
+}
+
+impl Task {
+    fn step(
+        &self,
+        pages: &mut WriteMeter,
+        mailbox: &mut Mailbox,
+        advance: &mut Advance,
+    ) -> Result<Progress> {
+        match self {
+            Self::Messages(plan) | Self::EmptyInbox(plan) => plan.step(pages, mailbox, advance),
+            Self::Rename(renaming) => renaming.step(pages, mailbox.tree()?),
+            Self::Remove(folder) => removal::step(pages, mailbox.tree()?, *folder),
+        }
+    }
+
+    fn answer(
+        self,
+        pages: &mut dyn ReadPages,
+        mailbox: &Mailbox,
+        advance: Advance,
+    ) -> Result<Answer> {
+        match self {
+            Self::Messages(plan) => plan.answer(pages, mailbox, advance),
+            Self::EmptyInbox(_) | Self::Rename(_) => Ok(Answer::Done),
+            Self::Remove(folder) => Ok(Answer::FolderDeleted(folder)),
+        }
+    }
+}
 
 /// `None` if the change is a long one.
 pub(super) fn begin(
     pages: &mut dyn WritePages,
     mut mailbox: Mailbox,
     id: CallId,
-    plan: Plan,
+    task: Task,
 ) -> Result<Option<Answer>> {
     let mut advance = Advance::default();
-    if plan.step(&mut Meter::new(pages), &mut mailbox, &mut advance)? == Progress::Done {
-        return plan.answer(pages, &mailbox, advance).map(Some);
+    if task.step(&mut Meter::new(pages), &mut mailbox, &mut advance)? == Progress::Done {
+        return task.answer(pages, &mailbox, advance).map(Some);
     }
     let tree = mailbox.tree()?;
-    records::put(pages, tree, keys::INTENT, &(id, plan))?;
+    records::put(pages, tree, keys::INTENT, &(id, task))?;
     records::put(pages, tree, keys::ADVANCE, &advance)?;
     mailbox.header.has_long_change = true;
     mailbox.save(pages)?;
@@ -35,14 +74,14 @@ pub(super) fn begin(
 
 pub(super) fn resume(pages: &mut dyn WritePages, mut mailbox: Mailbox) -> Result<Progress> {
     let tree = mailbox.tree()?;
-    let (id, plan): (CallId, Plan) = records::require(pages, tree, keys::INTENT)?;
+    let (id, task): (CallId, Task) = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
-    let receipt = match plan.step(&mut Meter::new(pages), &mut mailbox, &mut advance) {
+    let receipt = match task.step(&mut Meter::new(pages), &mut mailbox, &mut advance) {
         Ok(Progress::More) => {
             records::put(pages, tree, keys::ADVANCE, &advance)?;
             return Ok(Progress::More);
         }
-        Ok(Progress::Done) => Receipt::Answered(plan.answer(pages, &mailbox, advance)?),
+        Ok(Progress::Done) => Receipt::Answered(task.answer(pages, &mailbox, advance)?),
         Err(Stop::Refused(refusal)) if !advance.is_applying() && !refusal.is_temporary() => {
             Receipt::Refused(refusal)
         }

@@ -4,10 +4,10 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use super::folders::FolderState;
+use super::names::{Named, Tally};
 use super::stored::StoredId;
 use super::{Result, Stop, directory, keys, records};
-use crate::{Address, Flags, FolderId, INBOX, InternalDate, ModSeq, Refusal, Uid};
+use crate::{Address, Flags, FolderId, INBOX, InternalDate, ModSeq, Refusal, Uid, Uses};
 
 #[derive(Clone, Copy)]
 pub(super) struct Mailbox<'a> {
@@ -25,7 +25,8 @@ pub(super) struct Header {
     pub messages: u64,
     /// Each copy of a message counts in full, as its owner sees it.
     pub bytes: u64,
-    pub folders: u32,
+    pub folders: Tally,
+    pub subscriptions: Tally,
     pub last_folder: FolderId,
     pub last_stored: StoredId,
     pub has_long_change: bool,
@@ -69,7 +70,8 @@ impl<'a> Mailbox<'a> {
             None => Header {
                 messages: 0,
                 bytes: 0,
-                folders: 1,
+                folders: Tally::OF_INBOX,
+                subscriptions: Tally::default(),
                 last_folder: listing.inbox,
                 last_stored: StoredId(0),
                 has_long_change: false,
@@ -97,7 +99,8 @@ impl<'a> Mailbox<'a> {
         let mut listing = directory::require(pages, self.address)?;
         listing.root = Some(tree.root());
         directory::put(pages, self.address, &listing)?;
-        FolderState::new(self.inbox).add(pages, tree, INBOX)?;
+        let (id, uses) = (self.inbox, Uses::NONE);
+        Named { id, uses }.add(pages, tree, INBOX)?;
         self.save(pages)?;
         Ok(tree)
     }

@@ -16,19 +16,24 @@ mod folders;
 mod graveyard;
 mod keys;
 pub(crate) mod ledger;
+mod listing;
 mod long_change;
 mod mailbox;
 mod marks;
 mod meter;
 mod misses;
+mod names;
 mod news;
 mod owners;
 mod receipts;
 mod recent;
 mod records;
+mod removal;
+mod renaming;
 pub(crate) mod renewal;
 mod stop;
 mod stored;
+mod subscriptions;
 #[cfg(test)]
 pub(crate) mod tests;
 mod time;
@@ -39,6 +44,7 @@ use candor_tree::Progress;
 
 use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request};
 use bulk::Plan;
+use long_change::Task;
 use mailbox::Mailbox;
 use marks::Mark;
 pub(crate) use owners::{Findings, Walk, fixed_owner};
@@ -74,9 +80,10 @@ pub(crate) fn query(
             } = open(pages)?.header;
             Answer::Usage { messages, bytes }
         }
-        Query::Folders { after } => {
-            Answer::Folders(open(pages)?.list_folders(pages, after.as_deref())?)
+        &Query::Names { with_subscriptions } => {
+            Answer::Names(open(pages)?.list_names(pages, with_subscriptions)?)
         }
+        Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
         Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
         Query::Open { name } => Answer::Opened(open(pages)?.open_folder(pages, name)?),
         &Query::Expunges { folder, after } => {
@@ -201,7 +208,19 @@ fn apply(
         }
         Change::SetQuota { bytes } => accounts::edit(pages, address, |it| it.quota_bytes = *bytes)?,
         Change::DeleteAccount => accounts::delete(pages, address)?,
-        Change::CreateFolder { name } => open(pages)?.create_folder(pages, name)?,
+        Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
+        Change::DeleteFolder { name } => {
+            let mut mailbox = open(pages)?;
+            let task = mailbox.begin_removal(pages, name)?;
+            return long_change::begin(pages, mailbox, call.id, task);
+        }
+        Change::RenameFolder { from, to } => {
+            let mut mailbox = open(pages)?;
+            let task = mailbox.begin_renaming(pages, from, to)?;
+            return long_change::begin(pages, mailbox, call.id, task);
+        }
+        Change::Subscribe { name } => open(pages)?.set_subscribed(pages, name, true)?,
+        Change::Unsubscribe { name } => open(pages)?.set_subscribed(pages, name, false)?,
         Change::Upload {
             upload,
             offset,
@@ -221,7 +240,7 @@ fn apply(
             let mailbox = open(pages)?;
             let edit = flags::Edit::new(*edit, flags)?;
             let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
-            return long_change::begin(pages, mailbox, call.id, plan);
+            return long_change::begin(pages, mailbox, call.id, Task::Messages(plan));
         }
         Change::Copy {
             folder,
@@ -231,7 +250,7 @@ fn apply(
         } => {
             let mailbox = open(pages)?;
             let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
-            return long_change::begin(pages, mailbox, call.id, plan);
+            return long_change::begin(pages, mailbox, call.id, Task::Messages(plan));
         }
         &Change::ClaimRecent { folder, before } => {
             let first = open(pages)?.claim_recent(pages, folder, before)?;
@@ -240,7 +259,7 @@ fn apply(
         Change::Expunge { folder, uids } => {
             let mailbox = open(pages)?;
             let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
-            return long_change::begin(pages, mailbox, call.id, plan);
+            return long_change::begin(pages, mailbox, call.id, Task::Messages(plan));
         }
     }
     Ok(Some(Answer::Done))

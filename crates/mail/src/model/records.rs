@@ -77,6 +77,15 @@ pub(super) fn keys(
     Ok(keys)
 }
 
+pub(super) fn first_key(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    range: KeyRange,
+) -> Result<Option<Vec<u8>>> {
+    let first = tree.forward(range).next(pages)?;
+    Ok(first.map(|(key, _)| key.to_vec()))
+}
+
 fn free_spilled(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Result<()> {
     if let Some([]) = tree.get(pages, key)? {
         Value::new(tree, &spill_key(key)).discard(pages)?;

@@ -71,6 +71,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         Refusal::NotActive { .. } | Refusal::Unavailable | Refusal::NewEra(_) => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",
         Refusal::FolderExists => "ALREADYEXISTS",
+        Refusal::OnlyParent => "HASCHILDREN",
         Refusal::NoSuchMessage => "EXPUNGEISSUED",
         Refusal::OverQuota => "OVERQUOTA",
         Refusal::Invalid(_) => "CANNOT",

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use candor_mail::Address;
 use tokio::time::Instant;
 
-use super::commands::{append, copy, expunge, fetch, folders, search, select, store};
+use super::commands::{append, copy, expunge, fetch, folders, list, search, select, status, store};
 use super::connection::{Connection, Frame, Limits, Stream};
 use super::outcome::{Done, Failure, Outcome, put_completion};
 use super::selection::Selection;
@@ -228,14 +228,15 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
                 enabled::enable(out, asked);
                 Ok(Done::Plainly)
             }
-            (Command::List(list), Some(user)) => {
-                Box::pin(folders::list(connection, user, selected.as_mut(), list)).await
+            (Command::List(command), Some(user)) => {
+                Box::pin(list::list(connection, user, selected.as_mut(), command)).await
             }
-            (Command::Create(name), Some(user)) => {
-                folders::create(out, user, selected.as_mut(), name).await
+            (Command::Namespace, _) => folders::namespace(out),
+            (Command::Folder(command), Some(user)) => {
+                Box::pin(folders::change(out, user, selected, command)).await
             }
             (Command::Status(name, items), Some(user)) => {
-                folders::status(out, user, selected.as_mut(), name, &items).await
+                status::status(out, user, selected.as_mut(), name, &items).await
             }
             (Command::Select(command), Some(user)) => {
                 select::select(connection, user, selected, command).await

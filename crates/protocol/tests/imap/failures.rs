@@ -50,7 +50,7 @@ async fn a_failure_half_way_never_passes_for_a_shorter_result() {
         .await;
     for command in [
         "SEARCH BODY body",
-        "LIST \"\" *",
+        "LIST \"\" * RETURN (STATUS (MESSAGES))",
         "FETCH 1 BODY[]",
         "FETCH 2 BODY.PEEK[]",
     ] {

@@ -48,11 +48,11 @@ async fn list_matches_levels_and_knows_children() {
     client.check(r#"LIST "" %"#, &top).await;
     client.check(r#"LIST "" in%x"#, &[inbox, "a OK"]).await;
     let below = [
-        r#"* LSUB (\HasChildren) "/" a/b"#,
-        r#"* LSUB (\HasNoChildren) "/" a/b/c"#,
+        r#"* LIST (\HasChildren) "/" a/b"#,
+        r#"* LIST (\HasNoChildren) "/" a/b/c"#,
         "a OK",
     ];
-    client.check("LSUB a/ *", &below).await;
+    client.check("LIST a/ *", &below).await;
     let summer = r#"* LIST (\HasNoChildren) "/" INBOX/&AOk-t&AOk-"#;
     client.check(r#"LIST "" *&AOk-"#, &[summer, "a OK"]).await;
     client

@@ -63,7 +63,10 @@ impl Account {
     pub fn request(&self, place: Place, deed: &Deed, uploaded: u64) -> Request {
         let folder = || self.folders[&place].0;
         let operation = match *deed {
-            Deed::Create => Operation::Change(Change::CreateFolder { name: place.name() }),
+            Deed::Create => Operation::Change(Change::CreateFolder {
+                name: place.name(),
+                uses: candor_mail::Uses::NONE,
+            }),
             Deed::Append { mail, marks } => Operation::Change(append(place, mail, marks, uploaded)),
             Deed::Store {
                 ref uids,

@@ -1,24 +1,12 @@
 use super::support::*;
-use crate::model::folders::MAX_FOLDERS;
+use crate::model::names::MAX_NAMES;
 use crate::*;
-
-fn folder_names(lone: &mut Lone) -> Vec<String> {
-    let mut names = Vec::new();
-    loop {
-        let after = names.last().cloned();
-        match lone.ask(ANN, Query::Folders { after }) {
-            Ok(Answer::Folders(more)) if more.is_empty() => return names,
-            Ok(Answer::Folders(more)) => names.extend(more.into_iter().map(|it| it.name)),
-            other => panic!("{other:?}"),
-        }
-    }
-}
 
 #[test]
 fn an_account_shows_the_same_inbox_before_and_after_it_has_a_tree() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     let before = lone.open(ANN, "inbox");
-    assert_eq!(folder_names(&mut lone), [INBOX]);
+    assert_eq!(lone.folder_names(), [INBOX]);
     assert_eq!(lone.fetch(ANN, list(inbox, set(EVERY), ModSeq(0), 9)), []);
     lone.expunge(ANN, inbox, set(EVERY));
     assert_eq!((lone.tree(ANN), lone.allocated()), (None, 0));
@@ -97,18 +85,18 @@ fn a_new_account_never_repeats_a_uid_validity_whatever_the_clock_says() {
 #[test]
 fn folders_get_their_parents_and_only_inbox_has_no_case() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    for name in ["a/b/é", "A/", "inBox/x"] {
+    for name in ["a/b/é", "A", "inBox/x"] {
         lone.must(ANN, create_folder(name));
     }
     for name in ["a/b", "Inbox", "INBOX/x"] {
         let result = lone.change(ANN, create_folder(name));
         assert_eq!(result, Err(Refusal::FolderExists));
     }
-    for name in ["", "/", "/a", "a//b", "a\r\nb"] {
+    for name in ["", "/", "/a", "a/", "a//b", "a\r\nb"] {
         let result = lone.change(ANN, create_folder(name));
         assert!(matches!(result, Err(Refusal::Invalid(_))), "{name}");
     }
-    for name in ["n".repeat(5000), "n/".repeat(200)] {
+    for name in ["n".repeat(5000), ["n"; 65].join("/")] {
         assert!(is_over_limit(lone.change(ANN, create_folder(&name))));
         assert_eq!(
             lone.ask(ANN, Query::Open { name }),
@@ -116,18 +104,18 @@ fn folders_get_their_parents_and_only_inbox_has_no_case() {
         );
     }
     let expected = ["A", INBOX, "INBOX/x", "a", "a/b", "a/b/é"];
-    assert_eq!(folder_names(&mut lone), expected);
+    assert_eq!(lone.folder_names(), expected);
 }
 
 #[test]
 fn a_folder_too_many_is_refused_along_with_its_parents() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    for number in 2..MAX_FOLDERS {
+    for number in 2..MAX_NAMES {
         lone.must(ANN, create_folder(&number.to_string()));
     }
     assert!(is_over_limit(lone.change(ANN, create_folder("a/b"))));
     lone.must(ANN, create_folder("a"));
-    assert_eq!(folder_names(&mut lone).len(), MAX_FOLDERS as usize);
+    assert_eq!(lone.folder_names().len(), MAX_NAMES as usize);
 }
 
 #[test]

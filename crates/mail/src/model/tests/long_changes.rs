@@ -74,6 +74,18 @@ fn a_hundred_thousand_messages_are_copied_flagged_moved_and_expunged() {
 }
 
 #[test]
+fn a_folder_of_a_hundred_thousand_messages_is_deleted_in_short_steps() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, 100_000);
+    assert_eq!(finish(&mut lone, rename(INBOX, "old")), Answer::Done);
+    let old = lone.open(ANN, "old").folder;
+    assert_eq!(old.messages, 100_000);
+    let deleted = finish(&mut lone, delete_folder("old"));
+    assert_eq!(deleted, Answer::FolderDeleted(old.id));
+    assert_eq!(lone.allocated(), 1);
+}
+
+#[test]
 fn nobody_sees_half_a_change_and_a_later_active_finishes_it() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     lone.fill(inbox, 3000);

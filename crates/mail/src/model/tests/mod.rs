@@ -3,6 +3,7 @@ mod comparison;
 mod costs;
 mod exactly_once;
 mod forged;
+mod hierarchy;
 mod long_changes;
 mod messages;
 mod owners;

@@ -61,7 +61,17 @@ pub fn create_accounts(names: impl IntoIterator<Item = impl AsRef<str>>) -> Chan
 }
 
 pub fn create_folder(name: &str) -> Change {
-    Change::CreateFolder { name: name.into() }
+    let (name, uses) = (name.into(), Uses::NONE);
+    Change::CreateFolder { name, uses }
+}
+
+pub fn delete_folder(name: &str) -> Change {
+    Change::DeleteFolder { name: name.into() }
+}
+
+pub fn rename(from: &str, to: &str) -> Change {
+    let (from, to) = (from.into(), to.into());
+    Change::RenameFolder { from, to }
 }
 
 pub fn append(message: NewMessage) -> Change {
@@ -162,6 +172,20 @@ impl Lone {
             Ok(Answer::Opened(opened)) => opened,
             other => panic!("{other:?}"),
         }
+    }
+
+    pub fn names(&mut self, who: &str) -> Vec<ListedName> {
+        let with_subscriptions = true;
+        match self.ask(who, Query::Names { with_subscriptions }) {
+            Ok(Answer::Names(names)) => names,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Ann's.
+    pub fn folder_names(&mut self) -> Vec<String> {
+        let folders = self.names(ANN).into_iter().filter(|it| it.is_folder);
+        folders.map(|it| it.name).collect()
     }
 
     pub fn news(&mut self, who: &str, watch: Watch) -> News {

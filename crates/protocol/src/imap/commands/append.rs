@@ -1,9 +1,9 @@
 use bytes::Bytes;
 use candor_mail::InternalDate;
 
-use super::stored_name;
 use crate::MailService;
 use crate::imap::connection::{Connection, Stream};
+use crate::imap::names::stored_name;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::syntax::Append;
 use crate::imap::user::User;
@@ -26,7 +26,7 @@ pub async fn append(
     let target = Target {
         account: user.account.clone(),
         incarnation: Some(user.incarnation),
-        folder: stored_name(&command.folder)?,
+        folder: stored_name(&command.folder, connection.out.enabled)?,
         prefix: Bytes::new(),
         flags: command.flags,
         date: command.date.unwrap_or_else(|| InternalDate {

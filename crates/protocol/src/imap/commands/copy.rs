@@ -1,10 +1,10 @@
 //! COPY and MOVE.
 
-use candor_mail::{Answer, Change};
+use candor_mail::{Answer, Change, Refusal};
 
-use super::stored_name;
 use crate::MailService;
 use crate::imap::connection::Stream;
+use crate::imap::names::stored_name;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::spell_set;
 use crate::imap::selection::Selection;
@@ -42,7 +42,7 @@ async fn transfer(
     to: &Name,
     remove: bool,
 ) -> Result<Option<String>, Failure> {
-    let to = stored_name(to)?;
+    let to = stored_name(to, selection.connection.out.enabled)?;
     let uids = selection.uids_to_change(target).await?;
     let is_by_sequence = target.has_sequence_numbers();
     if is_by_sequence {
@@ -61,7 +61,12 @@ async fn transfer(
         to,
         remove,
     };
-    match (selection.change(change).await).map_err(Failure::or_try_create)? {
+    let answer = selection.change(change).await;
+    if let Err(Failure::Refused(Refusal::NoSuchFolder)) = answer {
+        // It may be the selected folder that is missing, and then creating the other is no use.
+        selection.refresh().await?;
+    }
+    match answer.map_err(Failure::or_try_create)? {
         Answer::Copied { source, .. } if source.is_empty() => match is_by_sequence {
             true => Err(Failure::EXPUNGED),
             false => Ok(None),

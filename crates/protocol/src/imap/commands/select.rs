@@ -1,10 +1,11 @@
 //! SELECT and EXAMINE.
 
-use candor_mail::{Answer, Operation, Query, SEPARATOR};
+use candor_mail::{Answer, Operation, Query};
 
-use super::{resync, stored_name};
+use super::resync;
 use crate::MailService;
 use crate::imap::connection::{Connection, Stream};
+use crate::imap::names::{announce, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Select;
@@ -26,7 +27,7 @@ pub async fn select(
     if selected.take().is_some() {
         out.put("* OK [CLOSED] The previous folder is closed\r\n");
     }
-    let name = stored_name(&command.name)?;
+    let name = stored_name(&command.name, out.enabled)?;
     let mut opened = match user.ask(Operation::Query(Query::Open { name })).await? {
         Answer::Opened(opened) => opened,
         other => return Err(Failure::unexpected(other)),
@@ -37,8 +38,7 @@ pub async fn select(
     out.put("* ").number(view.count()).put(" EXISTS\r\n");
     view.settle_recent(user, out).await;
     if out.enabled.rev2 {
-        out.put(format!("* LIST () \"{SEPARATOR}\" "));
-        out.string(&folder.name).put("\r\n");
+        announce(out, &[], &folder.name, &command.name);
     } else if let Some(uid) = opened.first_unseen {
         out.code("UNSEEN", view.sequence_number(uid), "First unseen");
     }

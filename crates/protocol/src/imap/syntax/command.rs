@@ -1,6 +1,7 @@
 use candor_mail::{FlagEdit, Flags, InternalDate, ModSeq};
 
 use super::cursor::{Cursor, is_atom_byte};
+use super::list::{Create, List};
 use super::{Fetch, Literal, Malformed, Numbering, Parsed, Search, Select, SequenceSet, Target};
 use super::{date, flags, resync};
 use crate::imap::enabled::Enabled;
@@ -16,7 +17,8 @@ pub enum Command {
     StartTls,
     Login { user: Vec<u8>, password: Vec<u8> },
     List(List),
-    Create(Name),
+    Namespace,
+    Folder(FolderChange),
     Select(Select),
     Status(Name, Vec<StatusItem>),
     Append(Append),
@@ -37,10 +39,12 @@ pub enum Command {
 pub struct Name(pub Vec<u8>);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct List {
-    pub is_lsub: bool,
-    pub reference: Name,
-    pub pattern: Name,
+pub enum FolderChange {
+    Create(Create),
+    Delete(Name),
+    Rename { from: Name, to: Name },
+    Subscribe(Name),
+    Unsubscribe(Name),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +54,8 @@ pub enum StatusItem {
     UidNext,
     UidValidity,
     Unseen,
+    Deleted,
+    Size,
 }
 
 /// APPEND, as far as the announcement of the message. The message itself is streamed.
@@ -121,12 +127,17 @@ fn command(cursor: &mut Cursor) -> Parsed<Command> {
             user: string(cursor)?,
             password: string(cursor)?,
         },
-        word @ (b"LIST" | b"LSUB") => Command::List(List {
-            is_lsub: word == b"LSUB",
-            reference: name(cursor)?,
-            pattern: pattern(cursor)?,
+        b"LIST" => Command::List(List::parse(cursor)?),
+        b"LSUB" => Command::List(List::parse_lsub(cursor)?),
+        b"NAMESPACE" => Command::Namespace,
+        b"CREATE" => Command::Folder(FolderChange::Create(Create::parse(cursor)?)),
+        b"DELETE" => Command::Folder(FolderChange::Delete(name(cursor)?)),
+        b"RENAME" => Command::Folder(FolderChange::Rename {
+            from: name(cursor)?,
+            to: name(cursor)?,
         }),
-        b"CREATE" => Command::Create(name(cursor)?),
+        b"SUBSCRIBE" => Command::Folder(FolderChange::Subscribe(name(cursor)?)),
+        b"UNSUBSCRIBE" => Command::Folder(FolderChange::Unsubscribe(name(cursor)?)),
         word @ (b"SELECT" | b"EXAMINE") => {
             Command::Select(resync::select(name(cursor)?, word == b"EXAMINE", cursor)?)
         }
@@ -162,23 +173,18 @@ fn string(cursor: &mut Cursor) -> Parsed<Vec<u8>> {
     Ok(cursor.string()?.into_owned())
 }
 
-fn name(cursor: &mut Cursor) -> Parsed<Name> {
+pub(super) fn name(cursor: &mut Cursor) -> Parsed<Name> {
     bounded_name(string(cursor)?)
 }
 
-fn pattern(cursor: &mut Cursor) -> Parsed<Name> {
-    cursor.space()?;
-    bounded_name(cursor.pattern()?.into_owned())
-}
-
-fn bounded_name(bytes: Vec<u8>) -> Parsed<Name> {
+pub(super) fn bounded_name(bytes: Vec<u8>) -> Parsed<Name> {
     match bytes.len() {
         0..=MAX_NAME_BYTES => Ok(Name(bytes)),
         _ => Err(Malformed("The folder name is too long")),
     }
 }
 
-fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
+pub(super) fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
     cursor.space()?;
     let mut items = Vec::new();
     cursor.each_in_list(|cursor| {
@@ -188,6 +194,8 @@ fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
             b"UIDNEXT" => StatusItem::UidNext,
             b"UIDVALIDITY" => StatusItem::UidValidity,
             b"UNSEEN" => StatusItem::Unseen,
+            b"DELETED" => StatusItem::Deleted,
+            b"SIZE" => StatusItem::Size,
             _ => return Err(Malformed("Unknown STATUS item")),
         };
         if !items.contains(&item) {

@@ -5,6 +5,7 @@ mod cursor;
 pub mod date;
 mod fetch;
 pub mod flags;
+mod list;
 mod literal;
 mod query;
 mod resync;
@@ -14,9 +15,12 @@ mod sequence;
 mod tests;
 pub mod utf7;
 
-pub use command::{Append, Command, List, Name, StatusItem, Store, awaits_message, parse, tag};
+pub use command::{
+    Append, Command, FolderChange, Name, StatusItem, Store, awaits_message, parse, tag,
+};
 pub use cursor::is_atom_byte;
 pub use fetch::{Attribute, Excerpt, Fetch, Label, Partial, Section, SectionText};
+pub use list::{Create, List, ListCriteria, ListForm, USES};
 pub use literal::Literal;
 pub use query::{Arrangement, Direction, Returns, Search, SortKey, Threading};
 pub use resync::{Cache, Samples, Select};

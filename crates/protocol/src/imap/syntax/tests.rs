@@ -50,7 +50,7 @@ fn malformed_commands_are_refused() {
         "a STORE 1 FLAGS",
         "a STORE 1 FLAGS (\\Unheard)",
         "a STORE 1 FLAGS (\\*)",
-        "a STATUS INBOX (SIZE)",
+        "a STATUS INBOX (WEIGHT)",
         "a SEARCH",
         "a SEARCH ()",
         "a SEARCH OR SEEN",

@@ -1,0 +1,94 @@
+//! Renaming a folder, with all that lies under it.
+//!
+//! Only names move. Each folder keeps its id, and so its UIDVALIDITY and the sessions that have it
+//! selected. No other folder ever has that id, so a name that is used again never repeats one.
+
+use candor_store::WritePages;
+use candor_tree::{Progress, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::bulk::Plan;
+use super::keys::NameList;
+use super::long_change::Task;
+use super::mailbox::Mailbox;
+use super::meter::{CHANGE_WORK, WriteMeter};
+use super::names::{self, MAX_NAMES, Named};
+use super::{Result, Stop, marks, records};
+use crate::{INBOX, Refusal, SEPARATOR, UidSet, Uses, canonical_name};
+
+/// Neither name lies under the other, so what is left to do is what is left under `from`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Renaming {
+    from: String,
+    to: String,
+}
+
+impl Mailbox<'_> {
+    /// Refuses, or does all but what the task is left to do, which nothing can refuse.
+    pub fn begin_renaming(
+        &mut self,
+        pages: &mut dyn WritePages,
+        from: &str,
+        to: &str,
+    ) -> Result<Task> {
+        let (from, to) = (canonical_name(from), names::new_name(to)?);
+        if !self.is_in_hierarchy(pages, &from)? {
+            return Err(Refusal::NoSuchFolder.into());
+        }
+        if self.is_in_hierarchy(pages, &to)? {
+            return Err(Refusal::FolderExists.into());
+        }
+        if from == INBOX {
+            return self.begin_emptying_inbox(pages, &to);
+        }
+        if (to.strip_prefix(&from)).is_some_and(|rest| rest.starts_with(SEPARATOR)) {
+            return Err(Stop::invalid("a folder can't be moved into itself"));
+        }
+        let renaming = Renaming { from, to };
+        let family = NameList::Folders.family(&renaming.from);
+        for key in records::keys(pages, self.tree()?, family, MAX_NAMES as usize)? {
+            let (old, new) = renaming.names(&key)?;
+            names::check_size(&new)?;
+            self.header.folders.remove(&old)?;
+            self.header.folders.add(NameList::Folders, &new)?;
+        }
+        self.create_parents(pages, &renaming.to)?;
+        self.save(pages)?;
+        Ok(Task::Rename(renaming))
+    }
+
+    /// The messages really move. Giving INBOX a new id would be quicker, but the sessions that
+    /// have it selected would be left with the old one, and see no more mail.
+    fn begin_emptying_inbox(&mut self, pages: &mut dyn WritePages, to: &str) -> Result<Task> {
+        self.create_folder(pages, to, Uses::NONE)?;
+        let inbox = self.folder(pages, self.inbox)?;
+        let uids: UidSet = self.marked(pages, &inbox, marks::Mark::Present, marks::ALL)?;
+        Plan::copy(pages, self, inbox.id, &uids, to, true).map(Task::EmptyInbox)
+    }
+}
+
+impl Renaming {
+    pub fn step(&self, pages: &mut WriteMeter, tree: Tree) -> Result<Progress> {
+        while let Some(key) = records::first_key(pages, tree, NameList::Folders.family(&self.from))?
+        {
+            if pages.is_spent() {
+                return Ok(Progress::More);
+            }
+            pages.charge(CHANGE_WORK);
+            let named: Named = records::require(pages, tree, &key)?;
+            tree.delete(pages, &key)?;
+            let (_, new) = self.names(&key)?;
+            records::put(pages, tree, &NameList::Folders.key(&new), &named)?;
+        }
+        Ok(Progress::Done)
+    }
+
+    /// The old name and the new.
+    fn names(&self, key: &[u8]) -> Result<(String, String)> {
+        let old = NameList::parse(key)?;
+        let rest = old.strip_prefix(&self.from);
+        let rest = rest.ok_or_else(|| Stop::broken("a folder's name is out of order"))?;
+        let new = [&self.to, rest].concat();
+        Ok((old, new))
+    }
+}

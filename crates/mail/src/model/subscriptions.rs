@@ -1,0 +1,36 @@
+//! The names that the user has subscribed to. As IMAP has it, they have nothing to do with which
+//! folders exist: neither deleting nor renaming a folder changes them.
+
+use candor_store::WritePages;
+
+use super::keys::NameList;
+use super::mailbox::Mailbox;
+use super::{Result, names};
+
+impl Mailbox<'_> {
+    pub fn set_subscribed(
+        mut self,
+        pages: &mut dyn WritePages,
+        requested: &str,
+        is_subscribed: bool,
+    ) -> Result<()> {
+        let (list, name) = (NameList::Subscriptions, names::new_name(requested)?);
+        let key = list.key(&name);
+        let was_subscribed = match self.tree {
+            Some(tree) => tree.get(pages, &key)?.is_some(),
+            None => false,
+        };
+        if was_subscribed == is_subscribed {
+            return Ok(());
+        }
+        let tree = self.ensure_tree(pages)?;
+        if is_subscribed {
+            self.header.subscriptions.add(list, &name)?;
+            tree.put(pages, &key, &[])?;
+        } else {
+            self.header.subscriptions.remove(&name)?;
+            tree.delete(pages, &key)?;
+        }
+        self.save(pages)
+    }
+}

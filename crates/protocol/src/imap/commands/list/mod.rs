@@ -1,0 +1,142 @@
+//! LIST and LSUB.
+//!
+//! The store only hands over the names. The patterns are matched here, where taking long keeps
+//! nobody else waiting.
+
+mod levels;
+mod outline;
+mod pattern;
+
+use candor_mail::{Answer, Folder, MAX_DESCRIBED, Operation, Query};
+
+use super::status::put_status;
+use crate::MailService;
+use crate::imap::connection::{Connection, Stream};
+use crate::imap::enabled::Enabled;
+use crate::imap::names::{put_listed, stored_name};
+use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::syntax::{List, ListForm, Name};
+use crate::imap::user::User;
+use crate::imap::view::View;
+use outline::Row;
+use pattern::{MAX_PATTERN_BYTES, Patterns};
+
+/// About a fifth of a millisecond, in steps of the automaton.
+const WORK_IN_A_TURN: usize = 100_000;
+/// What it takes to handle a name at all, and to write out each of its bytes.
+const NAME_WORK: usize = 200;
+const BYTE_WORK: usize = 4;
+
+pub async fn list(
+    connection: &mut Connection<impl Stream>,
+    user: &User<impl MailService>,
+    view: Option<&mut View>,
+    command: List,
+) -> Outcome {
+    let out = &mut connection.out;
+    if command.form == ListForm::Basic && command.patterns.iter().all(|it| it.0.is_empty()) {
+        put_listed(out, "LIST", &["\\Noselect"], "");
+        out.put("\r\n");
+        return Ok(Done::Plainly);
+    }
+    let patterns = compile(&command, out.enabled)?;
+    let with_subscriptions = command.criteria.subscribed || command.returns_subscribed;
+    let query = Operation::Query(Query::Names { with_subscriptions });
+    let names = match user.ask_watching(query, view, out).await? {
+        Answer::Names(names) => names,
+        other => return Err(Failure::unexpected(other)),
+    };
+    let (mut rows, mut turn) = (Vec::with_capacity(names.len()), Turn::default());
+    for listed in names.into_iter().rev() {
+        turn.spend(patterns.work(&listed.name)).await;
+        let row = Row::new(listed, rows.last_mut(), &patterns, command.criteria);
+        rows.push(row);
+    }
+    // A slow reader may keep the rest for a long time.
+    drop(patterns);
+    rows.reverse();
+    respond(connection, user, &command, &rows).await
+}
+
+fn compile(command: &List, enabled: Enabled) -> Result<Patterns, Failure> {
+    let Name(reference) = &command.reference;
+    let bytes = |Name(pattern): &Name| reference.len() + pattern.len() + 1;
+    if command.patterns.iter().map(bytes).sum::<usize>() > MAX_PATTERN_BYTES {
+        return Err(Failure::No("LIMIT", "The patterns are too long"));
+    }
+    let mut patterns = Patterns::default();
+    for Name(pattern) in command.patterns.iter().filter(|it| !it.0.is_empty()) {
+        // One that is badly encoded is no error. It just matches nothing.
+        if let Ok(pattern) = stored_name(&Name([&reference[..], pattern].concat()), enabled) {
+            patterns.add(&pattern);
+        }
+    }
+    Ok(patterns)
+}
+
+async fn respond(
+    connection: &mut Connection<impl Stream>,
+    user: &User<impl MailService>,
+    command: &List,
+    rows: &[Row],
+) -> Outcome {
+    let verb = match command.form {
+        ListForm::Lsub => "LSUB",
+        _ => "LIST",
+    };
+    let has_status = |row: &&Row| !command.status.is_empty() && row.has_status();
+    let mut undescribed = rows.iter().filter(has_status).peekable();
+    let (mut described, mut turn) = (Vec::new().into_iter().peekable(), Turn::default());
+    for row in rows {
+        if undescribed
+            .peek()
+            .is_some_and(|&next| std::ptr::eq(next, row))
+        {
+            let batch = undescribed.by_ref().take(MAX_DESCRIBED);
+            let names = batch.map(|row| row.listed.name.clone()).collect();
+            described = describe(user, names).await?.into_iter().peekable();
+        }
+        let (out, mut work) = (&mut connection.out, 0);
+        for line in row.lines(command) {
+            put_listed(out, verb, &line.attributes, line.name);
+            if line.has_child_info {
+                out.put(" (\"CHILDINFO\" (\"SUBSCRIBED\"))");
+            }
+            out.put("\r\n");
+            work += NAME_WORK + BYTE_WORK * line.name.len();
+        }
+        // A folder that has gone since it was listed has no STATUS, as RFC 5819 allows.
+        if let Some(folder) = described.next_if(|folder| folder.name == row.listed.name) {
+            put_status(out, &folder, &command.status);
+        }
+        turn.spend(work).await;
+        connection.make_room().await?;
+    }
+    Ok(Done::Plainly)
+}
+
+async fn describe(
+    user: &User<impl MailService>,
+    names: Vec<String>,
+) -> Result<Vec<Folder>, Failure> {
+    match user.ask(Operation::Query(Query::Folders { names })).await? {
+        Answer::Folders(folders) => Ok(folders),
+        other => Err(Failure::unexpected(other)),
+    }
+}
+
+/// Lets the thread's other sessions run, every so often.
+#[derive(Default)]
+struct Turn {
+    work: usize,
+}
+
+impl Turn {
+    async fn spend(&mut self, work: usize) {
+        self.work += NAME_WORK + work;
+        if self.work >= WORK_IN_A_TURN {
+            self.work = 0;
+            tokio::task::yield_now().await;
+        }
+    }
+}

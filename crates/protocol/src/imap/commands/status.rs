@@ -1,0 +1,47 @@
+//! STATUS.
+
+use candor_mail::{Answer, Folder, Operation, Query};
+
+use crate::MailService;
+use crate::imap::names::{put_name, stored_name};
+use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::output::Output;
+use crate::imap::syntax::{Name, StatusItem};
+use crate::imap::user::User;
+use crate::imap::view::View;
+
+pub async fn status(
+    out: &mut Output,
+    user: &User<impl MailService>,
+    view: Option<&mut View>,
+    name: Name,
+    items: &[StatusItem],
+) -> Outcome {
+    let name = stored_name(&name, out.enabled)?;
+    let query = Operation::Query(Query::Folder { name });
+    let folder = match user.ask_watching(query, view, out).await? {
+        Answer::Folder(folder) => folder,
+        other => return Err(Failure::unexpected(other)),
+    };
+    put_status(out, &folder, items);
+    Ok(Done::Plainly)
+}
+
+pub fn put_status(out: &mut Output, folder: &Folder, items: &[StatusItem]) {
+    put_name(out.put("* STATUS "), &folder.name);
+    let mut gap = " (";
+    for item in items {
+        let (label, value) = match item {
+            StatusItem::Messages => ("MESSAGES ", folder.messages.into()),
+            StatusItem::Recent => ("RECENT ", folder.recent.into()),
+            StatusItem::UidNext => ("UIDNEXT ", folder.uid_next.0.into()),
+            StatusItem::UidValidity => ("UIDVALIDITY ", folder.uid_validity.0.into()),
+            StatusItem::Unseen => ("UNSEEN ", folder.unseen.into()),
+            StatusItem::Deleted => ("DELETED ", folder.deleted.into()),
+            StatusItem::Size => ("SIZE ", folder.bytes),
+        };
+        out.put(gap).put(label).number(value);
+        gap = " ";
+    }
+    out.put(")\r\n");
+}
