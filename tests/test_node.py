@@ -20,8 +20,9 @@ class Operator(ClusterCase):
         self.addCleanup(etcd.kill)
         etcd.start()
         port = claim_ports()
-        hosts = [f"127.0.0.1:{port + 4 * index}" for index in range(3)]
+        hosts = [f"127.0.0.1:{port + 5 * index}" for index in range(3)]
         options = ["--etcd", etcd.url, "--data-dir", self.folder / "data", "--out", self.folder]
+        options.append("--allow-cleartext-passwords")
         self.assertEqual(candor("init", *hosts, *options).returncode, 0)
         configs = [self.folder / f"node{id}.toml" for id in (1, 2, 3)]
         secrets = configs[0].read_text()

@@ -53,6 +53,9 @@ class NetworkCluster(Cluster):
             "init",
             *(host.address for host in hosts),
             *("--etcd", urls, "--databases", self.options["databases"], "--out", self.dir),
+            # The nodes speak TLS to each other. The tests' own clients do not.
+            *("--allow-cleartext-passwords", "--allow-cleartext-admin"),
+            *("--lmtp-networks", "0.0.0.0/0"),
         )
         assert result.returncode == 0, result.stderr
         self.nodes = [self.new_node(id, host) for id, host in enumerate(hosts, start=1)]
@@ -115,4 +118,5 @@ class NetworkCluster(Cluster):
     def command(self, verb, *arguments, **options):
         node = self.living()
         cluster = ("--admin", node.entry["admin"], "--token", node.token)
+        cluster += ("--ca", self.dir / "ca.pem")
         return candor(*verb.split(), *cluster, *arguments, **options)

@@ -24,7 +24,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         tokio::spawn(BuiltInCoordinator::serve(listener, file, secret.clone()));
         CoordinatorAddress::BuiltIn { address, secret }
     } else {
-        CoordinatorAddress::Etcd(urls)
+        CoordinatorAddress::Etcd { urls, tls: None }
     };
     let layout = Layout {
         cluster_id: [0; 16],

@@ -6,7 +6,9 @@ mod links;
 
 pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
 pub use layout::{Layout, LayoutError};
-pub use links::{Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Secret};
+pub use links::{
+    Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, PeerTls, Secret, certified_name,
+};
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant, SystemTime};
 
-use candor_cluster::{Coordinator, Layout, LinkSettings, Links, Secret};
+use candor_cluster::{Coordinator, Layout, LinkSettings, Links, PeerTls, Secret};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::{
     Address, Answer, Clock, Operation, QuarantineReport, Query, Refusal, Reply, Request,
@@ -36,6 +36,7 @@ pub struct HostSettings {
     pub layout: Layout,
     pub peers: BTreeMap<NodeId, String>,
     pub secret: Secret,
+    pub tls: Option<PeerTls>,
     pub cache_bytes: usize,
     pub repair: RepairSettings,
     /// Where the record of faults is kept.
@@ -113,6 +114,7 @@ impl Host {
                 me,
                 peers,
                 secret: settings.secret,
+                tls: settings.tls,
                 fingerprint: layout.fingerprint(),
             }),
             coordinator,

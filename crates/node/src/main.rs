@@ -1,6 +1,7 @@
 //! The `candor` binary: a node, a whole cluster on one machine, and the operator's commands.
 
 mod admin;
+mod certificates;
 mod cli;
 mod config;
 mod dev;

@@ -18,7 +18,11 @@ pub const PAGE_ENTRIES: usize = 1000;
 #[derive(Clone, Debug)]
 pub enum CoordinatorAddress {
     /// The `http://` URLs of the members of one etcd cluster.
-    Etcd(Vec<String>),
+    Etcd {
+        urls: Vec<String>,
+        /// Needed if the URLs are `https`, and only then.
+        tls: Option<candor_tls::Connector>,
+    },
     /// The `host:port` of a [`BuiltInCoordinator`](crate::BuiltInCoordinator).
     BuiltIn { address: String, secret: Secret },
 }
@@ -57,7 +61,7 @@ pub enum Backend {
 impl Backend {
     pub fn new(address: CoordinatorAddress) -> Result<Self, CoordinatorError> {
         match address {
-            CoordinatorAddress::Etcd(urls) => etcd::Client::new(urls).map(Self::Etcd),
+            CoordinatorAddress::Etcd { urls, tls } => etcd::Client::new(urls, tls).map(Self::Etcd),
             CoordinatorAddress::BuiltIn { address, secret } => {
                 built_in::Client::new(address, secret).map(Self::BuiltIn)
             }

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::{self, Caller, HandshakeError, Identity};
 use super::throttle::FailureLog;
+use super::wire::{PeerTls, Wire};
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// Handshakes that may be pending, beyond those of every peer dialling at once.
@@ -23,21 +24,28 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub struct Arrival {
     pub caller: Caller,
-    pub stream: TcpStream,
+    pub stream: Wire,
 }
 
 type Inboxes = BTreeMap<NodeId, mpsc::Sender<Arrival>>;
 
 struct Port {
     identity: Arc<Identity>,
+    tls: Option<PeerTls>,
     inboxes: Inboxes,
     failures: Mutex<FailureLog>,
 }
 
-pub async fn serve(listener: TcpListener, identity: Arc<Identity>, inboxes: Inboxes) {
+pub async fn serve(
+    listener: TcpListener,
+    identity: Arc<Identity>,
+    tls: Option<PeerTls>,
+    inboxes: Inboxes,
+) {
     let max_pending = SPARE_HANDSHAKES + 3 * inboxes.len();
     let port = Arc::new(Port {
         identity,
+        tls,
         inboxes,
         failures: Mutex::default(),
     });
@@ -68,11 +76,14 @@ pub async fn serve(listener: TcpListener, identity: Arc<Identity>, inboxes: Inbo
 }
 
 impl Port {
-    async fn admit(&self, mut stream: TcpStream) -> Result<(), HandshakeError> {
-        stream.set_nodelay(true)?;
+    async fn admit(&self, stream: TcpStream) -> Result<(), HandshakeError> {
+        let mut stream = Wire::accept(stream, self.tls.as_ref()).await?;
         let is_peer = |node| self.inboxes.contains_key(&node);
-        let caller = handshake::accept(&mut stream, &self.identity, is_peer).await?;
-        super::trial::accept(&mut stream).await?;
+        let caller = handshake::accept(&mut stream.stream(), &self.identity, is_peer).await?;
+        if !stream.may_be(caller.node, self.tls.as_ref()) {
+            return Err(HandshakeError::Certificate(caller.node));
+        }
+        super::trial::accept(stream.stream()).await?;
         // This fails only as the runtime shuts down.
         let _ = self.inboxes[&caller.node]
             .send(Arrival { caller, stream })

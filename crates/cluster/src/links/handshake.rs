@@ -8,7 +8,7 @@
 //! ```
 //!
 //! The acceptor proves last, so that a stranger who connects gets nothing to test guesses against.
-//! The bytes that follow the handshake are neither encrypted nor signed. Callers bound the time.
+//! Only TLS beneath it (`wire.rs`) protects the bytes that follow. Callers bound the time.
 
 use std::{fmt, io};
 
@@ -65,8 +65,14 @@ pub struct Caller {
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
     #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error("the other end is not a Candor node's peer port; check the addresses")]
+    Io(io::Error),
+    #[error("TLS failed: {0}; check that both nodes use TLS, with certificates from one CA")]
+    Tls(io::Error),
+    #[error("the caller says it is node {0}, but has not that node's certificate")]
+    Certificate(NodeId),
+    #[error(
+        "the other end is not a Candor node's peer port, or it uses TLS and this node does not"
+    )]
     NotCandor,
     #[error("the other end speaks link version {0} and this node {VERSION}; run matching releases")]
     Version(u16),
@@ -80,6 +86,16 @@ pub enum HandshakeError {
     Fingerprint(NodeId),
     #[error("wrong secret: node {0} holds another cluster secret; give all nodes the same")]
     Secret(NodeId),
+}
+
+impl From<io::Error> for HandshakeError {
+    fn from(error: io::Error) -> Self {
+        // No socket gives this kind. TLS gives it for each refusal, by either end.
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Tls(error),
+            _ => Self::Io(error),
+        }
+    }
 }
 
 /// Every version must keep this size, and the first two fields, so that a mismatch can be named.

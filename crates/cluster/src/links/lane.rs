@@ -58,7 +58,11 @@ pub async fn read_lane(
     let mut reader = FrameReader::new(stream);
     let mut frames = Vec::new();
     loop {
-        unless_silent(lane.silence_limit(), reader.read(&mut frames)).await?;
+        match unless_silent(lane.silence_limit(), reader.read(&mut frames)).await {
+            // Part of a TLS record: a sign of life like any other.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            read => read?,
+        }
         if frames.is_empty() {
             frames.shrink_to(16);
         } else {

@@ -13,6 +13,7 @@ mod queue;
 mod tests;
 mod throttle;
 mod trial;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use handshake::{Identity, RunId};
 pub use lane::Lane;
 use peer::PeerTask;
 use queue::FrameSender;
+pub use wire::{PeerTls, certified_name};
 
 /// Authenticated connections that may wait for one peer's task.
 const WAITING_CONNECTIONS: usize = 16;
@@ -41,6 +43,8 @@ pub struct LinkSettings {
     pub secret: Secret,
     /// A hash of the cluster's id and layout. Nodes that disagree on it refuse each other.
     pub fingerprint: [u8; 32],
+    /// All nodes use it, or none does.
+    pub tls: Option<PeerTls>,
 }
 
 /// Hears what happens on the links. Calls come from tokio tasks, and must not block for long.
@@ -62,6 +66,7 @@ pub trait LinkHandler: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Links {
     identity: Arc<Identity>,
+    tls: Option<PeerTls>,
     peers: Arc<BTreeMap<NodeId, Arc<Peer>>>,
 }
 
@@ -91,6 +96,7 @@ impl Links {
         });
         Links {
             peers: Arc::new(peers.collect()),
+            tls: settings.tls,
             identity: Arc::new(Identity {
                 node: settings.me,
                 run: RunId::fresh(),
@@ -109,12 +115,14 @@ impl Links {
             inboxes.insert(node, inbox);
             let task = PeerTask {
                 identity: self.identity.clone(),
+                tls: self.tls.clone(),
                 peer: peer.clone(),
                 handler: handler.clone(),
             };
             tokio::spawn(task.run(arrivals));
         }
-        tokio::spawn(accept::serve(listener, self.identity.clone(), inboxes));
+        let (identity, tls) = (self.identity.clone(), self.tls.clone());
+        tokio::spawn(accept::serve(listener, identity, tls, inboxes));
     }
 
     /// Queues a frame, from any thread, without waiting.

@@ -18,6 +18,7 @@ use super::handshake::{self, HandshakeError, Identity, Purpose, RunId};
 use super::lane::{read_lane, write_lane};
 use super::queue::frame_queue;
 use super::throttle::FailureLog;
+use super::wire::{PeerTls, Wire};
 use super::{Lane, LinkHandler, Peer, trial};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
@@ -30,10 +31,11 @@ const KNOCK: Purpose = Purpose {
 };
 
 /// One connection for each lane, in the order of [`Lane::ALL`].
-type Streams = [TcpStream; 3];
+type Streams = [Wire; 3];
 
 pub struct PeerTask {
     pub identity: Arc<Identity>,
+    pub tls: Option<PeerTls>,
     pub peer: Arc<Peer>,
     pub handler: Arc<dyn LinkHandler>,
 }
@@ -98,13 +100,16 @@ impl PeerTask {
         Ok((run, [log, calls, bulk]))
     }
 
-    async fn dial(&self, purpose: Purpose) -> Result<(RunId, TcpStream), HandshakeError> {
+    async fn dial(&self, purpose: Purpose) -> Result<(RunId, Wire), HandshakeError> {
         in_time(async {
-            let mut stream = TcpStream::connect(&self.peer.address).await?;
-            stream.set_nodelay(true)?;
-            let run = handshake::dial(&mut stream, &self.identity, self.peer.node, purpose).await?;
-            trial::dial(&mut stream).await?;
-            Ok((run, stream))
+            let (stream, node) = (
+                TcpStream::connect(&self.peer.address).await?,
+                self.peer.node,
+            );
+            let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
+            let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
+            trial::dial(wire.stream()).await?;
+            Ok((run, wire))
         })
         .await
     }
@@ -154,7 +159,7 @@ impl PeerTask {
             .zip(streams)
             .zip([log.1, calls.1, bulk.1]);
         for ((lane, stream), queue) in lanes {
-            let (reader, writer) = stream.into_split();
+            let (reader, writer) = stream.split();
             let handler = self.handler.clone();
             let deliver = move |frames: &mut _| handler.frames(node, lane, frames);
             tasks.spawn(async move { (lane, read_lane(reader, lane, deliver).await) });
@@ -196,7 +201,7 @@ async fn next_arrival(arrivals: &mut Receiver<Arrival>) -> Arrival {
 struct Gathering {
     arrivals: Receiver<Arrival>,
     newest: Option<(RunId, u64)>,
-    lanes: [Option<TcpStream>; 3],
+    lanes: [Option<Wire>; 3],
 }
 
 impl Gathering {

@@ -60,7 +60,7 @@ async fn metric(server: &Server, prefix: &str) -> u64 {
 
 fn client_of(members: &[Server]) -> Coordinator {
     let urls = members.iter().map(|member| url(member.address)).collect();
-    Coordinator::new(CoordinatorAddress::Etcd(urls), layout()).unwrap()
+    Coordinator::new(CoordinatorAddress::Etcd { urls, tls: None }, layout()).unwrap()
 }
 
 /// With the leader last, so that losing the first causes no election.
@@ -82,7 +82,11 @@ fn unusable_urls_are_refused() {
         &["https://host:2379"],
         &["http://a:1", "http://a b:1"],
     ] {
-        let address = CoordinatorAddress::Etcd(urls.iter().map(|url| url.to_string()).collect());
+        let listed = urls.iter().map(|url| url.to_string()).collect();
+        let address = CoordinatorAddress::Etcd {
+            urls: listed,
+            tls: None,
+        };
         let result = Coordinator::new(address, layout());
         assert!(
             matches!(result, Err(CoordinatorError::BadAddress { .. })),

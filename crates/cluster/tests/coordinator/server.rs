@@ -23,7 +23,10 @@ pub enum Kind {
 impl Kind {
     pub fn client(self, address: SocketAddr, layout: Layout) -> Coordinator {
         let address = match self {
-            Kind::Etcd => CoordinatorAddress::Etcd(vec![url(address)]),
+            Kind::Etcd => CoordinatorAddress::Etcd {
+                urls: vec![url(address)],
+                tls: None,
+            },
             Kind::BuiltIn => CoordinatorAddress::BuiltIn {
                 address: address.to_string(),
                 secret: SECRET,

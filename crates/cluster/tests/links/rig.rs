@@ -118,6 +118,7 @@ pub fn settings(me: NodeId, peer_address: SocketAddr) -> LinkSettings {
     let peers = [(peer, peer_address.to_string())].into();
     LinkSettings {
         me,
+        tls: None,
         peers,
         secret: Secret([1; 32]),
         fingerprint: [2; 32],

@@ -7,6 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use candor_host::{CopyReport, NodeReport};
 use candor_replica::{CopyStatus, RoleName};
+use candor_tls::Expiry;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -121,6 +122,7 @@ const COPY_COUNTERS: &[CopyFigure] = &[
 pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("candor");
     add_links(&mut registry, &admin);
+    add_certificates(&mut registry, &admin);
     let dropped: Counter = Counter::default();
     dropped.inc_by(admin.host().incidents_dropped());
     registry.register(
@@ -171,6 +173,27 @@ fn add_links(registry: &mut Registry, admin: &Admin) {
         "Whether the coordinator answers",
         coordinator,
     );
+}
+
+fn add_certificates(registry: &mut Registry, admin: &Admin) {
+    let expiry = gauges(
+        registry,
+        "certificate_expiry_timestamp_seconds",
+        "When a certificate in use expires",
+    );
+    let refused = gauges(
+        registry,
+        "certificate_reload_refused",
+        "Whether the files are unusable, so that older ones are in use",
+    );
+    for (purpose, files) in &admin.certificates {
+        let labels = vec![("purpose", purpose.to_string())];
+        refused(&labels, files.is_stale().into());
+        for Expiry { role, unix_seconds } in files.expiries() {
+            let labels = [labels.clone(), vec![("certificate", role.to_owned())]].concat();
+            expiry(&labels, unix_seconds as f64);
+        }
+    }
 }
 
 fn add_quarantine(registry: &mut Registry, report: &NodeReport) {

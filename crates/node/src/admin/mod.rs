@@ -1,4 +1,4 @@
-//! The admin API, over HTTP. Any node answers for the whole cluster.
+//! The admin API, over HTTP or HTTPS. Any node answers for the whole cluster.
 
 pub mod chores;
 mod error;
@@ -25,12 +25,12 @@ use axum::{Json, Router};
 use candor_cluster::Coordinator;
 use candor_disk::DatabaseId;
 use candor_host::Host;
+use candor_protocol::Transport;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpStream;
 
 use crate::login::Passwords;
-use crate::server::{Connections, HostService};
+use crate::server::{Certificates, Connections, HostService};
 use error::ApiError;
 use status::{ClusterStatus, DatabaseState, Survey};
 
@@ -46,6 +46,7 @@ pub struct Admin {
     pub injector: Option<Arc<faults::Injector>>,
     /// By protocol.
     pub connections: Vec<(&'static str, Connections)>,
+    pub certificates: Certificates,
 }
 
 type Shared = State<Arc<Admin>>;
@@ -103,7 +104,7 @@ impl Admin {
     }
 }
 
-pub async fn serve(stream: TcpStream, router: Router) -> hyper::Result<()> {
+pub async fn serve(stream: impl Transport, router: Router) -> hyper::Result<()> {
     hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)

@@ -1,6 +1,7 @@
 //! Finds the admin API, and talks to it.
 
-use std::path::PathBuf;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -39,6 +40,9 @@ pub struct Target {
     /// The admin token, to go with --admin
     #[arg(long, global = true, env = "CANDOR_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// The cluster's CA, to go with --admin. Without it, a remote address must start with http://
+    #[arg(long, global = true, env = "CANDOR_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
     /// Take addresses and token from a node's configuration file
     #[arg(long, global = true, value_name = "FILE", conflicts_with = "dir")]
     config: Option<PathBuf>,
@@ -64,15 +68,20 @@ pub struct Rejection {
 impl Target {
     pub fn client(&self) -> anyhow::Result<Client> {
         if let Some(file) = &self.config {
-            let Config { node, cluster, .. } = Config::load(file)?;
+            let Config {
+                node, cluster, tls, ..
+            } = Config::load(file)?;
             let mut members: Vec<_> = cluster.members.into_iter().collect();
             members.sort_by_key(|(id, _)| *id != node);
-            let addresses = members.into_iter().map(|(_, member)| member.admin);
-            return Client::new(addresses, &cluster.keys.admin_token);
+            // A file without a CA is valid only if it allows the admin API in the clear.
+            let ca = tls.node.map(|files| files.ca);
+            let scheme = if ca.is_some() { "https" } else { "http" };
+            let addresses = (members.iter()).map(|(_, it)| format!("{scheme}://{}", it.admin));
+            return Client::new(addresses, &cluster.keys.admin_token, ca.as_deref());
         }
         if self.dir.is_none() && !self.admin.is_empty() {
             let token = (self.token.as_ref()).context("--admin needs --token, or CANDOR_TOKEN")?;
-            return Client::new(self.admin.clone(), token);
+            return Client::new(self.admin.clone(), token, self.ca.as_deref());
         }
         let manifest = Manifest::load(self.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()));
         (manifest.context("no cluster found; name one with --dir, --config or --admin")?).client()
@@ -81,22 +90,23 @@ impl Target {
 
 impl Client {
     /// The addresses are in order of preference, and there is at least one.
-    pub fn new(addresses: impl IntoIterator<Item = String>, token: &str) -> anyhow::Result<Self> {
-        let to_url = |address: String| {
-            let address = address.strip_prefix("http://").unwrap_or(&address);
-            Url::parse(&format!("http://{address}/"))
-                .with_context(|| format!("{address} is not an address like host:port"))
-        };
+    pub fn new(
+        addresses: impl IntoIterator<Item = String>,
+        token: &str,
+        ca: Option<&Path>,
+    ) -> anyhow::Result<Self> {
         let nodes: Vec<_> = addresses
             .into_iter()
-            .map(to_url)
+            .map(|address| to_url(&address, ca.is_some()))
             .collect::<Result<_, _>>()?;
         if nodes.is_empty() {
             bail!("the cluster lists no nodes");
         }
         Ok(Self {
             // The token is for the nodes alone.
-            http: reqwest::Client::builder().no_proxy().build()?,
+            http: (reqwest::Client::builder().no_proxy())
+                .tls_backend_preconfigured(candor_tls::verifying_client(ca)?)
+                .build()?,
             nodes,
             token: token.to_owned(),
         })
@@ -185,11 +195,33 @@ impl Client {
         });
         let (node, _) = select_ok(probes).await.map_err(|error| {
             let tried: Vec<_> = self.nodes.iter().map(Url::authority).collect();
-            let cause = anyhow!(error).root_cause().to_string();
+            let cause = match error.status() {
+                Some(StatusCode::BAD_REQUEST) => "it wants HTTPS; give --ca or --config".to_owned(),
+                _ => anyhow!(error).root_cause().to_string(),
+            };
             anyhow!("no node answers at {}: {cause}", tried.join(", "))
         })?;
         Ok(node)
     }
+}
+
+/// The token leaves this machine in the clear only for an address that spells out `http://`.
+fn to_url(address: &str, has_ca: bool) -> anyhow::Result<Url> {
+    let usual = if has_ca { "https" } else { "http" };
+    let spelled = address.split_once("://");
+    let (scheme, place) = spelled.unwrap_or((usual, address));
+    let url = Url::parse(&format!("{scheme}://{place}/")).ok();
+    let url = (url.filter(|url| matches!(url.scheme(), "http" | "https")))
+        .with_context(|| format!("{address} is not an address like host:port"))?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    if !has_ca && (url.scheme() == "https" || (spelled.is_none() && !is_local)) {
+        bail!(
+            "give --ca with the cluster's ca.pem, to verify {address}. \
+             Or write http://{place}, to send the token in the clear"
+        );
+    }
+    Ok(url)
 }
 
 fn with_path(base: &Url, segments: &[&str]) -> Url {

@@ -1,15 +1,16 @@
 //! `candor init`.
 
-use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use candor_replica::{NodeId, RepairSettings};
 use reqwest::Url;
 
+use crate::certificates;
 use crate::config::{
-    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Keys, Limits, Listen, Member,
-    check_etcd_url,
+    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Etcd, EtcdPaths, Keys, Limits,
+    Listen, Member, Security, check_etcd_url,
 };
 use crate::files;
 use crate::process::say;
@@ -19,9 +20,11 @@ const LOG_MIB: u64 = 256;
 const DATABASES_PER_HOST: usize = 4;
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  candor init mail1 mail2 mail3 --etcd http://etcd1:2379")]
+#[command(
+    after_help = "Example:\n  candor init mail1 mail2 mail3 --etcd http://etcd1:2379 --lmtp-networks 10.0.1.0/24"
+)]
 pub struct Options {
-    /// Three or more hosts. IMAP, LMTP, admin and peers get four ports, from PORT (11000) up
+    /// Three or more hosts. IMAP, LMTP, admin, peers and IMAPS get five ports, from PORT (11000) up
     #[arg(required = true, value_name = "HOST[:PORT]")]
     #[arg(value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<Host>,
@@ -29,15 +32,19 @@ pub struct Options {
     #[arg(long, required = true, value_name = "URL,..")]
     #[arg(value_delimiter = ',', value_parser = check_etcd_url)]
     etcd: Vec<String>,
+    #[command(flatten)]
+    etcd_paths: EtcdPaths,
     /// How many databases to spread the accounts over. It cannot change later [default: 4 a host]
     #[arg(long)]
     databases: Option<u32>,
     /// Node N keeps its mail in this folder's `nodeN`
     #[arg(long, value_name = "DIR", default_value = "/var/lib/candor")]
     data_dir: PathBuf,
-    /// Where to write node1.toml, node2.toml and so on
+    /// Where to write the CA, and node1.toml with its folder node1-tls, and so on
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
+    #[command(flatten)]
+    security: Security,
 }
 
 #[derive(Clone)]
@@ -56,46 +63,61 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             bail!("{} is listed twice, with ports that overlap", host.name);
         }
     }
+    let etcd = Etcd::new(options.etcd, &options.etcd_paths, &std::env::current_dir()?)?;
     let cluster = Cluster {
         keys: Keys::generate(),
         databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
         log_mib: LOG_MIB,
-        coordinator: CoordinatorChoice::Etcd(options.etcd),
+        coordinator: CoordinatorChoice::Etcd(etcd),
         members: (hosts.iter().map(|(id, host)| (*id, host.member()))).collect(),
     };
     cluster.layout().validate()?;
 
     let file_of = |node: NodeId| options.out.join(format!("node{node}.toml"));
-    if let Some(file) = (hosts.iter().map(|(id, _)| file_of(*id))).find(|file| file.exists()) {
+    let ca = certificates::authority_files(&options.out);
+    let files = hosts.iter().map(|(id, _)| file_of(*id));
+    let mut files = files.chain([ca.key.clone(), ca.certificate.clone()]);
+    if let Some(file) = files.find(|file| file.exists()) {
         let file = file.display();
         bail!("{file} exists, and may hold a cluster's only keys; nothing was written");
     }
     std::fs::create_dir_all(&options.out)
         .with_context(|| format!("cannot create {}", options.out.display()))?;
+    certificates::create_authority(&ca)?;
     for (node, host) in hosts {
+        let folder = format!("node{node}-tls");
         let config = Config {
             node,
             data_dir: options.data_dir.join(format!("node{node}")),
             cache_mib: DEFAULT_CACHE_MIB,
             faulty_disks: false,
             listen: host.listen,
+            tls: certificates::tls_files(Path::new(&folder)),
+            security: options.security.clone(),
             limits: Limits::default(),
             repair: RepairSettings::default(),
             cluster: cluster.clone(),
         };
+        certificates::equip(&config, &ca, &options.out.join(&folder), &[])?;
         let file = file_of(node);
         files::create_private(&file, &config.to_toml())
             .with_context(|| format!("cannot write {}", file.display()))?;
-        say(format_args!("wrote {} for {}", file.display(), host.name));
+        say(format_args!(
+            "wrote {} and {folder} for {}",
+            file.display(),
+            host.name
+        ));
     }
-    say(
-        "\nCopy each file to its host, keeping it private, and run there:\n    \
+    say(format_args!(
+        "\nCopy each file and its folder to its host, keeping them private, and run there:\n    \
          candor node --config FILE\n\
          Then, anywhere:\n    \
          candor status --config FILE\n    \
          candor user add you@example.org --config FILE\n\
-         No port speaks TLS, and LMTP trusts whoever connects: keep them on a private network.",
-    );
+         Keep {} off the nodes: only `candor certify` needs it.\n\
+         Mail apps will not trust mail.pem until you replace it, and mail.key, with your own.",
+        ca.key.display()
+    ));
     Ok(())
 }
 
@@ -109,7 +131,7 @@ impl Host {
 
     fn overlaps(&self, other: &Self) -> bool {
         let distance = self.listen.imap.port().abs_diff(other.listen.imap.port());
-        self.name == other.name && distance < Listen::PORTS
+        self.name == other.name && distance <= Listen::PORTS
     }
 }
 
@@ -120,9 +142,13 @@ fn parse_host(text: &str) -> Result<Host, &'static str> {
         // What a name resolves to here says little about the host's own interfaces.
         let ip: Option<IpAddr> = name.trim_matches(['[', ']']).parse().ok();
         let port = url.port().unwrap_or(DEFAULT_PORT);
+        let ip = ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
         Some(Host {
             name: name.to_owned(),
-            listen: Listen::from_port(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port)?,
+            listen: Listen {
+                imaps: Some(SocketAddr::new(ip, port.checked_add(Listen::PORTS)?)),
+                ..Listen::from_port(ip, port)?
+            },
         })
     };
     parse().ok_or("expected a name or an IP address, and perhaps a port: mail1, 10.0.0.1:11000")

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod certify;
 pub mod client;
 mod disks;
 mod fault;
@@ -46,8 +47,10 @@ enum Command {
     Dev(dev::Options),
     /// Watch disks lie and mail survive, in a throwaway cluster. Takes about a minute
     Drill(drill::Options),
-    /// Write the configuration files for a new cluster, one for each host
+    /// Write the configuration and certificates for each host of a new cluster
     Init(init::Options),
+    /// Issue or renew a node's certificate
+    Certify(certify::Options),
     /// Run one node
     Node {
         /// A file that `candor init` wrote
@@ -128,6 +131,7 @@ impl Command {
             Self::Dev(options) => dev::run(options).await,
             Self::Drill(options) => drill::run(options).await,
             Self::Init(options) => init::run(options),
+            Self::Certify(options) => certify::run(options),
             Self::Node { config } => server::run(&config).await,
             Self::Status { json, target } => status::run(&target.client()?, json).await,
             Self::Incidents {

@@ -1,7 +1,9 @@
 //! A node's configuration file.
 
+mod etcd;
 mod read;
 mod repair;
+mod security;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -12,12 +14,14 @@ use std::path::PathBuf;
 
 use candor_cluster::{CoordinatorAddress, Layout, Secret};
 use candor_replica::{NodeId, RepairSettings};
+use candor_tls::Connector;
 use serde::{Deserialize, Serialize};
 
 use crate::process::random_bytes;
 
-pub use read::check_etcd_url;
+pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
 pub use repair::RepairTable;
+pub use security::{Network, NodeFiles, Security, TlsFiles};
 
 /// Every database has this many, each on a node of its own.
 pub const COPIES: usize = 3;
@@ -32,6 +36,8 @@ pub struct Config {
     pub cache_mib: u64,
     pub faulty_disks: bool,
     pub listen: Listen,
+    pub tls: TlsFiles,
+    pub security: Security,
     pub limits: Limits,
     pub repair: RepairSettings,
     pub cluster: Cluster,
@@ -40,6 +46,8 @@ pub struct Config {
 #[derive(Clone, Copy, PartialEq)]
 pub struct Listen {
     pub imap: SocketAddr,
+    /// IMAP with TLS from the first byte.
+    pub imaps: Option<SocketAddr>,
     pub lmtp: SocketAddr,
     pub admin: SocketAddr,
     pub peer: SocketAddr,
@@ -73,7 +81,7 @@ pub struct Keys {
 
 #[derive(Clone, PartialEq)]
 pub enum CoordinatorChoice {
-    Etcd(Vec<String>),
+    Etcd(Etcd),
     BuiltIn(String),
 }
 
@@ -98,6 +106,7 @@ impl Listen {
         let port = |index| Some(SocketAddr::new(ip, first.checked_add(index)?));
         (first > 0).then_some(Self {
             imap: port(0)?,
+            imaps: None,
             lmtp: port(1)?,
             admin: port(2)?,
             peer: port(3)?,
@@ -129,9 +138,12 @@ impl Cluster {
         Secret(self.keys.peer_secret)
     }
 
-    pub fn coordinator_address(&self) -> CoordinatorAddress {
+    pub fn coordinator_address(&self, tls: Option<Connector>) -> CoordinatorAddress {
         match &self.coordinator {
-            CoordinatorChoice::Etcd(urls) => CoordinatorAddress::Etcd(urls.clone()),
+            CoordinatorChoice::Etcd(etcd) => CoordinatorAddress::Etcd {
+                urls: etcd.urls.clone(),
+                tls,
+            },
             CoordinatorChoice::BuiltIn(address) => CoordinatorAddress::BuiltIn {
                 address: address.clone(),
                 secret: self.secret(),

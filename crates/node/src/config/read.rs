@@ -9,6 +9,7 @@ use candor_replica::NodeId;
 use serde::Deserialize;
 use toml::Spanned;
 
+use super::security::TlsTable;
 use super::*;
 
 const MAX_LOG_MIB: u64 = 1 << 20;
@@ -44,6 +45,8 @@ struct Document {
     #[serde(default)]
     faulty_disks: bool,
     listen: ListenTable,
+    tls: Option<Spanned<TlsTable>>,
+    security: Option<Spanned<Security>>,
     #[serde(default)]
     limits: LimitsTable,
     repair: Option<Spanned<RepairTable>>,
@@ -56,6 +59,7 @@ struct Document {
 #[serde(deny_unknown_fields)]
 struct ListenTable {
     imap: Spanned<SocketAddr>,
+    imaps: Option<Spanned<SocketAddr>>,
     lmtp: Spanned<SocketAddr>,
     admin: Spanned<SocketAddr>,
     peer: Spanned<SocketAddr>,
@@ -83,6 +87,9 @@ struct ClusterTable {
 #[serde(deny_unknown_fields)]
 struct CoordinatorTable {
     etcd: Option<Spanned<Vec<Spanned<String>>>>,
+    etcd_ca: Option<PathBuf>,
+    etcd_certificate: Option<PathBuf>,
+    etcd_key: Option<PathBuf>,
     built_in: Option<Spanned<String>>,
 }
 
@@ -122,11 +129,13 @@ impl Config {
 
 impl Document {
     fn check(&self, file: &Path) -> Result<Config, Mistake> {
+        let folder = file.parent().unwrap_or(Path::new(""));
+        let (tls, security) = self.protection(folder)?;
         let cluster = Cluster {
             keys: self.cluster.keys()?,
             databases: *self.cluster.databases.get_ref(),
             log_mib: within(&self.cluster.log_mib, 1..=MAX_LOG_MIB)?,
-            coordinator: coordinator(&self.coordinator)?,
+            coordinator: coordinator(&self.coordinator, folder)?,
             members: members(&self.nodes)?,
         };
         (cluster.layout().validate()).or_else(|error| match error {
@@ -150,20 +159,37 @@ impl Document {
         };
         Ok(Config {
             node,
-            data_dir: (file.parent().unwrap_or(Path::new(""))).join(self.data_dir.get_ref()),
+            data_dir: folder.join(self.data_dir.get_ref()),
             cache_mib: optional(&self.cache_mib, 1..=MAX_CACHE_MIB)?.unwrap_or(DEFAULT_CACHE_MIB),
             faulty_disks: self.faulty_disks,
             listen: self.listen.check()?,
+            tls,
+            security,
             limits: self.limits.check()?,
             repair,
             cluster,
         })
     }
+
+    fn protection(&self, folder: &Path) -> Result<(TlsFiles, Security), Mistake> {
+        let files = match &self.tls {
+            Some(table) => (table.get_ref().check(folder)).or_else(|why| refuse(table, why))?,
+            None => TlsFiles::default(),
+        };
+        if let (Some(imaps), None) = (&self.listen.imaps, &files.mail) {
+            return refuse(imaps, "imaps needs mail_certificate and mail_key in [tls]");
+        }
+        let unwritten = Spanned::new(0..0, Security::default());
+        let table = self.security.as_ref().unwrap_or(&unwritten);
+        (table.get_ref().check_against(&files)).or_else(|why| refuse(table, why))?;
+        Ok((files, table.get_ref().clone()))
+    }
 }
 
 impl ListenTable {
     fn check(&self) -> Result<Listen, Mistake> {
-        let all = [&self.imap, &self.lmtp, &self.admin, &self.peer];
+        let always = [&self.imap, &self.lmtp, &self.admin, &self.peer];
+        let all: Vec<_> = always.into_iter().chain(&self.imaps).collect();
         for (index, address) in all.iter().enumerate() {
             if address.get_ref().port() == 0 {
                 return refuse(address, "nobody could find port 0");
@@ -172,9 +198,10 @@ impl ListenTable {
                 return refuse(address, "another listener has this address");
             }
         }
-        let [imap, lmtp, admin, peer] = all.map(|address| *address.get_ref());
+        let [imap, lmtp, admin, peer] = always.map(|address| *address.get_ref());
         Ok(Listen {
             imap,
+            imaps: self.imaps.as_ref().map(|address| *address.get_ref()),
             lmtp,
             admin,
             peer,
@@ -211,22 +238,25 @@ impl ClusterTable {
     }
 }
 
-fn coordinator(table: &Spanned<CoordinatorTable>) -> Result<CoordinatorChoice, Mistake> {
-    match (&table.get_ref().etcd, &table.get_ref().built_in) {
+fn coordinator(
+    table: &Spanned<CoordinatorTable>,
+    folder: &Path,
+) -> Result<CoordinatorChoice, Mistake> {
+    let written = table.get_ref();
+    let paths = EtcdPaths {
+        etcd_ca: written.etcd_ca.clone(),
+        etcd_certificate: written.etcd_certificate.clone(),
+        etcd_key: written.etcd_key.clone(),
+    };
+    match (&written.etcd, &written.built_in) {
         (Some(urls), None) if urls.get_ref().is_empty() => refuse(urls, "etcd needs a URL"),
         (Some(urls), None) => (urls.get_ref().iter())
             .map(|url| check_etcd_url(url.get_ref()).or_else(|problem| refuse(url, problem)))
             .collect::<Result<_, _>>()
+            .and_then(|it| Etcd::new(it, &paths, folder).or_else(|why| refuse(urls, why)))
             .map(CoordinatorChoice::Etcd),
         (None, Some(address)) => host_and_port(address).map(CoordinatorChoice::BuiltIn),
         _ => refuse(table, "give either `etcd` or `built_in`"),
-    }
-}
-
-pub fn check_etcd_url(text: &str) -> Result<String, &'static str> {
-    match reqwest::Url::parse(text) {
-        Ok(url) if url.scheme() == "http" => Ok(text.to_owned()),
-        _ => Err("expected a URL like http://10.0.0.1:2379"),
     }
 }
 

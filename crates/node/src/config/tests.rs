@@ -9,12 +9,27 @@ fn example() -> Config {
         peer: format!("host{id}:4"),
         admin: format!("host{id}:3"),
     };
+    let paths = EtcdPaths {
+        etcd_ca: Some("ca".into()),
+        etcd_certificate: Some("certificate".into()),
+        etcd_key: Some("key".into()),
+    };
+    let etcd = Etcd::new(vec!["https://etcd:2379".into()], &paths, Path::new("/etc"));
     Config {
         node: NodeId(2),
         data_dir: "/mail/it's \"odd\"".into(),
         cache_mib: 4,
         faulty_disks: true,
-        listen: Listen::from_port([127, 0, 0, 1].into(), 1).unwrap(),
+        listen: Listen {
+            imaps: Some(([127, 0, 0, 1], 5).into()),
+            ..Listen::from_port([127, 0, 0, 1].into(), 1).unwrap()
+        },
+        tls: crate::certificates::tls_files(Path::new("/etc/tls")),
+        security: Security {
+            lmtp_networks: vec!["10.1.0.0/16".parse().unwrap()],
+            lmtp_requires_tls: true,
+            ..Security::default()
+        },
         limits: Limits {
             max_message_bytes: 5000,
             imap_connections: 7,
@@ -30,7 +45,7 @@ fn example() -> Config {
             keys: Keys::generate(),
             databases: 6,
             log_mib: 64,
-            coordinator: CoordinatorChoice::Etcd(vec!["http://etcd:2379".into()]),
+            coordinator: CoordinatorChoice::Etcd(etcd.unwrap()),
             members: (1..=3).map(|id| (NodeId(id), member(id))).collect(),
         },
     }
@@ -112,6 +127,10 @@ fn every_bad_line_is_named() {
         ("admin_token", "admin_token = 'short'", "16 or more"),
         ("etcd", "etcd = []", "needs a URL"),
         ("etcd", "etcd = ['etcd:2379']", "expected a URL"),
+        ("etcd", "etcd = ['http://etcd:2379']", "start with https"),
+        ("imaps", "imaps = '127.0.0.1:1'", "another listener"),
+        ("lmtp_networks", "lmtp_networks = ['mx1']", "10.0.0.0/24"),
+        ("allow_cleartext_admin", "cleartext = true", "unknown field"),
         ("id = 3", "id = 1", "node 1 is listed twice"),
         ("peer = \"host3", "peer = 'host3'", "host:port"),
         ("peer = \"host3", "peer = 'host1:4'", "another node"),
@@ -131,4 +150,53 @@ fn something_missing_is_blamed_on_its_table() {
     let text = example().to_toml();
     let (two_nodes, _) = text.rsplit_once("[[nodes]]").unwrap();
     assert_refused(two_nodes, line_of("[[nodes]]"), "at least 3 nodes");
+}
+
+fn lacking(starts: &[&str]) -> String {
+    let text = example().to_toml();
+    let is_kept = |line: &&str| !starts.iter().any(|start| line.starts_with(start));
+    let lines = text
+        .lines()
+        .map(|line| if is_kept(&line) { line } else { "" });
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+#[test]
+fn security_that_is_left_out_is_safe() {
+    let text = lacking(&["[security]", "lmtp_net", "lmtp_req", "allow_", "cleartext"]);
+    let security = Config::parse(&text, Path::new(FILE)).unwrap().security;
+    assert!(!security.allow_cleartext_passwords && !security.allow_cleartext_admin);
+    assert!(!security.cleartext_between_nodes);
+    let is_listed = |text: &str| {
+        let address = text.parse().unwrap();
+        security.lmtp_networks.iter().any(|it| it.contains(address))
+    };
+    assert_eq!(
+        ["127.0.0.9", "::1", "::ffff:127.0.0.1"].map(is_listed),
+        [true; 3]
+    );
+    assert_eq!(
+        ["10.0.0.1", "::2", "::ffff:10.0.0.1"].map(is_listed),
+        [false; 3]
+    );
+}
+
+#[test]
+fn a_missing_certificate_is_never_taken_for_leave_to_go_without() {
+    for (left_out, blamed, words) in [
+        (&["mail_key"][..], "[tls]", "both mail_certificate and"),
+        (&["ca ="], "[tls]", "all of ca"),
+        (&["mail_"], "imaps", "imaps needs"),
+        (&["mail_", "imaps"], "[security]", "lmtp_requires_tls needs"),
+        (
+            &["mail_", "imaps", "lmtp_req"],
+            "[security]",
+            "allow_cleartext_passwords = true",
+        ),
+        (&["ca =", "node_"], "[security]", "cleartext_between_nodes"),
+        (&["etcd_ca"], "etcd", "needs etcd_ca"),
+        (&["etcd_key"], "etcd", "both etcd_certificate and"),
+    ] {
+        assert_refused(&lacking(left_out), edited(blamed, "").1, words);
+    }
 }

@@ -1,8 +1,11 @@
 //! From a [`Config`] to TOML, with comments for whoever edits it next.
 
+use std::path::Path;
+
+use candor_tls::PairFiles;
 use toml::Value;
 
-use super::{Config, CoordinatorChoice, MIB};
+use super::{Config, CoordinatorChoice, Etcd, MIB, Security, TlsFiles};
 
 impl Config {
     pub fn to_toml(&self) -> String {
@@ -15,8 +18,8 @@ impl Config {
         } = self;
         let quoted = |text: &str| Value::from(text);
         let coordinator = match &cluster.coordinator {
-            CoordinatorChoice::Etcd(urls) => format!("etcd = {}", Value::from(urls.clone())),
-            CoordinatorChoice::BuiltIn(address) => format!("built_in = {}", quoted(address)),
+            CoordinatorChoice::Etcd(etcd) => etcd_lines(etcd),
+            CoordinatorChoice::BuiltIn(address) => format!("built_in = {}\n", quoted(address)),
         };
         let mut text = format!(
             r#"# One Candor node. This file holds secrets: keep its mode at 0600.
@@ -34,7 +37,7 @@ imap = "{imap}"
 lmtp = "{lmtp}"
 admin = "{admin}"
 peer = "{peer}"
-
+{imaps}{tls}{security}
 [limits]
 max_message_bytes = {max_message_bytes}
 imap_connections = {imap_connections}
@@ -64,13 +67,15 @@ peer_secret = "{peer_secret}"
 admin_token = {admin_token}
 
 [coordinator]
-{coordinator}
-"#,
+{coordinator}"#,
             node = self.node,
             data_dir = quoted(&self.data_dir.to_string_lossy()),
             cache_mib = self.cache_mib,
             faulty_disks = self.faulty_disks,
             imap = listen.imap,
+            imaps = (listen.imaps).map_or(String::new(), |it| format!("imaps = \"{it}\"\n")),
+            tls = tls_table(&self.tls),
+            security = security_table(&self.security),
             lmtp = listen.lmtp,
             admin = listen.admin,
             peer = listen.peer,
@@ -95,4 +100,61 @@ admin_token = {admin_token}
         }
         text
     }
+}
+
+fn path_line(name: &str, path: &Path) -> String {
+    format!("{name} = {}\n", Value::from(&*path.to_string_lossy()))
+}
+
+fn pair_lines(purpose: &str, files: &PairFiles) -> String {
+    path_line(&format!("{purpose}_certificate"), &files.certificate)
+        + &path_line(&format!("{purpose}_key"), &files.key)
+}
+
+fn etcd_lines(etcd: &Etcd) -> String {
+    let mut text = format!("etcd = {}\n", Value::from(etcd.urls.clone()));
+    if let Some(files) = &etcd.tls {
+        text += &path_line("etcd_ca", &files.ca);
+        text.extend(files.own.iter().map(|own| pair_lines("etcd", own)));
+    }
+    text
+}
+
+fn tls_table(files: &TlsFiles) -> String {
+    let mut text = "\n[tls]\n# PEM files, read again whenever they change.\n".to_owned();
+    if let Some(mail) = &files.mail {
+        text += "# For IMAP and LMTP. Put in a certificate that your users' apps trust.\n";
+        text += &pair_lines("mail", mail);
+    }
+    if let Some(node) = &files.node {
+        text += "# For peers and the admin API. `candor certify` renews it.\n";
+        text += &(path_line("ca", &node.ca) + &pair_lines("node", &node.own));
+    }
+    text
+}
+
+fn security_table(security: &Security) -> String {
+    let Security {
+        lmtp_networks,
+        lmtp_requires_tls,
+        allow_cleartext_passwords,
+        allow_cleartext_admin,
+        cleartext_between_nodes,
+    } = security;
+    let lmtp_networks = Value::from(Vec::from_iter(
+        lmtp_networks.iter().map(ToString::to_string),
+    ));
+    format!(
+        r#"
+[security]
+# LMTP has no login, so list your own mail servers alone.
+lmtp_networks = {lmtp_networks}
+lmtp_requires_tls = {lmtp_requires_tls}
+# Each of these shows secrets or mail to whoever can watch the network.
+allow_cleartext_passwords = {allow_cleartext_passwords}
+allow_cleartext_admin = {allow_cleartext_admin}
+# The same on every node.
+cleartext_between_nodes = {cleartext_between_nodes}
+"#
+    )
 }

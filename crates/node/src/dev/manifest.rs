@@ -16,6 +16,9 @@ const FILE: &str = "cluster.json";
 pub struct Manifest {
     pub nodes: Vec<NodeEntry>,
     pub admin_token: String,
+    /// With `--tls`: the CA of all the nodes' certificates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ca_file: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -26,6 +29,8 @@ pub struct NodeEntry {
     pub config: PathBuf,
     pub log: PathBuf,
     pub imap: SocketAddr,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub imaps: Option<SocketAddr>,
     pub lmtp: SocketAddr,
     pub admin: SocketAddr,
     pub peer: SocketAddr,
@@ -48,6 +53,6 @@ impl Manifest {
 
     pub fn client(&self) -> anyhow::Result<Client> {
         let addresses = self.nodes.iter().map(|node| node.admin.to_string());
-        Client::new(addresses, &self.admin_token)
+        Client::new(addresses, &self.admin_token, self.ca_file.as_deref())
     }
 }

@@ -17,7 +17,7 @@ use tokio::net::TcpListener;
 use crate::admin::status::{ClusterStatus, DatabaseStatus};
 use crate::admin::test_users::TestUsers;
 use crate::cli::client::{Client, Rejection};
-use crate::config::{MAX_CACHE_MIB, check_etcd_url};
+use crate::config::{EtcdPaths, MAX_CACHE_MIB, check_etcd_url};
 use crate::files::FolderLock;
 use crate::process::{self, StopSignals, complain, say};
 use crate::{cli, server};
@@ -60,6 +60,12 @@ pub struct Options {
     /// Use etcd in place of the built-in coordinator
     #[arg(long, value_name = "URL,..", value_delimiter = ',', value_parser = check_etcd_url)]
     pub etcd: Vec<String>,
+    #[command(flatten)]
+    pub etcd_paths: EtcdPaths,
+    /// Use TLS everywhere, as a real cluster does, with a CA in DIR/ca.pem. Each node takes one
+    /// more port, for IMAPS, after the coordinator's
+    #[arg(long)]
+    pub tls: bool,
     /// Put the fault injector between each node and its disk. It starts out honest
     #[arg(long)]
     pub faulty_disks: bool,
@@ -211,8 +217,9 @@ fn announce(plan: &Plan, manifest: &Manifest, options: &Options) {
     let (count, databases) = (nodes.len(), plan.cluster.databases);
     let mut text = format!("ready: {count} nodes and {databases} databases, in {dir}\n\n");
     for node in nodes {
+        let imaps = (node.imaps).map_or(String::new(), |it| format!("   IMAPS {it}"));
         text += &format!(
-            "  node {}   IMAP {}   LMTP {}   admin {}   pid {}\n",
+            "  node {}   IMAP {}{imaps}   LMTP {}   admin {}   pid {}\n",
             node.id, node.imap, node.lmtp, node.admin, node.pid
         );
     }
@@ -222,7 +229,10 @@ fn announce(plan: &Plan, manifest: &Manifest, options: &Options) {
             Some(count) => format!("user0 to user{} @example.test", count - 1),
         };
         let password = &options.password;
-        let login = quote(&format!("{user}:{password}"));
+        let mut login = quote(&format!("{user}:{password}"));
+        if let Some(ca) = &manifest.ca_file {
+            login += &format!(" --ssl-reqd --cacert {}", quote(&ca.to_string_lossy()));
+        }
         text += &format!(
             "\nUsers: {users}, with the password {password}\n\n\
              Send a message through node 1:\n  \

@@ -54,6 +54,7 @@ impl Nodes {
                 config: file,
                 log,
                 imap: listen.imap,
+                imaps: listen.imaps,
                 lmtp: listen.lmtp,
                 admin: listen.admin,
                 peer: listen.peer,
@@ -61,7 +62,12 @@ impl Nodes {
             });
         }
         let admin_token = plan.cluster.keys.admin_token.clone();
-        Ok(Manifest { nodes, admin_token })
+        let ca_file = plan.authority.as_ref().map(|ca| ca.certificate.clone());
+        Ok(Manifest {
+            nodes,
+            admin_token,
+            ca_file,
+        })
     }
 
     fn spawn(&mut self, node: NodeId, command: &[String], file: PathBuf) -> io::Result<u32> {

@@ -5,10 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use candor_replica::{NodeId, RepairSettings};
+use candor_tls::PairFiles;
 
 use super::Options;
 use super::identity::Identity;
-use crate::config::{Cluster, Config, CoordinatorChoice, Limits, Listen, Member};
+use crate::certificates;
+use crate::config::{
+    Cluster, Config, CoordinatorChoice, Etcd, Limits, Listen, Member, Security, TlsFiles,
+};
 use crate::files::{self, FolderLock};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
@@ -20,6 +24,8 @@ pub struct Plan {
     pub cluster: Cluster,
     pub nodes: Vec<Config>,
     pub built_in_coordinator: Option<SocketAddr>,
+    /// With `--tls`.
+    pub authority: Option<PairFiles>,
     identity: Identity,
 }
 
@@ -29,7 +35,7 @@ impl Plan {
             bail!("the path of --dir must be UTF-8");
         }
         let identity = Identity::load_or_invent(dir, options)?;
-        let (listens, last_port) = ports(options.base_port, identity.nodes)
+        let (listens, last_port) = ports(options.base_port, identity.nodes, options.tls)
             .context("the nodes' ports must lie between 1 and 65535; change --base-port")?;
         let listens = || (1..).map(NodeId).zip(listens.iter().copied());
         let member = |listen: Listen| Member {
@@ -43,7 +49,11 @@ impl Plan {
             log_mib: LOG_MIB,
             coordinator: match built_in {
                 Some(address) => CoordinatorChoice::BuiltIn(address.to_string()),
-                None => CoordinatorChoice::Etcd(options.etcd.clone()),
+                None => CoordinatorChoice::Etcd(Etcd::new(
+                    options.etcd.clone(),
+                    &options.etcd_paths,
+                    &std::env::current_dir()?,
+                )?),
             },
             members: listens().map(|(id, listen)| (id, member(listen))).collect(),
         };
@@ -54,6 +64,14 @@ impl Plan {
             cache_mib: options.cache_mib,
             faulty_disks: options.faulty_disks,
             listen,
+            tls: match options.tls {
+                true => certificates::tls_files(&tls_folder(dir, node)),
+                false => TlsFiles::default(),
+            },
+            security: match options.tls {
+                true => Security::default(),
+                false => Security::cleartext(),
+            },
             limits: Limits::default(),
             repair: RepairSettings::default(),
             cluster: cluster.clone(),
@@ -63,6 +81,7 @@ impl Plan {
             nodes: nodes.collect(),
             cluster,
             built_in_coordinator: built_in,
+            authority: options.tls.then(|| certificates::authority_files(dir)),
             identity,
         })
     }
@@ -91,6 +110,15 @@ impl Plan {
 
     pub fn write(&self) -> anyhow::Result<()> {
         self.identity.save(&self.dir)?;
+        if let Some(ca) = &self.authority {
+            if !ca.certificate.exists() {
+                certificates::create_authority(ca)?;
+            }
+            for config in &self.nodes {
+                let folder = tls_folder(&self.dir, config.node);
+                certificates::equip(config, ca, &folder, &["localhost".into()])?;
+            }
+        }
         for config in &self.nodes {
             let file = self.config_file(config.node);
             files::replace_private(&file, &config.to_toml())
@@ -104,10 +132,20 @@ fn node_folder(dir: &Path, node: NodeId) -> PathBuf {
     dir.join(format!("node{node}"))
 }
 
-/// The nodes' addresses, and the port after theirs.
-fn ports(base: u16, nodes: u16) -> Option<(Vec<Listen>, u16)> {
+fn tls_folder(dir: &Path, node: NodeId) -> PathBuf {
+    node_folder(dir, node).join("tls")
+}
+
+/// The nodes' addresses, and the coordinator's port. IMAPS comes last, so that it moves no other.
+fn ports(base: u16, nodes: u16, has_imaps: bool) -> Option<(Vec<Listen>, u16)> {
     let after = base.checked_add(nodes.checked_mul(Listen::PORTS)?)?;
     let firsts = (base..after).step_by(Listen::PORTS.into());
-    let listens = firsts.map(|first| Listen::from_port(LOOPBACK, first));
+    let listens = firsts.zip(1..).map(|(first, rank)| {
+        let mut listen = Listen::from_port(LOOPBACK, first)?;
+        if has_imaps {
+            listen.imaps = Some(SocketAddr::new(LOOPBACK, after.checked_add(rank)?));
+        }
+        Some(listen)
+    });
     Some((listens.collect::<Option<_>>()?, after))
 }

@@ -67,6 +67,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         password: hex::encode(random_bytes::<12>()),
         cache_mib: CACHE_MIB,
         etcd: Vec::new(),
+        etcd_paths: Default::default(),
+        tls: false,
         faulty_disks: true,
     };
     let ending = dev::run_during(&cluster, signals, async |nodes, _, manifest| {

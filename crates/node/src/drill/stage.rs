@@ -24,7 +24,7 @@ impl Stage {
     pub async fn new(manifest: &Manifest) -> anyhow::Result<Self> {
         let mut nodes = BTreeMap::new();
         for node in &manifest.nodes {
-            let client = Client::new([node.admin.to_string()], &manifest.admin_token)?;
+            let client = Client::new([node.admin.to_string()], &manifest.admin_token, None)?;
             nodes.insert(node.id, client);
         }
         let cluster = manifest.client()?;

@@ -1,4 +1,4 @@
-//! The three listeners for clients, and what serves each.
+//! The listeners for clients, and what serves each.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,10 @@ use candor_protocol::intake::Budget;
 use candor_protocol::{imap, lmtp};
 
 use super::HostService;
+use super::entrance::{AdminEntrance, LmtpEntrance, with_implicit_tls};
 use super::listener::{Connections, Door, bind};
+use super::stream::ClientStream;
+use super::tls::NodeTls;
 use crate::admin::faults::Injector;
 use crate::admin::{self, Admin};
 use crate::config::Config;
@@ -23,12 +26,15 @@ const FILES_PER_PEER: u64 = 8;
 const SPARE_FILES: u64 = 64;
 
 const IMAP_REFUSAL: &str = "* BYE [UNAVAILABLE] Too many connections; try again later\r\n";
+/// Words in the clear would look like a broken handshake, and a handshake costs too much.
+const TLS_REFUSAL: &str = "";
 const LMTP_REFUSAL: &str = "421 4.3.2 Too many connections; try again later\r\n";
 const HTTP_REFUSAL: &str =
     "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
 
 pub struct Doors {
     imap: Door,
+    imaps: Option<Door>,
     lmtp: Door,
     admin: Door,
 }
@@ -45,8 +51,18 @@ impl Doors {
         };
         let listen = config.listen;
         let [imap, lmtp] = connection_limits(config, open_files);
+        let imap = door(listen.imap, "IMAP", imap, IMAP_REFUSAL).await?;
+        let imaps = match listen.imaps {
+            // The two ports share one limit.
+            Some(address) => Some(Door {
+                connections: imap.connections.clone(),
+                ..door(address, "IMAPS", imap.limit, TLS_REFUSAL).await?
+            }),
+            None => None,
+        };
         Ok(Self {
-            imap: door(listen.imap, "IMAP", imap, IMAP_REFUSAL).await?,
+            imap,
+            imaps,
             lmtp: door(listen.lmtp, "LMTP", lmtp, LMTP_REFUSAL).await?,
             admin: door(listen.admin, "admin", ADMIN_CONNECTIONS, HTTP_REFUSAL).await?,
         })
@@ -55,13 +71,14 @@ impl Doors {
     pub fn open(
         self,
         config: &Config,
+        tls: NodeTls,
         service: HostService,
         coordinator: Coordinator,
         injector: Option<Injector>,
     ) -> anyhow::Result<()> {
         let passwords = Passwords::start()?;
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
-        let max_message_bytes = config.limits.max_message_bytes;
+        let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
 
         let admin = Admin {
             service: service.clone(),
@@ -69,6 +86,7 @@ impl Doors {
             injector: injector.map(Arc::new),
             passwords: passwords.clone(),
             token_hash: blake3::hash(config.cluster.keys.admin_token.as_bytes()),
+            certificates: tls.certificates,
             connections: vec![
                 ("imap", self.imap.connections.clone()),
                 ("lmtp", self.lmtp.connections.clone()),
@@ -76,33 +94,62 @@ impl Doors {
             ],
         };
         let router = admin.into_router();
-        let session = move |stream, _| admin::serve(stream, router.clone());
-        tokio::spawn(self.admin.serve(session));
+        let entrance = AdminEntrance {
+            tls: tls.admin,
+            allows_cleartext: security.allow_cleartext_admin,
+        };
+        tokio::spawn(self.admin.serve(move |stream, _| {
+            let (entrance, router) = (entrance.clone(), router.clone());
+            async move {
+                admin::serve(entrance.admit(stream).await?, router)
+                    .await
+                    .ok()
+            }
+        }));
 
         let settings = Arc::new(lmtp::Settings {
             hostname: rustix::system::uname().nodename().to_string_lossy().into(),
             max_message_bytes,
+            requires_tls: security.lmtp_requires_tls,
             ..Default::default()
         });
-        let shared = (settings, service.clone(), budget.clone());
+        let entrance = Arc::new(LmtpEntrance::new(security.lmtp_networks.clone(), tls.lmtp));
+        let shared = (entrance, settings, service.clone(), budget.clone());
         tokio::spawn(self.lmtp.serve(move |stream, client| {
-            let (settings, service, budget) = shared.clone();
-            lmtp::serve(stream, client, settings, service, budget)
+            let (entrance, settings, service, budget) = shared.clone();
+            async move {
+                if let Some(stream) = entrance.admit(stream, client) {
+                    lmtp::serve(stream, client, settings, service, budget).await;
+                }
+            }
         }));
 
         let settings = Arc::new(imap::Settings {
             max_message_bytes,
+            requires_tls: !security.allow_cleartext_passwords,
             ..Default::default()
         });
         let login = StoredLogin {
             service: service.clone(),
             passwords,
         };
-        let shared = (settings, service, login, budget);
-        tokio::spawn(self.imap.serve(move |stream, client| {
-            let (settings, service, login, budget) = shared.clone();
-            imap::serve(stream, client, settings, service, login, budget)
-        }));
+        let shared = (tls.imap, settings, service, login, budget);
+        let imaps = self.imaps.map(|door| (door, true));
+        for (door, starts_with_tls) in [(self.imap, false)].into_iter().chain(imaps) {
+            let shared = shared.clone();
+            tokio::spawn(door.serve(move |stream, client| {
+                let (tls, settings, service, login, budget) = shared.clone();
+                async move {
+                    let stream = match starts_with_tls {
+                        true => with_implicit_tls(stream, tls).await,
+                        false => Some(ClientStream::Clear(stream, tls)),
+                    };
+                    if let Some(stream) = stream {
+                        imap::serve(stream, client, settings, service, login, budget).await;
+                    }
+                }
+            }));
+        }
         Ok(())
     }
 }

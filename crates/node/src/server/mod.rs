@@ -2,7 +2,10 @@
 
 mod data_folder;
 mod doors;
+mod entrance;
 mod listener;
+mod stream;
+mod tls;
 
 use std::convert::Infallible;
 use std::os::unix::fs::PermissionsExt;
@@ -22,8 +25,10 @@ use crate::config::Config;
 use crate::process::{self, StopSignals};
 use data_folder::Owner;
 use doors::Doors;
+use tls::NodeTls;
 
 pub use listener::{Connections, bind};
+pub use tls::Certificates;
 
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
 const LAYOUT_RETRY: Duration = Duration::from_millis(500);
@@ -54,6 +59,7 @@ pub async fn run(file: &Path) -> anyhow::Result<()> {
 }
 
 async fn serve(config: Config) -> anyhow::Result<Infallible> {
+    let tls = NodeTls::start(&config)?;
     let open_files = process::raise_open_file_limit();
     let owner = Owner {
         cluster_id: config.cluster.keys.cluster_id,
@@ -69,7 +75,8 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
     let doors = Doors::bind(&config, open_files).await?;
 
     let layout = config.cluster.layout();
-    let coordinator = Coordinator::new(config.cluster.coordinator_address(), layout.clone())?;
+    let address = config.cluster.coordinator_address(tls.etcd.clone());
+    let coordinator = Coordinator::new(address, layout.clone())?;
     let mut mismatch = Box::pin(find_mismatch(coordinator.clone()));
     // A wrong layout is best caught before any copy opens, but a coordinator that is down must not
     // keep a node from passing requests on.
@@ -84,12 +91,19 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
         layout,
         peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),
         secret: config.cluster.secret(),
+        tls: tls.peers.clone(),
         cache_bytes: config.cache_bytes(),
         repair: config.repair,
         data_folder: config.data_dir.clone(),
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone());
-    doors.open(&config, HostService(host.clone()), coordinator, injector)?;
+    doors.open(
+        &config,
+        tls,
+        HostService(host.clone()),
+        coordinator,
+        injector,
+    )?;
     tracing::info!(
         node = %config.node,
         version = env!("CARGO_PKG_VERSION"),

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use candor_tls::Connector;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -30,41 +31,48 @@ pub struct Client {
 
 struct Member {
     endpoint: Endpoint,
+    tls: Option<Connector>,
     connection: Mutex<Option<Connection>>,
 }
 
 impl Member {
-    fn new(url: String) -> Result<Self, CoordinatorError> {
+    fn new(url: String, tls: Option<Connector>) -> Result<Self, CoordinatorError> {
+        let scheme = if tls.is_some() { "https" } else { "http" };
         let endpoint = Endpoint::from_shared(url.clone()).ok().filter(|endpoint| {
             let uri = endpoint.uri();
-            uri.scheme_str() == Some("http") && uri.port().is_some()
+            uri.scheme_str() == Some(scheme) && uri.port().is_some()
         });
         let endpoint = endpoint.ok_or_else(|| CoordinatorError::BadAddress {
             address: url,
-            reason: "an etcd URL looks like http://host:2379".into(),
+            reason: format!("an etcd URL looks like {scheme}://host:2379"),
         })?;
         Ok(Self {
             endpoint: endpoint.connect_timeout(CONNECT_TIMEOUT),
+            tls,
             connection: Mutex::new(None),
         })
     }
 
     fn connection(&self) -> Connection {
         let mut connection = self.connection.lock();
-        let connect = || Connection::new(&self.endpoint);
-        connection.get_or_insert_with(connect).clone()
+        connection.get_or_insert_with(|| self.connect()).clone()
+    }
+
+    fn connect(&self) -> Connection {
+        Connection::new(&self.endpoint, self.tls.clone())
     }
 }
 
 impl Client {
-    pub fn new(urls: Vec<String>) -> Result<Self, CoordinatorError> {
+    pub fn new(urls: Vec<String>, tls: Option<Connector>) -> Result<Self, CoordinatorError> {
         if urls.is_empty() {
             return Err(CoordinatorError::BadAddress {
                 address: String::new(),
                 reason: "it lists no etcd URL".into(),
             });
         }
-        let members: Result<_, _> = urls.into_iter().map(Member::new).collect();
+        let member = |url| Member::new(url, tls.clone());
+        let members: Result<_, _> = urls.into_iter().map(member).collect();
         Ok(Self {
             members: members?,
             preferred: AtomicUsize::new(0),
@@ -83,7 +91,7 @@ impl Client {
     }
 
     pub async fn list_and_watch(&self, prefix: &str) -> Result<Watch, CoordinatorError> {
-        self.first_answer(|member| Watch::open(Connection::new(&member.endpoint), prefix.into()))
+        self.first_answer(|member| Watch::open(member.connect(), prefix.into()))
             .await
     }
 

@@ -1,13 +1,17 @@
 //! The three calls that we make to one member of etcd.
 
 use std::error::Error;
+use std::io;
 
+use candor_tls::{Connector, TlsStream};
+use hyper_util::rt::TokioIo;
 use prost::Message;
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
@@ -21,8 +25,15 @@ pub struct Connection(Grpc<Channel>);
 
 impl Connection {
     /// It connects on first use.
-    pub fn new(endpoint: &Endpoint) -> Self {
-        Self(Grpc::new(endpoint.connect_lazy()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    pub fn new(endpoint: &Endpoint, tls: Option<Connector>) -> Self {
+        let channel = match tls {
+            // tonic's own TLS would neither reload certificates nor leave the wall clock out.
+            Some(tls) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
+                connect(tls.clone(), uri)
+            })),
+            None => endpoint.connect_lazy(),
+        };
+        Self(Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
     pub async fn range(&mut self, range: RangeRequest) -> Result<RangeResponse, Status> {
@@ -59,6 +70,14 @@ impl Connection {
         let ready = self.0.ready().await;
         ready.map_err(|error| Status::from_error(error.into()))
     }
+}
+
+async fn connect(tls: Connector, uri: Uri) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
+    let (host, port) = (uri.host().zip(uri.port_u16())).ok_or(io::ErrorKind::InvalidInput)?;
+    let host = host.trim_matches(['[', ']']);
+    let stream = TcpStream::connect((host, port)).await?;
+    stream.set_nodelay(true)?;
+    tls.connect(host, stream).await.map(TokioIo::new)
 }
 
 /// A member that is cut off from its leader then refuses at once, where it would have hung.

@@ -1,0 +1,161 @@
+//! `[tls]` and `[security]`: the certificates, and what may go without them.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use candor_tls::PairFiles;
+use ipnet::IpNet;
+use serde::Deserialize;
+
+#[derive(Clone, Default, PartialEq)]
+pub struct TlsFiles {
+    /// For IMAP and LMTP.
+    pub mail: Option<PairFiles>,
+    /// For peers and the admin API.
+    pub node: Option<NodeFiles>,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct NodeFiles {
+    pub ca: PathBuf,
+    pub own: PairFiles,
+}
+
+/// Whatever is left out is safe.
+#[derive(Clone, PartialEq, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+#[command(next_help_heading = "Security")]
+pub struct Security {
+    /// Who may deliver mail. LMTP has no login, so list your own mail servers alone
+    #[arg(long, value_name = "NETWORK,..", value_delimiter = ',')]
+    #[arg(default_values_t = Security::default().lmtp_networks)]
+    pub lmtp_networks: Vec<Network>,
+    /// Put mail off until its sender has used STARTTLS
+    #[arg(long)]
+    pub lmtp_requires_tls: bool,
+    /// Take IMAP passwords without TLS
+    #[arg(long)]
+    pub allow_cleartext_passwords: bool,
+    /// Answer plain HTTP on the admin port too, where it shows the token
+    #[arg(long)]
+    pub allow_cleartext_admin: bool,
+    /// Send all mail between the nodes without TLS
+    #[arg(long)]
+    pub cleartext_between_nodes: bool,
+}
+
+/// An address, or a range of them.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Network(IpNet);
+
+impl Default for Security {
+    fn default() -> Self {
+        let v4 = IpNet::new_assert(Ipv4Addr::LOCALHOST.into(), 8).trunc();
+        let v6 = IpAddr::from(Ipv6Addr::LOCALHOST).into();
+        Self {
+            lmtp_networks: vec![Network(v4), Network(v6)],
+            lmtp_requires_tls: false,
+            allow_cleartext_passwords: false,
+            allow_cleartext_admin: false,
+            cleartext_between_nodes: false,
+        }
+    }
+}
+
+impl Security {
+    /// For a cluster that has no certificates.
+    pub fn cleartext() -> Self {
+        Self {
+            allow_cleartext_passwords: true,
+            allow_cleartext_admin: true,
+            cleartext_between_nodes: true,
+            ..Self::default()
+        }
+    }
+
+    pub fn check_against(&self, files: &TlsFiles) -> Result<(), &'static str> {
+        match (&files.mail, &files.node) {
+            (None, _) if self.lmtp_requires_tls => {
+                Err("lmtp_requires_tls needs mail_certificate and mail_key in [tls]")
+            }
+            (None, _) if !self.allow_cleartext_passwords => Err(
+                "nobody could log in: give mail_certificate and mail_key in [tls], \
+                 or set allow_cleartext_passwords = true in [security]",
+            ),
+            (_, None) if !self.allow_cleartext_admin || !self.cleartext_between_nodes => Err(
+                "peers and the admin API need TLS: give ca, node_certificate and node_key in \
+                 [tls], or set both cleartext_between_nodes and allow_cleartext_admin to true \
+                 in [security]",
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Network {
+    pub fn contains(&self, address: IpAddr) -> bool {
+        // A listener on `::` sees IPv4 clients as `::ffff:a.b.c.d`.
+        self.0.contains(&address.to_canonical())
+    }
+}
+
+impl FromStr for Network {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let network = (text.parse().ok()).or_else(|| Some(text.parse::<IpAddr>().ok()?.into()));
+        (network.map(Self)).ok_or("expected an address or a network: 10.0.0.7, 10.0.0.0/24")
+    }
+}
+
+impl TryFrom<String> for Network {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Network {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The `[tls]` table as it is written.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TlsTable {
+    mail_certificate: Option<PathBuf>,
+    mail_key: Option<PathBuf>,
+    ca: Option<PathBuf>,
+    node_certificate: Option<PathBuf>,
+    node_key: Option<PathBuf>,
+}
+
+impl TlsTable {
+    /// Relative paths start at `folder`.
+    pub fn check(&self, folder: &Path) -> Result<TlsFiles, &'static str> {
+        let pair = |certificate, key| PairFiles {
+            certificate: folder.join(certificate),
+            key: folder.join(key),
+        };
+        let mail = match (&self.mail_certificate, &self.mail_key) {
+            (Some(certificate), Some(key)) => Some(pair(certificate, key)),
+            (None, None) => None,
+            _ => return Err("give both mail_certificate and mail_key"),
+        };
+        let node = match (&self.ca, &self.node_certificate, &self.node_key) {
+            (Some(ca), Some(certificate), Some(key)) => Some(NodeFiles {
+                ca: folder.join(ca),
+                own: pair(certificate, key),
+            }),
+            (None, None, None) => None,
+            _ => return Err("give all of ca, node_certificate and node_key"),
+        };
+        Ok(TlsFiles { mail, node })
+    }
+}

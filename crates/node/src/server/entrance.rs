@@ -1,0 +1,95 @@
+//! What comes between accepting a connection and its session: who may enter, and TLS.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use candor_protocol::Transport;
+use candor_tls::Acceptor;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::stream::ClientStream;
+use crate::config::Network;
+
+const FIRST_BYTE_PATIENCE: Duration = Duration::from_secs(15);
+const FAREWELL_PATIENCE: Duration = Duration::from_secs(1);
+const FAREWELL_BYTES: u64 = 64 << 10;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// The type of a TLS handshake's record, with which no HTTP request starts.
+const TLS_HANDSHAKE: u8 = 22;
+
+/// Not a 554: a list that lacks one of the provider's own servers must not bounce mail.
+const NOT_LISTED: &str = "421 4.7.1 Your address is not among this server's lmtp_networks\r\n";
+const NEEDS_HTTPS: &str = "HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\
+                           content-type: application/json\r\n\r\n\
+                           {\"error\": \"this port speaks HTTPS only\"}\n";
+
+/// For a port on which TLS comes first.
+pub async fn with_implicit_tls(stream: TcpStream, tls: Option<Acceptor>) -> Option<ClientStream> {
+    let mut stream = ClientStream::Clear(stream, tls);
+    stream.start_tls().await.ok().map(|()| stream)
+}
+
+pub struct LmtpEntrance {
+    networks: Vec<Network>,
+    tls: Option<Acceptor>,
+    next_warning: Mutex<Instant>,
+}
+
+impl LmtpEntrance {
+    pub fn new(networks: Vec<Network>, tls: Option<Acceptor>) -> Self {
+        let next_warning = Mutex::new(Instant::now());
+        Self {
+            networks,
+            tls,
+            next_warning,
+        }
+    }
+
+    pub fn admit(&self, stream: TcpStream, client: SocketAddr) -> Option<ClientStream> {
+        if self.networks.iter().any(|it| it.contains(client.ip())) {
+            return Some(ClientStream::Clear(stream, self.tls.clone()));
+        }
+        // A new socket has room for one line, so a stranger holds no place among the connections.
+        let _ = rustix::io::write(&stream, NOT_LISTED.as_bytes());
+        let (mut next_warning, now) = (self.next_warning.lock(), Instant::now());
+        if now >= *next_warning {
+            *next_warning = now + WARNING_INTERVAL;
+            tracing::warn!(%client, "refused an LMTP client that is not among lmtp_networks");
+        }
+        None
+    }
+}
+
+#[derive(Clone)]
+pub struct AdminEntrance {
+    pub tls: Option<Acceptor>,
+    pub allows_cleartext: bool,
+}
+
+impl AdminEntrance {
+    /// Not even `/healthz` answers in the clear, or a client would go on to send its token.
+    pub async fn admit(self, mut stream: TcpStream) -> Option<ClientStream> {
+        if self.tls.is_some() {
+            let mut first = [0];
+            let peek = timeout(FIRST_BYTE_PATIENCE, stream.peek(&mut first));
+            peek.await.ok()?.ok()?;
+            if first == [TLS_HANDSHAKE] {
+                return with_implicit_tls(stream, self.tls).await;
+            }
+        }
+        if self.allows_cleartext {
+            return Some(ClientStream::Clear(stream, None));
+        }
+        let refuse = async {
+            stream.write_all(NEEDS_HTTPS.as_bytes()).await?;
+            stream.shutdown().await?;
+            // Closing with the request unread would reset the connection, and lose the answer.
+            tokio::io::copy(&mut stream.take(FAREWELL_BYTES), &mut tokio::io::sink()).await
+        };
+        let _ = timeout(FAREWELL_PATIENCE, refuse).await;
+        None
+    }
+}

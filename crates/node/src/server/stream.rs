@@ -1,0 +1,91 @@
+//! A client's connection, before and after its TLS handshake.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use candor_protocol::{Tls, Transport};
+use candor_tls::{Acceptor, TlsStream};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+pub enum ClientStream {
+    /// With an acceptor if TLS is on offer.
+    Clear(TcpStream, Option<Acceptor>),
+    /// Boxed, so that a connection without TLS does not pay for its state.
+    Secure(Box<TlsStream<TcpStream>>),
+    /// The handshake took the socket, and failed.
+    Lost,
+}
+
+impl Transport for ClientStream {
+    fn tls(&self) -> Tls {
+        match self {
+            Self::Clear(_, Some(_)) => Tls::Offered,
+            Self::Clear(_, None) | Self::Lost => Tls::Unavailable,
+            Self::Secure(_) => Tls::Active,
+        }
+    }
+
+    async fn start_tls(&mut self) -> io::Result<()> {
+        let Self::Clear(stream, Some(acceptor)) = std::mem::replace(self, Self::Lost) else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        let client = stream.peer_addr()?;
+        // Boxed, or every session would hold room for a handshake all its life.
+        let stream = Box::pin(acceptor.accept(stream)).await;
+        let failed = |error: &_| tracing::debug!(%client, %error, "a TLS handshake failed");
+        *self = Self::Secure(Box::new(stream.inspect_err(failed)?));
+        Ok(())
+    }
+}
+
+macro_rules! pass_on {
+    ($this:ident.$method:ident($($argument:ident),*)) => {
+        match $this.get_mut() {
+            Self::Clear(stream, _) => Pin::new(stream).$method($($argument),*),
+            Self::Secure(stream) => Pin::new(stream).$method($($argument),*),
+            Self::Lost => Poll::Ready(Err(io::ErrorKind::NotConnected.into())),
+        }
+    };
+}
+
+impl AsyncRead for ClientStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        pass_on!(self.poll_read(context, buffer))
+    }
+}
+
+impl AsyncWrite for ClientStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        pass_on!(self.poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        pass_on!(self.poll_write_vectored(context, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        pass_on!(self.poll_flush(context))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        pass_on!(self.poll_shutdown(context))
+    }
+}

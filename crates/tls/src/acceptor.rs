@@ -1,0 +1,71 @@
+//! TLS 1.2 and 1.3 for a port whose clients show no certificate.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::ServerConfig;
+use rustls::sign::SingleCertAndKey;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::TlsStream;
+
+use crate::handshakes::Handshakes;
+use crate::material::{Material, provider};
+use crate::reload::Loaded;
+use crate::{PairFiles, Reload, TlsError};
+
+#[derive(Clone)]
+pub struct Acceptor {
+    config: Arc<dyn Fn() -> Arc<ServerConfig> + Send + Sync>,
+    files: Arc<dyn Reload>,
+    handshakes: Arc<Handshakes>,
+}
+
+impl Acceptor {
+    /// Its handshakes never take more than `threads` cores.
+    pub fn load(files: PairFiles, threads: usize) -> Result<Self, TlsError> {
+        let own = Some(files.clone());
+        let build = move |material: &Material| material.pair(&files).map(open_to_all);
+        Self::new(Loaded::new(None, own, build)?, |it| it, threads)
+    }
+
+    pub(crate) fn new<T: Send + Sync + 'static>(
+        loaded: Arc<Loaded<T>>,
+        pick: fn(&T) -> &Arc<ServerConfig>,
+        threads: usize,
+    ) -> Result<Self, TlsError> {
+        Ok(Self {
+            files: loaded.clone(),
+            config: Arc::new(move || pick(&loaded.get()).clone()),
+            handshakes: Arc::new(Handshakes::start(threads)?),
+        })
+    }
+
+    /// The same certificate, for a port that must not queue behind this one's handshakes.
+    pub fn with_own_thread(&self) -> Result<Self, TlsError> {
+        Ok(Self {
+            handshakes: Arc::new(Handshakes::start(1)?),
+            ..self.clone()
+        })
+    }
+
+    pub fn files(&self) -> Arc<dyn Reload> {
+        self.files.clone()
+    }
+
+    /// Ends within a time limit.
+    pub async fn accept<S>(&self, stream: S) -> io::Result<TlsStream<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        self.handshakes.accept((self.config)(), stream).await
+    }
+}
+
+pub fn open_to_all(pair: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
+    let config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+        .with_no_client_auth()
+        .with_cert_resolver(pair);
+    Arc::new(config)
+}

@@ -1,0 +1,24 @@
+//! Certificates, their reloading, and TLS handshakes. Knows nothing of mail or of clusters.
+//!
+//! - [`Authority`] is a cluster's own CA.
+//! - [`Acceptor`] faces clients; [`Mutual`] joins nodes; [`Connector`] reaches a service.
+//! - Each of the three reads files, and reads them again through [`Reload`].
+
+mod acceptor;
+mod authority;
+mod connector;
+mod dateless;
+mod error;
+mod handshakes;
+mod material;
+mod mutual;
+mod reload;
+
+pub use acceptor::Acceptor;
+pub use authority::{Authority, Issued};
+pub use connector::{Connector, verifying_client};
+pub use error::TlsError;
+pub use material::PairFiles;
+pub use mutual::{Mutual, has_name};
+pub use reload::{Expiry, Reload, Reloaded};
+pub use tokio_rustls::TlsStream;

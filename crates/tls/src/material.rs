@@ -1,0 +1,112 @@
+//! From PEM files to checked certificates and keys.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::RootCertStore;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+
+use crate::TlsError;
+
+/// Several times a bundle of all the public CAs.
+const MAX_FILE_BYTES: u64 = 2 << 20;
+const CERTIFICATES: &str = "one or more certificates";
+const KEY: &str = "a private key without a passphrase";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PairFiles {
+    /// The holder's own certificate first, then any intermediates.
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// What some files held when they were read.
+#[derive(Clone, PartialEq)]
+pub struct Material(BTreeMap<PathBuf, Vec<u8>>);
+
+#[expect(
+    deprecated,
+    reason = "ring has no post-quantum exchange, but needs only a C compiler"
+)]
+pub fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+impl Material {
+    pub fn read(files: &[PathBuf]) -> Result<Self, TlsError> {
+        let read = |file: &PathBuf| {
+            let mut bytes = Vec::new();
+            let read =
+                File::open(file).and_then(|it| it.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
+            match read {
+                Ok(_) => Ok((file.clone(), bytes)),
+                Err(cause) => Err(TlsError::Unreadable {
+                    file: file.clone(),
+                    cause,
+                }),
+            }
+        };
+        files.iter().map(read).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn certificates(&self, file: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+        let found = CertificateDer::pem_slice_iter(&self.0[file]).collect::<Result<Vec<_>, _>>();
+        let found =
+            found.map_err(|_| malformed(file, CERTIFICATES, "it is cut short or damaged"))?;
+        match found.is_empty() {
+            true => Err(malformed(file, CERTIFICATES, "it has none")),
+            false => Ok(found),
+        }
+    }
+
+    pub fn roots(&self, file: &Path) -> Result<Arc<RootCertStore>, TlsError> {
+        let mut roots = RootCertStore::empty();
+        for certificate in self.certificates(file)? {
+            (roots.add(certificate)).map_err(|error| malformed(file, CERTIFICATES, error))?;
+        }
+        Ok(Arc::new(roots))
+    }
+
+    pub fn key(&self, file: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
+        PrivateKeyDer::from_pem_slice(&self.0[file])
+            .map_err(|_| malformed(file, KEY, "it has none that is whole"))
+    }
+
+    pub fn pair(&self, files: &PairFiles) -> Result<Arc<SingleCertAndKey>, TlsError> {
+        let chain = self.certificates(&files.certificate)?;
+        let key = self.key(&files.key)?;
+        let key = (provider().key_provider.load_private_key(key))
+            .map_err(|error| malformed(&files.key, KEY, error))?;
+        let pair = CertifiedKey::new(chain, key);
+        match pair.keys_match() {
+            Ok(()) => Ok(Arc::new(pair.into())),
+            Err(rustls::Error::InconsistentKeys(_)) => Err(TlsError::Mismatch {
+                certificate: files.certificate.clone(),
+                key: files.key.clone(),
+            }),
+            Err(error) => Err(malformed(&files.certificate, CERTIFICATES, error)),
+        }
+    }
+
+    /// That of the file's first certificate, in Unix seconds.
+    pub fn expiry(&self, file: &Path) -> Result<i64, TlsError> {
+        let certificates = self.certificates(file)?;
+        let (_, first) = x509_parser::parse_x509_certificate(&certificates[0])
+            .map_err(|error| malformed(file, CERTIFICATES, error))?;
+        Ok(first.validity().not_after.timestamp())
+    }
+}
+
+fn malformed(file: &Path, expected: &'static str, problem: impl ToString) -> TlsError {
+    TlsError::Malformed {
+        file: file.to_owned(),
+        expected,
+        problem: problem.to_string(),
+    }
+}
