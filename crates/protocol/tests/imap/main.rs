@@ -6,6 +6,8 @@ mod failures;
 mod fetch;
 mod folders;
 mod limits;
+mod recent;
+mod resync;
 mod search;
 mod sharing;
 mod support;
