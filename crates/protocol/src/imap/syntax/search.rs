@@ -21,6 +21,7 @@ pub struct Criteria {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Key {
     All,
+    Recent,
     Among(Target),
     /// One of the bits of [`Flags::system`].
     Flag(u8),
@@ -218,9 +219,13 @@ fn bare_key(word: &[u8]) -> Option<Key> {
         _ => None,
     };
     match word {
-        // No message is ever recent.
-        b"ALL" | b"OLD" => Some(Key::All),
-        b"NEW" | b"RECENT" => Some(Key::All.negated()),
+        b"ALL" => Some(Key::All),
+        b"RECENT" => Some(Key::Recent),
+        b"OLD" => Some(Key::Recent.negated()),
+        b"NEW" => Some(Key::And(vec![
+            Key::Recent,
+            Key::Flag(Flags::SEEN).negated(),
+        ])),
         [b'U', b'N', name @ ..] => flag(name).map(Key::negated),
         name => flag(name),
     }

@@ -29,7 +29,7 @@ pub struct Bounds {
 impl Bounds {
     /// Whether whole sets can decide a key that is not made of others.
     pub fn decide(leaf: &Key) -> bool {
-        matches!(leaf, Key::All | Key::Among(_)) || Marks::cover(leaf)
+        matches!(leaf, Key::All | Key::Recent | Key::Among(_)) || Marks::cover(leaf)
     }
 
     pub fn of(key: &Key, view: &View, marks: Option<&Marks>) -> Self {
@@ -50,6 +50,7 @@ impl Bounds {
         let mut of = |key| Self::among(all, key, view, marks, keys_left);
         match (key, marks) {
             (Key::All, _) => Self::exactly(all.clone()),
+            (Key::Recent, _) => Self::exactly(all & view.recent()),
             (Key::Among(target), _) => Self::exactly(view.resolve(target) & all),
             (Key::Flag(Flags::SEEN), Some(marks)) => Self::exactly(all - &marks.unseen),
             (Key::Flag(Flags::DELETED), Some(marks)) => Self::exactly(all & &marks.deleted),

@@ -53,6 +53,7 @@ impl Facts<'_> {
         let message = self.message;
         Some(match key {
             Key::All => true,
+            Key::Recent => self.view.recent().contains(message.uid.0),
             Key::Among(target)
                 if target.set.has_saved() && self.view.saved.contains(message.uid.0) =>
             {
