@@ -39,6 +39,10 @@ pub fn put_status(out: &mut Output, folder: &Folder, items: &[StatusItem]) {
             StatusItem::Unseen => ("UNSEEN ", folder.unseen.into()),
             StatusItem::Deleted => ("DELETED ", folder.deleted.into()),
             StatusItem::Size => ("SIZE ", folder.bytes),
+            StatusItem::HighestModSeq => {
+                out.enabled.condstore = true;
+                ("HIGHESTMODSEQ ", folder.highest_modseq.0)
+            }
         };
         out.put(gap).put(label).number(value);
         gap = " ";

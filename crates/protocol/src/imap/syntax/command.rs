@@ -54,6 +54,7 @@ pub enum StatusItem {
     UidNext,
     UidValidity,
     Unseen,
+    HighestModSeq,
     Deleted,
     Size,
 }
@@ -193,6 +194,7 @@ pub(super) fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
             b"RECENT" => StatusItem::Recent,
             b"UIDNEXT" => StatusItem::UidNext,
             b"UIDVALIDITY" => StatusItem::UidValidity,
+            b"HIGHESTMODSEQ" => StatusItem::HighestModSeq,
             b"UNSEEN" => StatusItem::Unseen,
             b"DELETED" => StatusItem::Deleted,
             b"SIZE" => StatusItem::Size,
