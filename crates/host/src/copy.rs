@@ -7,13 +7,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use candor_disk::DatabaseId;
-use candor_mail::{Clock, Database, Output, Ticket};
+use candor_mail::{Call, Clock, Database, Output, Ticket};
 use candor_replica::{Action, ChoreId, Input, NodeId, Notice};
+use candor_store::Epoch;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::peers::Asker;
+use crate::push::{Interest, Interests, Recipient, Word};
 use crate::wire::{Frame, Question, Response};
 use crate::{CopyReport, Host};
 
@@ -41,7 +43,17 @@ struct Open {
     next_ticket: u64,
     is_ticking: bool,
     was_serving: bool,
+    interests: Interests,
+    /// The last that the other nodes were told of.
+    told_epoch: Epoch,
     warnings: (u64, u32),
+}
+
+/// What leaves once the lock is released.
+#[derive(Default)]
+struct Outgoing {
+    responses: Vec<(Asker, Response)>,
+    words: Vec<(Recipient, Word)>,
 }
 
 /// Something for a copy to deal with.
@@ -85,6 +97,8 @@ impl HostedCopy {
             next_ticket: 0,
             is_ticking: false,
             was_serving: false,
+            interests: Interests::default(),
+            told_epoch: Epoch(0),
             warnings: (0, 0),
         });
         drop(state);
@@ -111,6 +125,14 @@ impl HostedCopy {
         status.map_or_else(CopyReport::Closed, CopyReport::Open)
     }
 
+    pub fn interests(&self) -> usize {
+        (self.state.lock().open.as_ref()).map_or(0, |open| open.interests.count())
+    }
+
+    pub fn epoch_word(&self) -> Option<Word> {
+        (self.state.lock().open.as_ref().ok()).map(|open| open.epoch_word(self.id))
+    }
+
     /// After `Need::Nothing`, `stirred` tells when to ask again.
     pub fn need(&self) -> Need {
         let mut state = self.state.lock();
@@ -128,11 +150,11 @@ impl HostedCopy {
 
     /// Work that comes together shares one log write, and one message to each passive.
     pub fn drive(self: &Arc<Self>, host: &Host, work: impl IntoIterator<Item = Work>) {
-        let mut responses = Vec::new();
+        let mut outgoing = Outgoing::default();
         let mut state = self.state.lock();
         let now = host.now();
         for work in work {
-            state.take(work, now, &mut responses);
+            state.take(work, now, &mut outgoing);
         }
         let generation = state.generation;
         if let Ok(open) = &mut state.open {
@@ -158,6 +180,12 @@ impl HostedCopy {
                         self.start(host, generation, action);
                         continue;
                     }
+                    Output::Changed(account) => {
+                        let (hint, owed) =
+                            (Word::Hint(self.id, account), open.interests.take(account));
+                        outgoing.words.extend(owed.map(|to| (to, hint)));
+                        continue;
+                    }
                     Output::Renewed(page, owner) => {
                         tracing::warn!(
                             "database {}: no source had page {page} ({owner:?}), so it was made \
@@ -171,13 +199,17 @@ impl HostedCopy {
                         continue;
                     }
                 };
-                responses.extend(open.askers.remove(&ticket).map(|asker| (asker, response)));
+                let asker = open.askers.remove(&ticket);
+                (outgoing.responses).extend(asker.map(|asker| (asker, response)));
             }
             self.notice_changes(host, open);
         }
         drop(state);
-        for (asker, response) in responses {
+        for (asker, response) in outgoing.responses {
             host.respond(asker, response);
+        }
+        for (recipient, word) in outgoing.words {
+            host.tell(recipient, word);
         }
     }
 
@@ -190,7 +222,16 @@ impl HostedCopy {
         if is_serving && !open.was_serving {
             host.route(self.id).believe(host.me());
         }
+        if !is_serving && open.was_serving {
+            open.interests = Interests::default();
+        }
         open.was_serving = is_serving;
+        // Not the epoch that is merely claimed: until a commit, the old active may still take
+        // interests, and their sessions would hear of nothing more.
+        let epoch = open.database.replica().store().applied().last.epoch;
+        if std::mem::replace(&mut open.told_epoch, epoch) != epoch {
+            host.tell_everyone(open.epoch_word(self.id));
+        }
     }
 
     fn start(self: &Arc<Self>, host: &Host, generation: u64, action: Action) {
@@ -222,7 +263,7 @@ impl HostedCopy {
 }
 
 impl State {
-    fn take(&mut self, work: Work, now: Clock, responses: &mut Vec<(Asker, Response)>) {
+    fn take(&mut self, work: Work, now: Clock, outgoing: &mut Outgoing) {
         match &work {
             Work::Input(Input::PeerUp(node)) => drop(self.peers_up.insert(*node)),
             Work::Input(Input::PeerDown(node)) => drop(self.peers_up.remove(node)),
@@ -233,7 +274,12 @@ impl State {
             (Work::Input(input) | Work::Result(_, input), Ok(open)) => {
                 open.database.handle(now, input)
             }
-            (Work::Question(Question::Call(_, call), asker), Ok(open)) => {
+            (Work::Question(Question::Call(database, call, interest), asker), Ok(open)) => {
+                // Before the read, so that no commit can fall between the two.
+                if let Some(interest) = interest {
+                    let forgotten = open.note_interest(&call, &asker, interest).into_iter();
+                    (outgoing.words).extend(forgotten.map(|to| (to, Word::Forgotten(database))));
+                }
                 let ticket = Ticket(open.ticket_for(asker));
                 open.database.submit(now, ticket, *call);
             }
@@ -241,7 +287,7 @@ impl State {
                 let id = ChoreId(open.ticket_for(asker));
                 open.database.handle(now, Input::Chore(id, chore));
             }
-            (Work::Question(_, asker), _) => responses.push((asker, Response::Nothing)),
+            (Work::Question(_, asker), _) => outgoing.responses.push((asker, Response::Nothing)),
             (Work::Input(_) | Work::Result(..), Err(_)) => {}
         }
     }
@@ -252,6 +298,33 @@ impl Open {
         self.next_ticket += 1;
         self.askers.insert(self.next_ticket, asker);
         self.next_ticket
+    }
+
+    /// Returns those whose interests were dropped to make room.
+    fn note_interest(
+        &mut self,
+        call: &Call,
+        asker: &Asker,
+        interest: Interest,
+    ) -> BTreeSet<Recipient> {
+        if self.database.replica().serving().is_none() {
+            return BTreeSet::new();
+        }
+        let node = call.id.origin;
+        let recipient = match *asker {
+            Asker::Here(_) => Recipient::direct(node),
+            Asker::Peer(hop, _) => Recipient { node, hop },
+        };
+        (self.interests).add(call.request.account.key(), recipient, interest)
+    }
+
+    fn epoch_word(&self, database: DatabaseId) -> Word {
+        let replica = self.database.replica();
+        Word::Epoch(
+            database,
+            replica.store().applied().last.epoch,
+            replica.leader(),
+        )
     }
 
     fn log(&mut self, database: DatabaseId, notice: &Notice, now: Clock) {

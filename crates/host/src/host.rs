@@ -22,9 +22,10 @@ use crate::copy::{HostedCopy, Work};
 use crate::disk_pool::DiskPool;
 use crate::incidents::{IncidentExtract, Recorder};
 use crate::peers::OpenQuestions;
+use crate::push::Debts;
 use crate::router::Route;
 use crate::wire::{Frame, Question, Response};
-use crate::{background, lifecycle};
+use crate::{background, lifecycle, push};
 
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const INCIDENTS_PATIENCE: Duration = Duration::from_secs(5);
@@ -78,6 +79,7 @@ pub(crate) struct Shared {
     /// One for each database of the cluster, by number.
     pub routes: Vec<Route>,
     pub questions: OpenQuestions,
+    pub debts: Debts,
     pub foreign_copies: AtomicUsize,
     pub fatal: watch::Sender<Option<String>>,
 }
@@ -124,6 +126,7 @@ impl Host {
                 .map(|id| Route::new(layout.copies(id)))
                 .collect(),
             questions: OpenQuestions::new(&layout.nodes),
+            debts: Debts::default(),
             foreign_copies: AtomicUsize::new(0),
             fatal: watch::Sender::new(None),
             layout,
@@ -137,6 +140,7 @@ impl Host {
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
+        tokio::spawn(push::settle_debts(host.clone()));
         host
     }
 
@@ -172,8 +176,13 @@ impl Host {
     }
 
     pub async fn call(&self, request: Request) -> Result<Reply, Refusal> {
-        self.call_database(self.database_of(&request.account), request)
+        self.call_database(self.database_of(&request.account), request, false)
             .await
+    }
+
+    /// The calls that this node has made for its clients and its operator since it started.
+    pub fn calls(&self) -> u64 {
+        self.0.routes.iter().map(Route::calls).sum()
     }
 
     /// The database's next few accounts. None means the end.
@@ -191,7 +200,7 @@ impl Host {
             operation: Operation::Query(Query::Accounts { after }),
             watch: None,
         };
-        match self.call_database(database, request).await?.answer {
+        match self.call_database(database, request, false).await?.answer {
             Answer::Accounts(accounts) => Ok(accounts),
             _ => Err(Refusal::Unavailable),
         }

@@ -8,12 +8,14 @@ mod host;
 mod incidents;
 mod lifecycle;
 mod peers;
+mod push;
 mod router;
 mod way;
 mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
+pub use push::Lookout;
 #[cfg(feature = "fuzzing")]
 pub use wire::recode_frame;
 

@@ -103,13 +103,18 @@ impl Host {
     /// Answers a question about the node, or says which copy it is for.
     fn sort(&self, question: Question, asker: Asker) -> Option<(DatabaseId, Work)> {
         match question {
-            Question::Call(database, _) | Question::Chore(database, _)
+            Question::Call(database, ..) | Question::Chore(database, _)
                 if self.0.copies.contains_key(&database) =>
             {
                 return Some((database, Work::Question(question, asker)));
             }
-            Question::Relay(to, database, call) => {
-                self.relay(to, Question::Call(database, call), asker);
+            Question::Relay(to, database, call, interest) => {
+                if let (Some(_), &Asker::Peer(from, _)) = (interest, &asker)
+                    && self.0.questions.by_node.contains_key(&to)
+                {
+                    self.0.debts.note_relay(from, to);
+                }
+                self.relay(to, Question::Call(database, call, interest), asker);
             }
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Incidents { limit } => {
@@ -142,6 +147,7 @@ impl Host {
 impl LinkHandler for Host {
     fn up(&self, node: NodeId) {
         self.tell_copies(|| Input::PeerUp(node));
+        self.tell_epochs(node);
     }
 
     fn down(&self, node: NodeId) {
@@ -149,6 +155,7 @@ impl LinkHandler for Host {
         if let Some(open) = self.0.questions.by_node.get(&node) {
             open.lock().clear();
         }
+        self.doubt_hints_from(node);
     }
 
     fn frames(&self, node: NodeId, _: Lane, frames: &mut Vec<Bytes>) {
@@ -167,6 +174,10 @@ impl LinkHandler for Host {
                     if let Some(sender) = open.and_then(|open| open.lock().remove(&id)) {
                         drop(sender.send(response));
                     }
+                    None
+                }
+                Ok(Frame::Word(to, word)) => {
+                    self.hear(node, to, word);
                     None
                 }
                 Err(error) => {

@@ -4,16 +4,20 @@
 //! A wrong guess at the active costs only time: a copy answers only what it can prove.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Call, CallId, Era, Operation, Refusal, Reply, Request};
 use candor_replica::{Assignment, NodeId};
+use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Host;
+use crate::push::Lookouts;
 use crate::way::{Surroundings, Way};
 use crate::wire::{Question, Response};
 
@@ -26,7 +30,11 @@ pub(crate) struct Route {
     copies: Vec<NodeId>,
     active: watch::Sender<NodeId>,
     assignment: Mutex<Option<Assignment>>,
+    /// The latest that is known to have been published.
+    epoch: Mutex<Epoch>,
     changes: Mutex<Changes>,
+    calls: AtomicU64,
+    pub lookouts: Arc<Lookouts>,
 }
 
 /// This run's changes to one database.
@@ -52,7 +60,10 @@ impl Route {
             active: watch::Sender::new(copies[0]),
             copies,
             assignment: Mutex::default(),
+            epoch: Mutex::new(Epoch(0)),
             changes: Mutex::default(),
+            calls: AtomicU64::new(0),
+            lookouts: Lookouts::new(),
         }
     }
 
@@ -68,7 +79,28 @@ impl Route {
         if let Some(active) = assignment.serving() {
             self.believe(active);
         }
+        // Even an earlier one: the coordinator has the last word on where counting goes on from.
+        let epoch = assignment.published_epoch;
         *self.assignment.lock() = Some(assignment);
+        if std::mem::replace(&mut *self.epoch.lock(), epoch) != epoch {
+            self.lookouts.doubt();
+        }
+    }
+
+    /// A copy's word, which reaches a node that is cut off from the coordinator too.
+    pub fn heard_of(&self, epoch: Epoch, active: Option<NodeId>) {
+        let mut known = self.epoch.lock();
+        if epoch > *known {
+            *known = epoch;
+            if let Some(active) = active.filter(|active| self.copies.contains(active)) {
+                self.believe(active);
+            }
+            self.lookouts.doubt();
+        }
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.calls.load(Ordering::Relaxed)
     }
 
     pub fn believe(&self, node: NodeId) {
@@ -93,8 +125,10 @@ impl Host {
         &self,
         database: DatabaseId,
         request: Request,
+        wants_hint: bool,
     ) -> Result<Reply, Refusal> {
-        let answer = tokio::time::timeout(PATIENCE, self.keep_calling(database, request)).await;
+        let calling = self.keep_calling(database, request, wants_hint);
+        let answer = tokio::time::timeout(PATIENCE, calling).await;
         answer.unwrap_or_else(|_| {
             let route = self.route(database);
             if let Some(active) = route.assignment().and_then(|record| record.serving()) {
@@ -104,8 +138,14 @@ impl Host {
         })
     }
 
-    async fn keep_calling(&self, database: DatabaseId, request: Request) -> Result<Reply, Refusal> {
+    async fn keep_calling(
+        &self,
+        database: DatabaseId,
+        request: Request,
+        wants_hint: bool,
+    ) -> Result<Reply, Refusal> {
         let route = self.route(database);
+        route.calls.fetch_add(1, Ordering::Relaxed);
         let is_change = matches!(request.operation, Operation::Change(_));
         let mut change = is_change.then(|| route.begin_change());
         let mut active = route.active.subscribe();
@@ -130,9 +170,11 @@ impl Host {
             });
             let (believed, target) = (route.active(), way.to);
             let attempt = async {
-                let (node, question) = match way.through {
-                    Some(messenger) => (messenger, Question::Relay(target, database, call)),
-                    None => (target, Question::Call(database, call)),
+                let node = way.through.unwrap_or(target);
+                let interest = wants_hint.then(|| route.lookouts.interest(node));
+                let question = match way.through {
+                    Some(_) => Question::Relay(target, database, call, interest),
+                    None => Question::Call(database, call, interest),
                 };
                 let hint = match self.ask(node, question).await {
                     Response::Call(result) => match *result {

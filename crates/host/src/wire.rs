@@ -7,6 +7,7 @@ use candor_mail::{Call, Refusal, Reply};
 use candor_replica::{Chore, ChoreReport, Message, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::push::{Interest, Word};
 use crate::{IncidentExtract, NodeReport};
 
 #[derive(Serialize, Deserialize)]
@@ -16,13 +17,15 @@ pub(crate) enum Frame {
     /// The number comes back with the response.
     Ask(u64, Question),
     Respond(u64, Response),
+    /// For that node, which may be one that the sender cannot reach.
+    Word(NodeId, Word),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
-    Call(DatabaseId, Box<Call>),
+    Call(DatabaseId, Box<Call>, Option<Interest>),
     /// A call to pass on to a node that the asker cannot reach.
-    Relay(NodeId, DatabaseId, Box<Call>),
+    Relay(NodeId, DatabaseId, Box<Call>, Option<Interest>),
     Chore(DatabaseId, Chore),
     Report,
     Incidents {

@@ -8,6 +8,23 @@ pub trait MailService: Clone + Send + Sync + 'static {
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send;
 }
 
+/// A mail service that can tell when an account changes.
+pub trait Push: MailService {
+    type Lookout: Lookout;
+
+    fn lookout(&self, account: &Address) -> Self::Lookout;
+}
+
+/// Watches one account for one session. Either future may be dropped at any time.
+pub trait Lookout: Send {
+    /// Like [`MailService::call`], for a query about the account.
+    fn call(&mut self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send;
+
+    /// After a call that succeeded, this ends if the account has changed since that call read it,
+    /// whatever fails meanwhile. It may also end for no reason. It promises nothing after a refusal.
+    fn stirred(&mut self) -> impl Future<Output = ()> + Send;
+}
+
 pub trait Login: Clone + Send + Sync + 'static {
     /// `None` for a wrong password and for an unknown account alike. Errors are temporary.
     fn check(

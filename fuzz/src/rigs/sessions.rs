@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use candor_mail::{
     Address, Answer, Change, Incarnation, LocalMail, Operation, Query, Refusal, Reply, Request,
 };
-use candor_protocol::{Login, MailService};
+use candor_protocol::{Login, Lookout, MailService, Push};
 use tokio::io::{DuplexStream, Join, duplex, join};
 
 use crate::samples::{ANN, request};
@@ -33,6 +33,25 @@ impl Mail {
 impl MailService for Mail {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.0.call(request)
+    }
+}
+
+impl Push for Mail {
+    type Lookout = Self;
+
+    fn lookout(&self, _: &Address) -> Self {
+        self.clone()
+    }
+}
+
+/// Nobody but the one session changes the mail.
+impl Lookout for Mail {
+    async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
+        self.0.call(request)
+    }
+
+    async fn stirred(&mut self) {
+        std::future::pending().await
     }
 }
 

@@ -258,7 +258,7 @@ impl Trio {
                 Output::Action(Action::Coordinator(request)) => {
                     copy.handle(clock, Input::Coordinator(Some(self.coordinate(request))));
                 }
-                Output::Action(_) | Output::Renewed(..) => {}
+                Output::Action(_) | Output::Changed(_) | Output::Renewed(..) => {}
             }
         }
         self.copies[index] = Some(copy);

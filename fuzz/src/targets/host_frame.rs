@@ -20,9 +20,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     frames.extend(trio.sent.iter().map(|message| encode(&(0u8, 0u8, message))));
     for (number, request) in (1000..).zip(every_request()) {
         let call = call(number, request);
-        frames.push(encode(&(2u8, number, 0u8, 0u8, &call)));
+        let interest = (number % 2 == 0).then_some(1u8);
+        frames.push(encode(&(2u8, number, 0u8, 0u8, &call, interest)));
         frames.push(encode(&(3u8, number, 0u8, trio.call(call).unwrap())));
     }
+    frames.extend((0..4).map(|word| vec![4, 1, word, 0, 1, 0]));
     assert!(frames.iter().all(|frame| recode_frame(frame).is_some()));
     frames.retain(|frame| frame.len() < 2000);
     frames.extend((1..5).map(|response| [&[3, 0, response][..], &[0; 40]].concat()));

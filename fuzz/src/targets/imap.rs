@@ -72,9 +72,21 @@ impl Client {
     /// `None` once the input or the session is over.
     async fn command(&mut self, tag: &str, input: &mut &[u8]) -> Option<()> {
         self.send(tag.as_bytes()).await;
+        let mut is_first = true;
         loop {
             let line = input.split_off(..=memchr::memchr(b'\n', input)?)?;
             self.send(line).await;
+            if std::mem::take(&mut is_first) && line.trim_ascii_end().eq_ignore_ascii_case(b"IDLE")
+            {
+                if self.is_invited(tag).await? {
+                    let line = input.split_off(..=memchr::memchr(b'\n', input)?)?;
+                    self.send(line).await;
+                    assert!(!self.is_invited(tag).await?, "a second invitation to DONE");
+                    // What follows would be skipped as the literal.
+                    return literal(line).is_none().then_some(());
+                }
+                return Some(());
+            }
             let Some((bytes, waits)) = literal(line) else {
                 assert!(!self.is_invited(tag).await?, "an invitation to no literal");
                 return Some(());
@@ -147,6 +159,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "ENABLE IMAP4rev2 QRESYNC\r\nMOVE 2 a\r\nSELECT INBOX (QRESYNC (1700000000 2 1:9 (1,2 1,3)))",
         "ENABLE QRESYNC\r\nUID MOVE 1 INBOX\r\nUID FETCH 1:* MODSEQ (CHANGEDSINCE 1 VANISHED)",
         "SELECT INBOX (CONDSTORE)\r\nSTORE 1:3 (UNCHANGEDSINCE 3) +FLAGS.SILENT \\Seen",
+        "IDLE\r\nDONE\r\nIDLE\r\nNOOP\r\nUNSELECT\r\nIDLE\r\ndone",
         "FETCH 2 FULL\r\nFETCH 3 RFC822\r\nCHECK\r\nUNSELECT",
         "SEARCH CHARSET UTF-8 OR (TEXT hello SINCE 1-Jan-2020) NOT HEADER Cc {1}\r\nc",
         "SEARCH RETURN (MIN MAX ALL COUNT SAVE) CHARSET KOI8-R OR OR $ 1 MODSEQ \"/flags/a\" all 1",

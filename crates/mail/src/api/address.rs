@@ -14,6 +14,10 @@ pub struct Address(String);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(pub u16);
 
+/// Stands for an address where it does no harm if two should ever share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AccountKey(pub u64);
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("an address looks like user@example.org, with no spaces, in at most 320 bytes")]
 pub struct BadAddress;
@@ -26,6 +30,10 @@ impl Address {
     /// This must never change: it decides where existing accounts are looked for.
     pub fn slot(&self) -> Slot {
         Slot(twox_hash::XxHash3_64::oneshot(self.0.as_bytes()) as u16)
+    }
+
+    pub fn key(&self) -> AccountKey {
+        AccountKey(twox_hash::XxHash3_64::oneshot(self.0.as_bytes()))
     }
 }
 

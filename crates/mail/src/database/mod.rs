@@ -15,7 +15,7 @@ use candor_tree::Progress;
 
 use crate::model::{self, Stop, Time};
 use crate::quarantine::Quarantine;
-use crate::{Answer, Call, Change, Operation, Owner, Refusal, Reply};
+use crate::{AccountKey, Answer, Call, Change, Operation, Owner, Refusal, Reply};
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
 
@@ -45,6 +45,8 @@ pub enum Output {
     /// Never `Action::Ready`.
     Action(Action),
     Reply(Ticket, Result<Reply, Refusal>),
+    /// Reads now see a transaction that may have changed this account.
+    Changed(AccountKey),
     /// A mailbox's pages are sound, yet contradict each other. That is a bug, to be reported.
     Broken(String),
     /// No source had this shared page, which holds no mail, so it was made anew.
@@ -85,6 +87,8 @@ pub struct Database {
     ready: VecDeque<JobId>,
     awaiting_memory: BTreeSet<JobId>,
     awaiting_commit: VecDeque<(Position, JobId)>,
+    /// One for each uncommitted transaction of a call. It commits even if its call is given up.
+    changing: VecDeque<(Position, AccountKey)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
     /// Changes wait until a new active knows which mailboxes are quarantined.
     awaiting_quarantine: BTreeSet<JobId>,
@@ -105,6 +109,7 @@ impl Database {
             ready: VecDeque::new(),
             awaiting_memory: BTreeSet::new(),
             awaiting_commit: VecDeque::new(),
+            changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
             quarantine: Quarantine::default(),
@@ -209,6 +214,7 @@ impl Database {
         }
         self.ready.clear();
         self.awaiting_commit.clear();
+        self.changing.clear();
         self.awaiting_proof.clear();
         self.restart_upkeep();
     }
@@ -256,6 +262,9 @@ impl Database {
             .pop_front_if(|(end, _)| *end <= applied)
         {
             self.ready.push_back(id);
+        }
+        while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {
+            self.outputs.push_back(Output::Changed(account));
         }
         while let Some(first) = self.awaiting_proof.first_entry()
             && self.replica.is_proven(*first.key())
@@ -363,6 +372,10 @@ impl Database {
         let new_end = self.replica.store().end().position;
         self.upkeep.wants_tidying |= new_end > end;
         let operation = &job.call.request.operation;
+        if new_end > end && may_make_news(operation) {
+            let account = job.call.request.account.key();
+            self.changing.push_back((new_end, account));
+        }
         let expunged = new_end > end
             && matches!(
                 operation,
@@ -398,6 +411,14 @@ impl Database {
             self.finish(id, *result);
         }
     }
+}
+
+/// A query may, by taking a long change further.
+fn may_make_news(operation: &Operation) -> bool {
+    !matches!(
+        operation,
+        Operation::Change(Change::Upload { .. } | Change::ClaimRecent { .. })
+    )
 }
 
 fn change_bytes(change: &Change) -> usize {

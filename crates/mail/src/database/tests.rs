@@ -35,3 +35,27 @@ fn time_served_ages_an_upload_but_a_jump_of_the_monotonic_clock_does_not() {
     assert_eq!(append_after_two_hours(SECOND), Err(Refusal::Unavailable));
     assert_eq!(append_after_two_hours(2 * 3600 * SECOND), Ok(()));
 }
+
+#[test]
+fn a_change_is_told_of_but_not_a_read_a_refusal_or_a_piece_of_an_upload() {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    trio.changed.clear();
+    trio.ask(ANN, Query::Nothing).unwrap();
+    trio.change(ANN, upload(0)).unwrap();
+    trio.change("nobody@example.test", append(message(10)))
+        .unwrap_err();
+    trio.change(BOB, append(message(10))).unwrap();
+    trio.run_for(2 * SECOND);
+    assert_eq!(trio.changed, [address(BOB).key()]);
+}
+
+#[test]
+fn a_change_is_told_of_once_it_commits_even_if_its_call_was_given_up() {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    trio.changed.clear();
+    let call = trio.new_call(ANN, Operation::Change(append(message(10))));
+    trio.call_and_freeze(call, 2 * PATIENCE).unwrap_err();
+    assert_eq!(trio.changed, [address(ANN).key()]);
+}

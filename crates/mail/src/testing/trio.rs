@@ -18,6 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Trio {
     pub now: Duration,
     pub scrubs: bool,
+    pub changed: Vec<AccountKey>,
     config: Config,
     disks: [MemoryDisk; 3],
     copies: BTreeMap<NodeId, Database>,
@@ -35,6 +36,7 @@ impl Trio {
         let mut trio = Self {
             now: Duration::ZERO,
             scrubs: false,
+            changed: Vec::new(),
             config: Config {
                 log_bytes: 32 << 20,
                 ..Config::new(DatabaseId(0), Identity([1; 16]))
@@ -286,6 +288,7 @@ impl Trio {
     fn carry_out(&mut self, node: NodeId, output: Output) {
         let input = match output {
             Output::Reply(ticket, result) => return drop(self.replies.insert(ticket, result)),
+            Output::Changed(account) => return self.changed.push(account),
             Output::Broken(problem) => panic!("{problem}"),
             Output::Action(Action::Failed(error)) => panic!("{error}"),
             Output::Action(Action::Io(id, request)) => (

@@ -123,6 +123,7 @@ pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("candor");
     add_links(&mut registry, &admin);
     add_certificates(&mut registry, &admin);
+    add_calls(&mut registry, &admin);
     let dropped: Counter = Counter::default();
     dropped.inc_by(admin.host().incidents_dropped());
     registry.register(
@@ -194,6 +195,19 @@ fn add_certificates(registry: &mut Registry, admin: &Admin) {
             expiry(&labels, unix_seconds as f64);
         }
     }
+}
+
+fn add_calls(registry: &mut Registry, admin: &Admin) {
+    let calls: Counter = Counter::default();
+    calls.inc_by(admin.host().calls());
+    registry.register("calls", "Requests that this node took to a database", calls);
+    let interests: Gauge = Gauge::default();
+    interests.set(admin.host().interests() as i64);
+    registry.register(
+        "idle_interests",
+        "Hints that this node's actives owe at the next change",
+        interests,
+    );
 }
 
 fn add_quarantine(registry: &mut Registry, report: &NodeReport) {

@@ -4,6 +4,7 @@ mod data_folder;
 mod doors;
 mod entrance;
 mod listener;
+mod service;
 mod stream;
 mod tls;
 
@@ -17,8 +18,6 @@ use anyhow::{Context, bail};
 use candor_cluster::{Coordinator, CoordinatorError};
 use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
 use candor_host::{Host, HostSettings};
-use candor_mail::{Refusal, Reply, Request};
-use candor_protocol::MailService;
 
 use crate::admin::faults::Injector;
 use crate::config::Config;
@@ -28,19 +27,11 @@ use doors::Doors;
 use tls::NodeTls;
 
 pub use listener::{Connections, bind};
+pub use service::HostService;
 pub use tls::Certificates;
 
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
 const LAYOUT_RETRY: Duration = Duration::from_millis(500);
-
-#[derive(Clone)]
-pub struct HostService(pub Host);
-
-impl MailService for HostService {
-    fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send {
-        self.0.call(request)
-    }
-}
 
 pub async fn run(file: &Path) -> anyhow::Result<()> {
     process::log_to_stderr("info");

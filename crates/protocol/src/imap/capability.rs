@@ -12,6 +12,7 @@ const ALWAYS: &[&str] = &[
     "ENABLE",
     "ESEARCH",
     "ESORT",
+    "IDLE",
     "LIST-EXTENDED",
     "LIST-STATUS",
     "LITERAL+",

@@ -26,6 +26,17 @@ pub struct Limits {
     pub deadline: Instant,
 }
 
+impl Limits {
+    fn of_a_short_line(deadline: Instant) -> Self {
+        Self {
+            command_bytes: 4096,
+            literal_bytes: 0,
+            skipped_bytes: 0,
+            deadline,
+        }
+    }
+}
+
 pub struct Frame {
     pub text: Bytes,
     /// `text` ends by announcing a literal that is too long to accept.
@@ -98,6 +109,15 @@ impl<T: Stream> Connection<T> {
         }
     }
 
+    /// Reads a short line that is no command. Cancelling loses nothing.
+    pub async fn read_continuation(&mut self, deadline: Instant) -> Result<Bytes, Failure> {
+        self.input.shrink();
+        self.out.shrink();
+        let line = self.read_line(Limits::of_a_short_line(deadline)).await?;
+        self.unread = line.literal;
+        Ok(self.input.take_command(&line))
+    }
+
     async fn read_line(&mut self, limits: Limits) -> Result<Line, Failure> {
         let line = (self.input).line(&mut self.stream, limits.command_bytes, limits.deadline);
         // There is no telling whether the unread end of the line announces a literal.
@@ -154,12 +174,7 @@ impl<T: Stream> Connection<T> {
 
     /// Reads the rest of the command's line, after the whole of its message.
     pub async fn read_end_of_message(&mut self) -> Result<(), Failure> {
-        let limits = Limits {
-            command_bytes: 4096,
-            literal_bytes: 0,
-            skipped_bytes: 0,
-            deadline: Instant::now() + self.settings.transfer_timeout,
-        };
+        let limits = Limits::of_a_short_line(Instant::now() + self.settings.transfer_timeout);
         let line = self.read_line(limits).await?;
         self.unread = line.literal;
         match self.input.take_command(&line).is_empty() {

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::intake::Budget;
-use crate::{Login, MailService, Transport};
+use crate::{Login, Push, Transport};
 pub use commands::search::SearchBudget;
 use connection::Connection;
 use session::Session;
@@ -66,7 +66,7 @@ pub async fn serve(
     stream: impl Transport,
     peer: SocketAddr,
     settings: Arc<Settings>,
-    service: impl MailService,
+    service: impl Push,
     login: impl Login,
     budget: Budget,
 ) {

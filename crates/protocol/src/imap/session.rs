@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use candor_mail::Address;
 use tokio::time::Instant;
 
-use super::commands::{append, copy, expunge, fetch, folders, list, search, select, status, store};
+use super::commands::{
+    append, copy, expunge, fetch, folders, idle, list, search, select, status, store,
+};
 use super::connection::{Connection, Frame, Limits, Stream};
 use super::outcome::{Done, Failure, Outcome, put_completion};
 use super::selection::Selection;
@@ -14,7 +16,7 @@ use super::user::User;
 use super::view::View;
 use super::{capability, enabled};
 use crate::intake::Budget;
-use crate::{Login, MailService, Tls};
+use crate::{Login, Push, Tls};
 
 const MAX_BAD_COMMANDS_IN_A_ROW: u32 = 20;
 const MAX_FAILED_LOGINS: u32 = 5;
@@ -35,7 +37,7 @@ pub struct Session<T, S, L> {
     is_starting_tls: bool,
 }
 
-impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
+impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
     pub fn new(
         connection: Connection<T>,
         peer: SocketAddr,
@@ -244,6 +246,9 @@ impl<T: Stream, S: MailService, L: Login> Session<T, S, L> {
             (Command::Append(command), Some(user)) => {
                 let (view, budget) = (selected.as_mut(), self.budget.clone());
                 Box::pin(append::append(connection, user, view, budget, command)).await
+            }
+            (Command::Idle, Some(user)) => {
+                Box::pin(idle::idle(connection, user, selected.as_mut())).await
             }
             (Command::Close, Some(user)) if selected.is_some() => {
                 expunge::close(user, selected).await

@@ -32,7 +32,7 @@ impl<S: MailService> User<S> {
         Ok(reply.answer)
     }
 
-    fn request(&self, operation: Operation, view: Option<&View>) -> Request {
+    pub fn request(&self, operation: Operation, view: Option<&View>) -> Request {
         Request {
             account: self.account.clone(),
             incarnation: Some(self.incarnation),

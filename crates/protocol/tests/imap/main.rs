@@ -5,6 +5,7 @@ mod costs;
 mod failures;
 mod fetch;
 mod folders;
+mod idle;
 mod limits;
 mod recent;
 mod resync;

@@ -6,8 +6,9 @@ use candor_mail::{
 };
 use candor_protocol::imap::{Settings, serve};
 use candor_protocol::intake::Budget;
-use candor_protocol::{Login, MailService};
+use candor_protocol::{Login, Lookout, MailService, Push};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 pub const USER: &str = "user@example.test";
@@ -20,7 +21,10 @@ pub struct World {
     mail: LocalMail,
     calls: Arc<Mutex<Vec<Operation>>>,
     meddler: Arc<Mutex<Meddler>>,
+    changes: watch::Sender<()>,
 }
+
+pub struct WorldLookout(World, watch::Receiver<()>);
 
 impl World {
     pub fn new() -> Self {
@@ -28,6 +32,7 @@ impl World {
             mail: LocalMail::new(),
             calls: Arc::default(),
             meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
+            changes: watch::Sender::new(()),
         };
         world.create_account();
         world
@@ -73,6 +78,11 @@ impl World {
         self.meddle(LocalMail::call);
     }
 
+    /// Wakes the idling sessions, as every change does.
+    pub fn stir(&self) {
+        self.changes.send_replace(());
+    }
+
     pub fn take_calls(&self) -> Vec<Operation> {
         std::mem::take(&mut self.calls.lock().unwrap())
     }
@@ -115,7 +125,31 @@ impl World {
 impl MailService for World {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.calls.lock().unwrap().push(request.operation.clone());
-        self.meddler.lock().unwrap()(&self.mail, request)
+        let is_change = matches!(request.operation, Operation::Change(_));
+        let result = self.meddler.lock().unwrap()(&self.mail, request);
+        if is_change {
+            self.stir();
+        }
+        result
+    }
+}
+
+impl Push for World {
+    type Lookout = WorldLookout;
+
+    fn lookout(&self, _: &Address) -> WorldLookout {
+        WorldLookout(self.clone(), self.changes.subscribe())
+    }
+}
+
+impl Lookout for WorldLookout {
+    async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
+        self.1.mark_unchanged();
+        self.0.call(request).await
+    }
+
+    async fn stirred(&mut self) {
+        self.1.changed().await.unwrap();
     }
 }
 

@@ -244,6 +244,7 @@ impl Cluster {
                     let attempt = self.process(node).tickets.remove(&ticket);
                     self.send_reply(node, attempt.expect("a call gets one reply"), result);
                 }
+                Output::Changed(_) => {}
                 Output::Renewed(page, _) => self.story(format_args!("page {page} is made anew")),
                 Output::Broken(problem) => panic!("broken mailbox: on node {node}: {problem}"),
             }

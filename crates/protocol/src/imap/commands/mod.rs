@@ -5,6 +5,7 @@ pub mod copy;
 pub mod expunge;
 pub mod fetch;
 pub mod folders;
+pub mod idle;
 pub mod list;
 mod resync;
 pub mod search;

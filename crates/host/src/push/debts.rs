@@ -1,0 +1,39 @@
+//! The nodes that have to be told that they may have missed a hint.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_replica::NodeId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+#[derive(Default)]
+pub(crate) struct Debts {
+    owed: Mutex<BTreeSet<NodeId>>,
+    incurred: Notify,
+    /// For each node, those whose interests this one has carried there.
+    relayed: Mutex<BTreeMap<NodeId, BTreeSet<NodeId>>>,
+}
+
+impl Debts {
+    pub fn owe(&self, node: NodeId) {
+        self.owed.lock().insert(node);
+        self.incurred.notify_one();
+    }
+
+    /// Must come before the call is passed on.
+    pub fn note_relay(&self, from: NodeId, to: NodeId) {
+        self.relayed.lock().entry(to).or_default().insert(from);
+    }
+
+    /// Hints from `node` may have been lost, and with them those that were for others.
+    pub fn pass_on_doubt(&self, node: NodeId) {
+        let askers = self.relayed.lock().remove(&node);
+        askers.into_iter().flatten().for_each(|it| self.owe(it));
+    }
+
+    /// Waits until there are any.
+    pub async fn take(&self) -> BTreeSet<NodeId> {
+        self.incurred.notified().await;
+        std::mem::take(&mut self.owed.lock())
+    }
+}

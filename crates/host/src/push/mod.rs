@@ -1,0 +1,143 @@
+//! Wakes idling sessions when their account changes, wherever its active copy is.
+//!
+//! A session's read leaves an *interest* with the active. The next commit to that account uses it
+//! up, and sends a hint. The session then reads again, which leaves the next interest. A hint holds
+//! no news, so a needless or a late one costs only a read.
+//!
+//! A hint may be lost, but never silently. In each case a database's sessions all read again:
+//!
+//! | what happens | how their node finds out |
+//! |---|---|
+//! | another copy takes over | the coordinator and each copy tell of the new epoch |
+//! | the link to the active, or to the relay, goes down | by itself |
+//! | the relay's link to the active goes down | [`Word::Missed`] |
+//! | a link's queue is full | [`Word::Missed`], once there is room |
+//! | the active drops interests to bound them | [`Word::Forgotten`] |
+
+mod debts;
+mod interests;
+mod lookouts;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_mail::{AccountKey, Address, Refusal, Reply, Request};
+use candor_replica::NodeId;
+use candor_store::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::Host;
+use crate::wire::Frame;
+pub(crate) use debts::Debts;
+pub(crate) use interests::{Interest, Interests, Recipient};
+use lookouts::Bell;
+pub(crate) use lookouts::Lookouts;
+
+const SETTLE_DEBTS_EVERY: Duration = Duration::from_millis(100);
+
+/// What one node tells another for the sake of its idling sessions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Word {
+    Hint(DatabaseId, AccountKey),
+    /// The active no longer holds this node's interests.
+    Forgotten(DatabaseId),
+    /// A copy has applied a commit of this epoch, and takes that node for the active.
+    Epoch(DatabaseId, Epoch, Option<NodeId>),
+    /// Any hint that was to come from the sender, or through it, may have been lost.
+    Missed,
+}
+
+/// One session's means of hearing that its account may have changed.
+pub struct Lookout {
+    host: Host,
+    database: DatabaseId,
+    bell: Bell,
+}
+
+impl Lookout {
+    /// Like [`Host::call`], for a query about the account. It may have to wait for its turn.
+    pub async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
+        let call = self.host.call_database(self.database, request, true);
+        self.bell.read(call).await
+    }
+
+    /// Ends once the account may differ from what the last successful call found.
+    pub async fn stirred(&mut self) {
+        self.bell.rung().await;
+    }
+}
+
+impl Host {
+    pub fn lookout(&self, account: &Address) -> Lookout {
+        let database = self.database_of(account);
+        Lookout {
+            bell: self.route(database).lookouts.bell(account.key()),
+            host: self.clone(),
+            database,
+        }
+    }
+
+    /// The interests that this node's active copies hold.
+    pub fn interests(&self) -> usize {
+        self.0.copies.values().map(|copy| copy.interests()).sum()
+    }
+
+    pub(crate) fn tell(&self, recipient: Recipient, word: Word) {
+        let Recipient { node, hop } = recipient;
+        if hop == self.me() {
+            self.hear(hop, node, word);
+        } else if !self.send(hop, &Frame::Word(node, word)) && self.is_up(hop) {
+            // If the link is down instead, the other end finds that out by itself.
+            self.0.debts.owe(hop);
+        }
+    }
+
+    pub(crate) fn tell_everyone(&self, word: Word) {
+        for &node in &self.layout().nodes {
+            self.tell(Recipient::direct(node), word);
+        }
+    }
+
+    pub(crate) fn hear(&self, from: NodeId, to: NodeId, word: Word) {
+        if to != self.me() {
+            return self.tell(Recipient::direct(to), word);
+        }
+        let route = |database: DatabaseId| self.0.routes.get(database.0 as usize);
+        match word {
+            Word::Hint(database, account) => {
+                _ = route(database).map(|it| it.lookouts.hint(account))
+            }
+            Word::Forgotten(database) => _ = route(database).map(|it| it.lookouts.doubt()),
+            Word::Epoch(database, epoch, active) => {
+                _ = route(database).map(|it| it.heard_of(epoch, active));
+            }
+            Word::Missed => self.doubt_hints_from(from),
+        }
+    }
+
+    pub(crate) fn doubt_hints_from(&self, node: NodeId) {
+        for route in &self.0.routes {
+            route.lookouts.doubt_hop(node);
+        }
+        self.0.debts.pass_on_doubt(node);
+    }
+
+    /// For a node that may have missed a failover.
+    pub(crate) fn tell_epochs(&self, node: NodeId) {
+        for word in self.0.copies.values().filter_map(|copy| copy.epoch_word()) {
+            self.tell(Recipient::direct(node), word);
+        }
+    }
+}
+
+pub(crate) async fn settle_debts(host: Host) {
+    loop {
+        for node in host.0.debts.take().await {
+            host.tell(Recipient::direct(node), Word::Missed);
+            host.tell_epochs(node);
+        }
+        tokio::time::sleep(SETTLE_DEBTS_EVERY).await;
+    }
+}

@@ -1,0 +1,194 @@
+//! Three hosts in one process, with one database. The active has no link to the far node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_cluster::{BuiltInCoordinator, Coordinator, CoordinatorAddress, Lane, Layout, Secret};
+use candor_disk::{DatabaseId, MemoryDisk};
+use candor_mail::{Account, Address, Answer, Change, Operation, Query, Request};
+use candor_replica::{NodeId, RepairSettings};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+use crate::push::interests::SPARE_INTERESTS;
+use crate::push::{Recipient, Word};
+use crate::wire::{Frame, Response};
+use crate::{Host, HostSettings, Lookout};
+
+const DATABASE: DatabaseId = DatabaseId(0);
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const SECRET: Secret = Secret([7; 32]);
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(10);
+
+struct Rig {
+    active: Host,
+    near: Host,
+    far: Host,
+    _folder: TempDir,
+}
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let folder = TempDir::new().unwrap();
+        let (listener, address) = listen().await;
+        let file = folder.path().join("coordinator");
+        tokio::spawn(BuiltInCoordinator::serve(listener, file, SECRET));
+        let layout = Layout {
+            cluster_id: [1; 16],
+            nodes: NODES.into(),
+            databases: 1,
+            log_bytes: 32 << 20,
+        };
+        let listeners = [listen().await, listen().await, listen().await];
+        let addresses = listeners.iter().map(|(_, address)| address.clone());
+        let peers: BTreeMap<_, _> = NODES.into_iter().zip(addresses).collect();
+        let mut nodes = NODES.into_iter();
+        let [near, active, far] = listeners.map(|(listener, _)| {
+            let (me, mut peers) = (nodes.next().unwrap(), peers.clone());
+            if me == NODES[1] {
+                peers.remove(&NODES[2]);
+            }
+            let settings = HostSettings {
+                me,
+                layout: layout.clone(),
+                peers,
+                secret: SECRET,
+                tls: None,
+                cache_bytes: 8 << 20,
+                repair: RepairSettings::default(),
+                data_folder: folder.path().join(me.to_string()),
+            };
+            let (address, secret) = (address.clone(), SECRET);
+            let address = CoordinatorAddress::BuiltIn { address, secret };
+            let coordinator = Coordinator::new(address, layout.clone()).unwrap();
+            Host::start(settings, Arc::new(MemoryDisk::new()), listener, coordinator)
+        });
+        // A first activation must hear from every copy, so it falls to the node in the middle.
+        let handed_over = async {
+            while near.assignment(DATABASE).and_then(|it| it.serving()) != Some(active.me()) {
+                near.switchover(DATABASE, active.me());
+                sleep(POLL).await;
+            }
+        };
+        timeout(PATIENCE, handed_over).await.unwrap();
+        let account = Account {
+            password_hash: "hash".into(),
+            quota_bytes: None,
+        };
+        let creation = Change::CreateAccounts(vec![(user(0), account)]);
+        let creation = request(0, Operation::Change(creation));
+        far.call(creation).await.unwrap();
+        Self {
+            active,
+            near,
+            far,
+            _folder: folder,
+        }
+    }
+}
+
+fn user(number: usize) -> Address {
+    format!("user{number}@example.test").parse().unwrap()
+}
+
+fn request(number: usize, operation: Operation) -> Request {
+    Request {
+        account: user(number),
+        incarnation: None,
+        operation,
+        watch: None,
+    }
+}
+
+async fn set_quota(host: Host, bytes: u64) {
+    let change = Operation::Change(Change::SetQuota { bytes: Some(bytes) });
+    host.call(request(0, change)).await.unwrap();
+}
+
+async fn quota(lookout: &mut Lookout) -> Option<u64> {
+    let reply = lookout.call(request(0, Operation::Query(Query::Account)));
+    match reply.await.unwrap().answer {
+        Answer::Account(account, _) => account.quota_bytes,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// It has read the account, and has nothing more to hear of the cluster's start.
+async fn settled_lookout(host: &Host) -> Lookout {
+    let mut lookout = host.lookout(&user(0));
+    quota(&mut lookout).await;
+    while timeout(30 * POLL, lookout.stirred()).await.is_ok() {
+        quota(&mut lookout).await;
+    }
+    lookout
+}
+
+async fn assert_stirred(lookout: &mut Lookout) {
+    (timeout(PATIENCE, lookout.stirred()).await).expect("a wake-up was lost");
+}
+
+/// On a runtime with one thread, the queue stays full until the caller next waits.
+fn fill_queue(from: &Host, to: NodeId) {
+    let harmless = Frame::Respond(0, Response::Nothing).encode();
+    for padding in [1 << 20, 1 << 10, 0] {
+        let frame = Bytes::from([&harmless[..], &vec![0; padding]].concat());
+        while from.0.links.send(to, Lane::Calls, frame.clone()) {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn a_change_that_races_a_read_is_either_seen_or_hinted_at() {
+    let rig = Rig::start().await;
+    for (host, first) in [(&rig.active, 0), (&rig.near, 1000), (&rig.far, 2000)] {
+        let mut lookout = host.lookout(&user(0));
+        for bytes in first..first + 200 {
+            let change = tokio::spawn(set_quota(rig.near.clone(), bytes));
+            for _ in 0..bytes % 50 * 10 {
+                tokio::task::yield_now().await;
+            }
+            while quota(&mut lookout).await != Some(bytes) {
+                assert_stirred(&mut lookout).await;
+            }
+            change.await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_hint_that_finds_a_queue_full_is_made_up_for() {
+    let rig = Rig::start().await;
+    let hint = Word::Hint(DATABASE, user(0).key());
+    for (idler, congested, hop) in [
+        (&rig.near, &rig.active, &rig.near),
+        (&rig.far, &rig.active, &rig.near),
+        (&rig.far, &rig.near, &rig.far),
+    ] {
+        let mut lookout = settled_lookout(idler).await;
+        let (node, hop) = (idler.me(), hop.me());
+        fill_queue(congested, hop);
+        congested.tell(Recipient { node, hop }, hint);
+        assert_stirred(&mut lookout).await;
+    }
+}
+
+#[tokio::test]
+async fn a_session_whose_interest_is_dropped_among_leftovers_reads_again() {
+    let rig = Rig::start().await;
+    let mut lookout = settled_lookout(&rig.far).await;
+    for number in 1..2 * SPARE_INTERESTS {
+        let query = request(number, Operation::Query(Query::Quarantined));
+        rig.far.lookout(&user(number)).call(query).await.unwrap();
+    }
+    assert!(rig.active.interests() < SPARE_INTERESTS);
+    assert_stirred(&mut lookout).await;
+}

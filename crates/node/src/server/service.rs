@@ -1,0 +1,34 @@
+//! The host, as sessions know it.
+
+use candor_host::Host;
+use candor_mail::{Address, Refusal, Reply, Request};
+use candor_protocol::{Lookout, MailService, Push};
+
+#[derive(Clone)]
+pub struct HostService(pub Host);
+
+pub struct HostLookout(candor_host::Lookout);
+
+impl MailService for HostService {
+    fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send {
+        self.0.call(request)
+    }
+}
+
+impl Push for HostService {
+    type Lookout = HostLookout;
+
+    fn lookout(&self, account: &Address) -> HostLookout {
+        HostLookout(self.0.lookout(account))
+    }
+}
+
+impl Lookout for HostLookout {
+    fn call(&mut self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send {
+        self.0.call(request)
+    }
+
+    fn stirred(&mut self) -> impl Future<Output = ()> + Send {
+        self.0.stirred()
+    }
+}
