@@ -33,8 +33,8 @@ async fn every_key_picks_its_messages() {
     client.append("INBOX", "\r\nx").await;
     for (keys, expected) in [
         ("ALL", "1 2 3"),
-        ("OLD", "1 2 3"),
-        ("OR NEW RECENT", ""),
+        ("OLD", ""),
+        ("OR NEW RECENT", "1 2 3"),
         ("2:*", "2 3"),
         ("9", ""),
         ("UID 3", "2"),
