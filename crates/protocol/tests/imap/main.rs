@@ -10,5 +10,7 @@ mod limits;
 mod recent;
 mod resync;
 mod search;
+mod search_results;
 mod sharing;
+mod sorting;
 mod support;

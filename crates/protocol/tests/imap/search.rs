@@ -123,3 +123,75 @@ async fn text_is_read_only_where_cheaper_keys_leave_it_open() {
     finds(&mut client, "BODY needle FLAGGED", "2").await;
     assert_eq!(world.take_calls().len(), 2);
 }
+
+#[tokio::test]
+async fn strings_and_parts_each_have_their_own_charset() {
+    let (_, mut client) = World::with_messages(0).await;
+    // The escape that says how to read the end lies many pieces before it.
+    let japanese = format!("\x1b$B{}K\\8l\x1b(B", "F|".repeat(200_000));
+    let header = "Content-Type: text/plain; charset=iso-2022-jp";
+    (client.append("INBOX", &format!("{header}\r\n\r\n{japanese}"))).await;
+    (client.append("INBOX", "Subject: =?koi8-r?b?zcnS?= cafe\u{301}\r\n\r\n")).await;
+    finds(&mut client, "BODY \"日本語\"", "1").await;
+    finds(
+        &mut client,
+        "CHARSET ISO-2022-JP BODY \"\x1b$B8l\x1b(B\"",
+        "1",
+    )
+    .await;
+    for (keys, response) in [
+        (
+            &b"windows-1251 SUBJECT \"\xcc\xc8\xd0\""[..],
+            "* SEARCH 2\r",
+        ),
+        (b"ISO-8859-1 TEXT \"CAF\xc9\"", "* SEARCH 2\r"),
+        (b"UTF-8 TEXT \"\xc9\"", "a BAD"),
+    ] {
+        client
+            .send([b"a SEARCH CHARSET ", keys, b"\r\n"].concat())
+            .await;
+        assert!(client.responses().await.starts_with(response));
+    }
+}
+
+#[tokio::test]
+async fn fields_match_as_they_are_read_and_not_as_they_are_written() {
+    let (_, mut client) = World::with_messages(0).await;
+    let message = "From: <ann (home) @ x.test>, \"Doe, J\" <j@x.test>\r\nTo: bob@x.test\r\n\
+                   Cc: <>\r\nSubject: one\r\n\ttwo  three \u{fb01}n Straße\r\n\r\n";
+    client.append("INBOX", message).await;
+    for (keys, expected) in [
+        ("FROM ann@x.test", "1"),
+        (r#"FROM "Doe, J <j@" FROM "\"Doe, J\" <j@""#, "1"),
+        ("TO <bob@x.test>", "1"),
+        ("CC missing", ""),
+        ("SUBJECT \"one two three\"", "1"),
+        ("TEXT \"one two\"", "1"),
+        ("SUBJECT FIN", "1"),
+        ("SUBJECT strasse", ""),
+        ("SENTBEFORE 1-Jan-2100", ""),
+    ] {
+        finds(&mut client, keys, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn long_chains_of_keys_count_to_the_last() {
+    let (_, mut client) = World::with_messages(3).await;
+    for length in (28..36).chain([2000]) {
+        let (ors, misses) = ("OR ".repeat(length), "9 ".repeat(length));
+        finds(&mut client, &format!("{ors}{misses}2"), "2").await;
+        finds(
+            &mut client,
+            &format!("{}BODY 3", "OR BODY x ".repeat(length)),
+            "3",
+        )
+        .await;
+        finds(
+            &mut client,
+            &format!("{}NOT 1", "UNSEEN ".repeat(length)),
+            "2 3",
+        )
+        .await;
+    }
+}

@@ -218,3 +218,57 @@ impl Memory {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    fn accounts<const COUNT: usize>() -> [Address; COUNT] {
+        std::array::from_fn(|number| format!("{number}@x.test").parse().unwrap())
+    }
+
+    async fn long_search<'a>(budget: &'a SearchBudget, account: &'a Address) -> Pace<'a> {
+        let mut pace = Pace::new(budget, account);
+        for _ in 0..FREE_STRETCHES {
+            poll_immediate(pace.next_stretch()).await.unwrap().unwrap();
+        }
+        pace
+    }
+
+    async fn gets_a_turn(pace: &mut Pace<'_>) -> bool {
+        matches!(poll_immediate(pace.next_stretch()).await, Some(Ok(())))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_searches_take_turns_and_one_that_waits_holds_up_only_its_account() {
+        let (budget, [one, other]) = (SearchBudget::new(1, 0), accounts());
+        let mut first = long_search(&budget, &one).await;
+        assert!(gets_a_turn(&mut first).await);
+        assert!(!gets_a_turn(&mut long_search(&budget, &other).await).await);
+        let stalled = first.wait_for(pending::<Result<(), _>>());
+        assert!(poll_immediate(stalled).await.is_none());
+        assert!(gets_a_turn(&mut long_search(&budget, &other).await).await);
+        let starved = long_search(&budget, &one).await.next_stretch().await;
+        assert!(matches!(starved, Err(Failure::No("LIMIT", _))));
+    }
+
+    #[test]
+    fn memory_is_bounded_for_a_command_an_account_and_the_node() {
+        let (limit, accounts) = (4 * STEP_BYTES, accounts::<4>());
+        let budget = SearchBudget::new(1, limit);
+        let claim = |account: usize, bytes| {
+            let mut memory = Pace::new(&budget, &accounts[account]).memory();
+            memory.claim(bytes).ok().map(|()| memory)
+        };
+        assert!(claim(0, limit + 1).is_none());
+        let first = [0, 0].map(|account| claim(account, limit).unwrap());
+        assert!(claim(0, limit).is_none());
+        let _others = [1, 1, 2, 2].map(|account| claim(account, limit).unwrap());
+        assert!(claim(3, limit).is_none());
+        assert!(claim(3, STEP_BYTES - 1).is_some());
+        drop(first);
+        assert!(claim(3, limit).is_some());
+    }
+}

@@ -3,6 +3,8 @@
 mod forest;
 mod references;
 mod subjects;
+#[cfg(test)]
+mod tests;
 
 use std::hash::{BuildHasher, RandomState};
 
