@@ -51,6 +51,18 @@ class LoadCommand(ClusterCase):
             node.start()
         self.assert_ends(0, "PASSED")
 
+    def test_passes_over_tls_when_a_node_dies_and_returns(self):
+        self.cluster = NetworkCluster(self.folder, databases=2)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.start()
+        ca = self.cluster.dir / "ca.pem"
+        victim = self.cluster.node(self.cluster.databases()[0]["active"])
+        self.assertIn("started", self.begin("--seconds=10", "--failovers=1", "--ca", ca))
+        time.sleep(4)
+        victim.kill()
+        victim.start()
+        self.assert_ends(0, "PASSED")
+
     def test_fails_without_the_wanted_faults_and_erases_only_when_told_to(self):
         self.start()
         self.assertIn("started", self.begin("--seconds=5", "--disruptions=50"))

@@ -5,6 +5,7 @@ import http.client
 import json
 import socket
 
+from . import tls
 from .client import SHARED_FOLDER, Client
 from .cluster import Cluster, Node
 from .load import FOLDERS, Load
@@ -29,7 +30,9 @@ def connect_warily(address, timeout):
 
 
 class RemoteNode(Node):
-    def __init__(self, id, entry, token, password):
+    def __init__(self, id, entry, token, password, trust=None):
+        """With `trust`, an SSL context, every connection uses TLS."""
+        self.trust = trust
         self.id = id
         self.entry = entry
         self.token = token
@@ -37,19 +40,22 @@ class RemoteNode(Node):
         self.up = True
 
     def lmtp(self):
-        return super().lmtp(timeout=ANSWER_SECONDS, connect=connect_warily)
+        session = super().lmtp(timeout=ANSWER_SECONDS, connect=connect_warily)
+        return tls.secure_lmtp(session, self.trust, self.entry["lmtp"]) if self.trust else session
 
     def imap(self, user):
-        return super().imap(user, self.password, timeout=ANSWER_SECONDS, connect=connect_warily)
+        session = super().imap(timeout=ANSWER_SECONDS, connect=connect_warily)
+        if self.trust:
+            tls.secure_imap(session, self.trust, self.entry["imap"])
+        if user:
+            session.ok(f'LOGIN "{user}" "{self.password}"')
+        return session
 
     def admin(self, method, path):
         seconds = ANSWER_SECONDS if method == "GET" else VERIFY_SECONDS
-        with contextlib.closing(http.client.HTTPConnection(self.entry["admin"])) as connection:
-            connection.sock = connect_warily(self.entry["admin"], seconds)
-            connection.request(method, path, headers={"Authorization": f"Bearer {self.token}"})
-            reply = connection.getresponse()
-            body = reply.read()
-        assert reply.status == 200, f"{method} {path} on node {self.id}: {reply.status} {body}"
+        connect = tls.connector(self.trust, connect_warily) if self.trust else connect_warily
+        code, body = tls.request(self.entry["admin"], method, path, self.token, connect, seconds)
+        assert code == 200, f"{method} {path} on node {self.id}: {code} {body}"
         return json.loads(body)
 
 

@@ -1,6 +1,7 @@
 //! Whole links between two nodes on loopback.
 
 mod rig;
+mod tls;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
