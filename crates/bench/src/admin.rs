@@ -70,6 +70,8 @@ impl Status {
 impl Admin {
     pub fn new(address: SocketAddr, token: &str) -> anyhow::Result<Self> {
         let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE);
+        // reqwest has no cryptography of its own here, and wants some even for plain HTTP.
+        let client = client.tls_backend_preconfigured(candor_tls::verifying_client(None)?);
         Ok(Self {
             client: client.build()?,
             address,

@@ -54,7 +54,13 @@ impl Ca {
 }
 
 fn start(me: NodeId, port: &Port, peer: SocketAddr, tls: Option<PeerTls>) -> Node {
-    Node::start(port, LinkSettings { tls, ..settings(me, peer) })
+    Node::start(
+        port,
+        LinkSettings {
+            tls,
+            ..settings(me, peer)
+        },
+    )
 }
 
 fn pair(low_tls: Option<PeerTls>, high_tls: Option<PeerTls>) -> (Node, Node) {
@@ -104,7 +110,12 @@ fn the_secret_is_not_enough_without_that_nodes_own_certificate() {
             other.certify(node)
         },
     ];
-    let pairs = wrongs.map(|wrong| [pair(wrong(LOW), ca.certify(HIGH)), pair(ca.certify(LOW), wrong(HIGH))]);
+    let pairs = wrongs.map(|wrong| {
+        [
+            pair(wrong(LOW), ca.certify(HIGH)),
+            pair(ca.certify(LOW), wrong(HIGH)),
+        ]
+    });
     sleep(Duration::from_millis(1500));
     for (low, high) in pairs.iter().flatten() {
         assert_eq!((low.changes(), high.changes()), ((0, 0), (0, 0)));
@@ -115,7 +126,10 @@ fn the_secret_is_not_enough_without_that_nodes_own_certificate() {
 fn certificates_that_this_clock_calls_expired_or_early_still_link() {
     let (ca, now) = (Ca::new(), SystemTime::now());
     let dated = |node, valid| ca.issue(certified_name(CLUSTER, node), valid);
-    let (past, future) = (now - 9 * YEAR..now - 8 * YEAR, now + 8 * YEAR..now + 9 * YEAR);
+    let (past, future) = (
+        now - 9 * YEAR..now - 8 * YEAR,
+        now + 8 * YEAR..now + 9 * YEAR,
+    );
     let (low, high) = pair(dated(LOW, past), dated(HIGH, future));
     await_link(&low, &high);
 }
