@@ -15,6 +15,7 @@ mod input;
 mod names;
 mod outcome;
 mod output;
+mod progress;
 mod recent;
 mod rows;
 mod selection;

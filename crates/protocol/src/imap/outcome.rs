@@ -28,7 +28,7 @@ pub enum Failure {
 
 impl Failure {
     pub const READ_ONLY: Self = Self::No("CANNOT", "The folder was opened read-only");
-    pub const EXPUNGED: Self = Self::No("EXPUNGEISSUED", "Some of the messages have been expunged");
+    pub const EXPUNGED: Self = Self::No("EXPUNGEISSUED", "Some of the messages have been deleted");
     pub const NEEDS_TLS: Self = Self::No("PRIVACYREQUIRED", "A password may be sent only over TLS");
     pub const FOLDER_GONE: Self = Self::Bye("The selected folder has been deleted");
 

@@ -57,7 +57,8 @@ impl<T: Stream, S: MailService> Selection<'_, T, S> {
 
     async fn ask(&mut self, operation: Operation) -> Result<Answer, Refusal> {
         let out = &mut self.connection.out;
-        let answer = (self.user.ask_watching(operation, Some(self.view), out)).await;
+        let view = (!self.view.is_opening).then_some(&mut *self.view);
+        let answer = self.user.ask_watching(operation, view, out).await;
         self.view.settle_recent(self.user, out).await;
         answer
     }

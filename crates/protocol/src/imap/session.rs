@@ -158,7 +158,9 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
             _ => 0,
         };
         self.tell_news(may_renumber, outcome.is_ok()).await?;
-        self.tell_modseq(&mut outcome);
+        if let Some(view) = &mut self.selected {
+            view.conclude(&mut outcome, &mut self.connection.out);
+        }
         let tag = syntax::tag(&frame.text).unwrap_or(b"*");
         put_completion(&mut self.connection.out, tag, &outcome);
         Ok(())
@@ -177,19 +179,6 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
             selection.tell_expunges().await?;
         }
         Ok(())
-    }
-
-    /// In the tagged response, if that has room for a code.
-    fn tell_modseq(&mut self, outcome: &mut Outcome) {
-        let out = &mut self.connection.out;
-        let due = (self.selected.as_mut()).and_then(|view| view.modseq_to_tell(out.enabled));
-        match (due, outcome) {
-            (None, _) => {}
-            (Some(modseq), Ok(done @ Done::Plainly)) => {
-                *done = Done::With(format!("HIGHESTMODSEQ {}", modseq.0));
-            }
-            (Some(modseq), _) => out.highest_modseq(modseq),
-        }
     }
 
     fn selection(&mut self) -> Result<Selection<'_, T, S>, Failure> {

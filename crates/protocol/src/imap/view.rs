@@ -9,7 +9,9 @@ use std::mem::take;
 use candor_mail::{Expunged, Flags, FolderId, Message, ModSeq, News, Opened, Uid, UidSet, Watch};
 
 use super::enabled::Enabled;
+use super::outcome::{Done, Outcome};
 use super::output::Output;
+use super::progress::Progress;
 use super::recent::Recent;
 use super::syntax::{Numbering, SequenceSet, Target};
 use super::user::User;
@@ -30,6 +32,8 @@ pub enum Telling {
 
 pub struct View {
     pub is_read_only: bool,
+    /// No news is taken in meanwhile, so that SELECT describes the folder at one moment.
+    pub is_opening: bool,
     /// What `$` stands for, as far as the messages still exist.
     pub saved: UidSet,
     /// Every message that has a sequence number.
@@ -40,10 +44,7 @@ pub struct View {
     /// Those that have been announced, in the order of [`without_case`].
     keywords: Vec<String>,
     recent: Recent,
-    /// The client has been told of every change up to this one.
-    told_through: ModSeq,
-    /// The client can't work `told_through` out from what it has been sent.
-    owes_modseq: bool,
+    progress: Progress,
     watch: Watch,
     /// The latest news was incomplete.
     is_behind: bool,
@@ -59,14 +60,14 @@ impl View {
         recent.note_arrivals(&uids, opened.first_recent, is_read_only);
         Self {
             is_read_only,
+            is_opening: true,
             saved: UidSet::new(),
             numbered: uids,
             expunged: UidSet::new(),
             untold_flags: BTreeMap::new(),
             keywords,
             recent,
-            told_through: opened.folder.highest_modseq,
-            owes_modseq: !enabled.condstore,
+            progress: Progress::new(opened.folder.highest_modseq, enabled),
             watch: opened.watch,
             is_behind: false,
             is_folder_gone: false,
@@ -210,10 +211,14 @@ impl View {
         if !changes.added.is_empty() {
             (self.recent).note_arrivals(&changes.added, changes.first_recent, self.is_read_only);
             self.numbered |= changes.added;
-            out.put("* ").number(self.count()).put(" EXISTS\r\n");
+            self.tell_count(out);
         }
         let flags = changes.flags.into_iter();
         (self.untold_flags).extend(flags.map(|(uid, modseq, flags)| (uid, (modseq, flags))));
+    }
+
+    pub fn tell_count(&self, out: &mut Output) {
+        out.put("* ").number(self.count()).put(" EXISTS\r\n");
     }
 
     pub fn untold_flag_changes(&self) -> usize {
@@ -294,22 +299,19 @@ impl View {
             self.numbered.remove(highest);
             self.recent.forget(highest..=highest);
         }
-        self.owes_modseq = true;
+        self.progress.note_expunge_told();
         true
     }
 
-    /// The HIGHESTMODSEQ that must end a command's responses, if any.
-    ///
-    /// Without one, a client resumes from the highest MODSEQ that it has seen. That would take it
-    /// past an expunge that may not be told yet, and it would keep the message for ever.
-    pub fn modseq_to_tell(&mut self, enabled: Enabled) -> Option<ModSeq> {
+    /// Adds the response codes that say what has been told, and what has had to wait.
+    pub fn conclude(&mut self, outcome: &mut Outcome, out: &mut Output) {
+        if let (false, Ok(done @ Done::Plainly)) = (self.expunged.is_empty(), &mut *outcome) {
+            *done = Done::With("EXPUNGEISSUED".to_owned());
+        }
         let is_all_told =
             !self.is_behind && self.expunged.is_empty() && self.untold_flags.is_empty();
-        if is_all_told {
-            self.told_through = self.watch.known.0;
-        }
-        let is_due = enabled.condstore && (take(&mut self.owes_modseq) || !is_all_told);
-        is_due.then_some(self.told_through)
+        let reached = is_all_told.then_some(self.watch.known.0);
+        self.progress.tell(reached, outcome, out);
     }
 
     /// Must come before any response that holds `flags`.

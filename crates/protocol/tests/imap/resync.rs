@@ -1,8 +1,8 @@
 //! CONDSTORE and QRESYNC. A new folder has MODSEQ 1, so the nth appended message has n + 1.
 
-use candor_mail::{Operation, Query};
+use candor_mail::{Change, Operation, Query, UidSet};
 
-use crate::support::{Client, World, message};
+use crate::support::{Client, World, change, message};
 
 async fn expunge(client: &mut Client, uids: &str) {
     let store = format!(r"UID STORE {uids} +FLAGS.SILENT \Deleted");
@@ -70,7 +70,7 @@ async fn each_enabling_command_tells_the_highest_modseq_once_and_adds_modseqs_to
     ] {
         let (world, mut client) = World::with_messages(1).await;
         let text = client.run(command).await;
-        assert_eq!(text.matches("[HIGHESTMODSEQ 2]").count(), 1, "{text}");
+        assert_eq!(text.matches("* OK [HIGHESTMODSEQ 2]").count(), 1, "{text}");
         world.selected().await.run(r"STORE 1 FLAGS \Seen").await;
         let news = r"* 1 FETCH (UID 1 FLAGS (\Seen) MODSEQ (3))";
         client.check("NOOP", &[news, "a OK Done"]).await;
@@ -156,8 +156,8 @@ async fn no_modseq_is_left_standing_above_an_expunge_that_may_not_be_told_yet() 
     expunge(&mut other, "2").await;
     other.run(r"UID STORE 3 FLAGS \Seen").await;
     let later = r"* 3 FETCH (UID 3 FLAGS (\Seen) MODSEQ (7))";
-    let held_back = "a OK [HIGHESTMODSEQ 4]";
-    let expected = ["* 1 FETCH (UID 1)", later, held_back];
+    let held_back = "* OK [HIGHESTMODSEQ 4] Told up to here";
+    let expected = ["* 1 FETCH (UID 1)", later, held_back, "a OK"];
     client.check("FETCH 1 UID", &expected).await;
     for command in ["FETCH 2:3 MODSEQ", "SEARCH MODSEQ 1", "STORE 1 FLAGS ()"] {
         assert_eq!(highest_modseq(&client.ask(command).await), 4, "{command}");
@@ -219,6 +219,30 @@ async fn select_tells_what_went_and_then_what_changed_among_the_known_uids() {
     let text = other.run("SELECT INBOX (QRESYNC (7 1))").await;
     assert!(text.starts_with("* OK [CLOSED]"));
     assert!(!text.contains("VANISHED") && !text.contains("FETCH"));
+}
+
+#[tokio::test]
+async fn what_happens_during_a_select_is_told_after_it() {
+    let (world, mut client) = World::with_messages(2).await;
+    client.run("ENABLE QRESYNC").await;
+    let validity = client.uid_validity("INBOX").await;
+    world.meddle(|mail, request| {
+        if let Operation::Query(Query::Messages { folder, .. }) = request.operation {
+            mail.call(change(Change::Copy {
+                folder,
+                uids: UidSet::from([1]),
+                to: "INBOX".to_owned(),
+                remove: true,
+            }))?;
+        }
+        mail.call(request)
+    });
+    let select = format!("SELECT INBOX (QRESYNC ({validity} 2))");
+    let text = client.run(&select).await;
+    assert!(!text.contains("3 EXISTS") && !text.contains("VANISHED"));
+    assert_eq!(highest_modseq(&text), 3);
+    let news = ["* 3 EXISTS", "* VANISHED 1", "a OK [HIGHESTMODSEQ 4]"];
+    client.check("NOOP", &news).await;
 }
 
 #[tokio::test]

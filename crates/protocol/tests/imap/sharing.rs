@@ -107,7 +107,8 @@ async fn expunges_wait_while_sequence_numbers_are_in_use() {
         "a NO [EXPUNGEISSUED]",
     ];
     client.check("FETCH 1:3 UID", &others).await;
-    client.check("SEARCH ALL", &["* SEARCH 1 3", "a OK"]).await;
+    let fewer = ["* SEARCH 1 3", "a OK [EXPUNGEISSUED]"];
+    client.check("SEARCH ALL", &fewer).await;
     client.check("UID SEARCH 3", &["* SEARCH 3", "a OK"]).await;
     client
         .check(r"STORE 2 +FLAGS.SILENT \Seen", &["a OK"])
@@ -115,7 +116,7 @@ async fn expunges_wait_while_sequence_numbers_are_in_use() {
     client
         .check(r"STORE 2 +FLAGS \Seen", &["a NO [EXPUNGEISSUED]"])
         .await;
-    let partly = [r"* 3 FETCH (UID 3 FLAGS (\Seen))", "a OK [EXPUNGEISSUED]"];
+    let partly = [r"* 3 FETCH (UID 3 FLAGS (\Seen))", "a NO [EXPUNGEISSUED]"];
     client.check(r"STORE 2:3 +FLAGS \Seen", &partly).await;
     client.check("FETCH oops", &["a BAD"]).await;
     client.check("NOOP", &["* 2 EXPUNGE", "a OK"]).await;
@@ -137,6 +138,14 @@ async fn nothing_is_copied_by_sequence_if_one_message_is_gone() {
         .check("MOVE 2 INBOX", &["* 2 EXPUNGE", "a NO [EXPUNGEISSUED]"])
         .await;
     client.check("SEARCH ALL", &["* SEARCH 1", "a OK"]).await;
+}
+
+#[tokio::test]
+async fn a_move_within_the_folder_ends_with_its_count() {
+    let (_, mut client) = World::with_messages(2).await;
+    let text = client.run("MOVE 1 INBOX").await;
+    let end = " 1 3] Moved\r\n* 1 EXPUNGE\r\n* 2 EXISTS\r\na OK Done\r\n";
+    assert!(text.ends_with(end), "{text}");
 }
 
 #[tokio::test]

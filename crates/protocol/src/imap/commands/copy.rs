@@ -27,10 +27,16 @@ pub async fn move_to(
     if selection.view.is_read_only {
         return Err(Failure::READ_ONLY);
     }
+    let count = selection.view.count();
     // The client must learn the new UIDs before the EXPUNGE responses make it forget the old.
     if let Some(code) = transfer(selection, &target, &to, true).await? {
         let out = &mut selection.connection.out;
         out.put("* OK [").put(code).put("] Moved\r\n");
+    }
+    // After a move within the folder, clients look for the copies in an EXISTS that comes last.
+    if selection.view.count() > count {
+        selection.tell_expunges().await?;
+        selection.view.tell_count(&mut selection.connection.out);
     }
     Ok(Done::Plainly)
 }

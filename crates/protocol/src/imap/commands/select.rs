@@ -35,7 +35,7 @@ pub async fn select(
     let mut view = View::new(&mut opened, command.is_read_only, out.enabled);
     let folder = &opened.folder;
     view.tell_flag_names(out);
-    out.put("* ").number(view.count()).put(" EXISTS\r\n");
+    view.tell_count(out);
     view.settle_recent(user, out).await;
     if out.enabled.rev2 {
         announce(out, &[], &folder.name, &command.name);
@@ -57,6 +57,7 @@ pub async fn select(
     }
     // Last, so that a client that is cut off can't have it without the changes up to it.
     connection.out.highest_modseq(folder.highest_modseq);
+    view.is_opening = false;
     *selected = Some(view);
     Ok(Done::With(match command.is_read_only {
         true => "READ-ONLY".to_owned(),

@@ -56,15 +56,14 @@ pub async fn store(
     if let Err(Failure::Broken) = told {
         return Err(Failure::Broken);
     }
-    let expunged = uids.intersection_len(selection.view.expunged());
+    let is_whole = uids.is_disjoint(selection.view.expunged());
     if is_conditional {
         Ok(modified(selection.view, &command.target, &uids, conflicts))
-    } else if command.silent || expunged == 0 || !command.target.is_by_sequence() {
+    } else if is_whole || command.silent || !command.target.is_by_sequence() {
         Ok(Done::Plainly)
-    } else if expunged == uids.len() {
-        Err(Failure::EXPUNGED)
     } else {
-        Ok(Done::With("EXPUNGEISSUED".to_owned()))
+        // As RFC 2180 (4.2) has it: OK would promise a FETCH response for each message.
+        Err(Failure::EXPUNGED)
     }
 }
 
