@@ -135,6 +135,7 @@ pub fn every_request() -> Vec<Request> {
         Query::Nothing,
         Query::Account,
         Query::Usage,
+        Query::Quota,
         Query::Accounts { after: None },
         Query::Names {
             with_subscriptions: true,
@@ -173,6 +174,10 @@ pub fn every_request() -> Vec<Request> {
     let changes = [
         create_accounts(),
         Change::SetPassword { hash: "new".into() },
+        Change::Rehash {
+            from: "new".into(),
+            to: "newer".into(),
+        },
         Change::SetQuota {
             bytes: Some(1 << 30),
         },

@@ -7,5 +7,5 @@ pub mod lmtp;
 mod service;
 mod transport;
 
-pub use service::{Login, Lookout, MailService, Push};
+pub use service::{Denial, Login, Lookout, MailService, Push};
 pub use transport::{Tls, Transport};

@@ -25,11 +25,23 @@ pub trait Lookout: Send {
     fn stirred(&mut self) -> impl Future<Output = ()> + Send;
 }
 
-pub trait Login: Clone + Send + Sync + 'static {
-    /// `None` for a wrong password and for an unknown account alike. Errors are temporary.
+/// The way in for one connection. It lives as long as the connection does.
+pub trait Login: Send + Sync + 'static {
+    /// The wait is bounded. After a success it is not called again.
     fn check(
-        &self,
+        &mut self,
         account: &Address,
         password: &[u8],
-    ) -> impl Future<Output = Result<Option<Incarnation>, Refusal>> + Send;
+    ) -> impl Future<Output = Result<Incarnation, Denial>> + Send;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Denial {
+    /// For a wrong password and for an unknown account alike.
+    Wrong,
+    /// The password was not looked at.
+    Throttled,
+    /// The password was right.
+    TooManySessions,
+    Unavailable,
 }

@@ -174,9 +174,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "COPY 1:3 a\r\nUID MOVE 2:* a/b\r\nEXAMINE a/b\r\nSTORE 1 FLAGS \\Seen\r\nNOOP",
         "APPEND INBOX (\\Draft) \" 4-Jan-2027 10:00:00 -0130\" {7}\r\nTo: a\r\n\r\nFETCH * ALL",
         "CREATE \"&AOk-/x\"\r\nLIST \"\" *\r\nLSUB a/ %\r\nAPPEND {1+}\r\na {0+}\r\n",
+        "ID (\"name\" NIL)\r\nGETQUOTAROOT a\r\nGETQUOTA \"\"\r\nSETQUOTA a (STORAGE 1)",
         "STATUS a/b (MESSAGES RECENT UIDNEXT UIDVALIDITY UNSEEN)\r\nCAPABILITY\r\nLOGOUT",
     ];
     let mut seeds = Vec::from(selected.map(|text| format!("\0\x02{text}\r\n").into_bytes()));
+    seeds.push(b"\x03\0AUTHENTICATE PLAIN AGFubkB4LnRlc3QAc2VjcmV0\r\n".into());
+    seeds.push(b"\x03\x09a AUTHENTICATE PLAIN\r\n*\r\n".into());
     seeds.push(b"\x03\0LOGIN a b\r\nLOGIN {10}\r\nann@x.test \"secret\"\r\nLIST a \"\"\r\n".into());
     seeds.push(b"\x01\x09a LOGIN ann@x.test secret\r\nb SELECT {5+}\r\ninbox\r\n* x\r\n".into());
     seeds

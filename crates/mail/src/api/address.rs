@@ -4,6 +4,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 const MAX_ADDRESS_BYTES: usize = 320;
+/// The signs for kelvin, angstrom and ohm. In lower case they are ordinary letters, so an address
+/// that another system holds to be new would name an existing account here.
+const FALSE_CAPITALS: [char; 3] = ['\u{212a}', '\u{212b}', '\u{2126}'];
 
 /// Names an account. Case does not matter, so it is kept in lower case.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,7 +50,8 @@ impl FromStr for Address {
         let is_sound = !user.is_empty()
             && !domain.is_empty()
             && lower.len() <= MAX_ADDRESS_BYTES
-            && !lower.contains(is_odd);
+            && !lower.contains(is_odd)
+            && !text.contains(FALSE_CAPITALS);
         is_sound.then_some(Self(lower)).ok_or(BadAddress)
     }
 }

@@ -19,6 +19,7 @@ pub enum Answer {
         messages: u64,
         bytes: u64,
     },
+    Quota(Option<Quota>),
     Accounts(Vec<Address>),
     Created(u32),
     Names(Vec<ListedName>),
@@ -148,6 +149,8 @@ pub enum Refusal {
     Unavailable,
     #[error("no such account")]
     NoSuchAccount,
+    #[error("the password has been changed")]
+    PasswordChanged,
     #[error("no such folder")]
     NoSuchFolder,
     #[error("the folder exists already")]

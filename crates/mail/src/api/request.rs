@@ -8,7 +8,7 @@ use super::*;
 pub struct Request {
     /// For requests about a whole database, any address of that database.
     pub account: Address,
-    /// If present, any other account with that address counts as `NoSuchAccount`.
+    /// If present and no longer current, the answer is `NoSuchAccount` or `PasswordChanged`.
     pub incarnation: Option<Incarnation>,
     pub operation: Operation,
     /// Asks for the news of one folder as well, as it is just after the operation.
@@ -40,6 +40,8 @@ pub enum Query {
     Account,
     /// `Usage`.
     Usage,
+    /// `Quota`. Of an account that has none, it reads nothing of the mailbox.
+    Quota,
     /// `Accounts`: the next few of the database, in order. None means the end.
     Accounts { after: Option<Address> },
     /// `Names`: all of them as they are at one moment, each followed by those under it.
@@ -79,8 +81,10 @@ pub enum Change {
     /// `Created`, with the number that did not exist. The others are left as they are.
     /// At most [`MAX_NEW_ACCOUNTS`], all of this database.
     CreateAccounts(Vec<(Address, Account)>),
-    /// `Done`.
+    /// `Done`. Begins a new [`Incarnation`].
     SetPassword { hash: String },
+    /// `Done`. Another hash of the same password. Does nothing unless `from` is still the hash.
+    Rehash { from: String, to: String },
     /// `Done`.
     SetQuota { bytes: Option<u64> },
     /// `Done`. Its mail goes too.

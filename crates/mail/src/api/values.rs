@@ -27,9 +27,19 @@ pub struct UidValidity(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FolderId(pub u32);
 
-/// Tells an account from those that had its address before it, or will after it.
+/// What a login has proved. It ends when the account is deleted or its password is changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Incarnation(pub u32);
+pub struct Incarnation {
+    /// A new account's INBOX has a higher id than any folder of a deleted one.
+    pub(crate) inbox: FolderId,
+    pub(crate) password_changes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub used_bytes: u64,
+    pub limit_bytes: u64,
+}
 
 /// Random, and chosen by whoever sends a message in pieces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,12 +1,12 @@
 //! Creating, changing and deleting accounts.
 
-use candor_store::WritePages;
+use candor_store::{ReadPages, WritePages};
 
 use super::directory::{self, Listing};
 use super::mailbox::Mailbox;
 use super::misses::{Misses, unless_missed};
 use super::{Result, Stop, graveyard};
-use crate::{Account, Address, FolderId, MAX_NEW_ACCOUNTS};
+use crate::{Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota};
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
 const MAX_HASH_BYTES: usize = 512;
@@ -40,6 +40,7 @@ pub(super) fn create(
                 account: account.clone(),
                 inbox,
                 root: None,
+                password_changes: 0,
             };
             directory::put(pages, address, &listing)?;
             created += 1;
@@ -48,15 +49,57 @@ pub(super) fn create(
     Ok(created)
 }
 
-pub(super) fn edit(
+pub(super) fn set_password(
     pages: &mut dyn WritePages,
     address: &Address,
-    edit: impl FnOnce(&mut Account),
+    hash: &str,
+) -> Result<()> {
+    edit(pages, address, |listing| {
+        hash.clone_into(&mut listing.account.password_hash);
+        listing.password_changes = listing.password_changes.wrapping_add(1);
+    })
+}
+
+pub(super) fn rehash(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    from: &str,
+    to: &str,
+) -> Result<()> {
+    edit(pages, address, |listing| {
+        if listing.account.password_hash == from {
+            to.clone_into(&mut listing.account.password_hash);
+        }
+    })
+}
+
+pub(super) fn set_quota(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    bytes: Option<u64>,
+) -> Result<()> {
+    edit(pages, address, |it| it.account.quota_bytes = bytes)
+}
+
+pub(super) fn quota(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Quota>> {
+    let Some(limit_bytes) = directory::require(pages, address)?.account.quota_bytes else {
+        return Ok(None);
+    };
+    Ok(Some(Quota {
+        used_bytes: Mailbox::open(pages, address)?.header.bytes,
+        limit_bytes,
+    }))
+}
+
+fn edit(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: impl FnOnce(&mut Listing),
 ) -> Result<()> {
     // A long copy may still be weighing itself against the quota.
     Mailbox::open(pages, address)?;
     let mut listing = directory::require(pages, address)?;
-    edit(&mut listing.account);
+    edit(&mut listing);
     check(&listing.account)?;
     directory::put(pages, address, &listing)
 }

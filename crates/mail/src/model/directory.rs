@@ -18,21 +18,26 @@ pub(super) struct Listing {
     /// Fixed at creation, so that an account shows the same INBOX before and after it has a tree.
     pub inbox: FolderId,
     pub root: Option<PageId>,
+    pub password_changes: u32,
 }
 
 impl Listing {
-    /// A new account's INBOX has a higher id than any folder of a deleted one.
     pub fn incarnation(&self) -> Incarnation {
-        Incarnation(self.inbox.0)
+        Incarnation {
+            inbox: self.inbox,
+            password_changes: self.password_changes,
+        }
     }
 }
 
 pub(super) fn check_incarnation(pages: &mut dyn ReadPages, request: &Request) -> Result<()> {
-    match request.incarnation {
-        Some(meant) if meant != require(pages, &request.account)?.incarnation() => {
-            Err(Refusal::NoSuchAccount.into())
-        }
-        _ => Ok(()),
+    let Some(meant) = request.incarnation else {
+        return Ok(());
+    };
+    match require(pages, &request.account)?.incarnation() {
+        current if current == meant => Ok(()),
+        current if current.inbox == meant.inbox => Err(Refusal::PasswordChanged.into()),
+        _ => Err(Refusal::NoSuchAccount.into()),
     }
 }
 

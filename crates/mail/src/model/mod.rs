@@ -71,6 +71,7 @@ pub(crate) fn query(
             let incarnation = listing.incarnation();
             Answer::Account(listing.account, incarnation)
         }
+        Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
         Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
         Query::Quarantined => Answer::Quarantined(is_quarantined),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
@@ -203,10 +204,9 @@ fn apply(
             let created = accounts::create(pages, new, now.unix_seconds)?;
             return Ok(Some(Answer::Created(created)));
         }
-        Change::SetPassword { hash } => {
-            accounts::edit(pages, address, |it| it.password_hash.clone_from(hash))?;
-        }
-        Change::SetQuota { bytes } => accounts::edit(pages, address, |it| it.quota_bytes = *bytes)?,
+        Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
+        Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
+        Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
         Change::DeleteAccount => accounts::delete(pages, address)?,
         Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
         Change::DeleteFolder { name } => {

@@ -10,6 +10,7 @@ use candor_replica::NodeId;
 use serde::de::DeserializeOwned;
 
 use super::faults::FaultError;
+use crate::login::BadPassword;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
@@ -19,6 +20,8 @@ pub enum ApiError {
     BadRequest(String),
     #[error(transparent)]
     BadAddress(#[from] BadAddress),
+    #[error(transparent)]
+    BadPassword(#[from] BadPassword),
     #[error("there is no database {0}")]
     NoSuchDatabase(u32),
     #[error("{0} exists already")]
@@ -55,7 +58,9 @@ impl IntoResponse for ApiError {
             Self::Fault(FaultError::Disk(_)) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Fault(_) => StatusCode::BAD_REQUEST,
             Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
-            Self::BadRequest(_) | Self::BadAddress(_) | Self::Refused(_) => StatusCode::BAD_REQUEST,
+            Self::BadRequest(_) | Self::BadAddress(_) | Self::BadPassword(_) | Self::Refused(_) => {
+                StatusCode::BAD_REQUEST
+            }
             Self::Offline(_) | Self::CheckpointFailed(_) | Self::SwitchoverUnfinished(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

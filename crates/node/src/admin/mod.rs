@@ -3,6 +3,7 @@
 pub mod chores;
 mod error;
 pub mod faults;
+pub mod import;
 pub mod incidents;
 mod metrics;
 pub mod quarantine;
@@ -62,6 +63,7 @@ impl Admin {
             .route("/v1/databases/{id}/switchover", post(switchover::run))
             .route("/v1/faults", get(faults::show).post(faults::act))
             .route("/v1/incidents", get(incidents::list))
+            .route("/v1/passwd-file", post(import::run))
             .route("/v1/quarantine", get(quarantine::show))
             .route("/v1/repair", get(repair::show).put(repair::change))
             .route("/v1/users", get(users::list).post(users::add))

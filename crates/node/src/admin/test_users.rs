@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
-use crate::login::read_account;
+use crate::login::{Rank, Secret, Verdict, read_account};
 
 pub(super) const MAX_BYTES: usize = 16 << 20;
 const DATABASES_AT_ONCE: usize = 16;
@@ -44,7 +44,7 @@ pub(super) async fn ensure(State(admin): Shared, body: Bytes) -> Result<Json<Ens
     let wanted = Wanted {
         admin: &admin,
         password: &users.password,
-        hash: admin.hash(&users.password).await?,
+        hash: (admin.hash(Secret::clear(users.password.clone().into())?)).await?,
     };
     let mut by_database = BTreeMap::<_, Vec<_>>::new();
     for address in users.addresses {
@@ -93,7 +93,8 @@ impl Wanted<'_> {
             admin, password, ..
         } = self;
         let stored = read_account(&admin.service, address).await?.0.password_hash;
-        if !admin.passwords.verify(&stored, password.as_bytes()).await? {
+        let check = (admin.passwords).verify(&stored, password.as_bytes(), Rank::FIRST);
+        if check.await? == Verdict::Wrong {
             let hash = self.hash.clone();
             admin.change(address, Change::SetPassword { hash }).await?;
         }

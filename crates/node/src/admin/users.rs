@@ -12,9 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
-use crate::login::read_account;
+use crate::login::{Secret, read_account};
 
-const MAX_PASSWORD_BYTES: usize = 1024;
 /// Long enough for a failover.
 const SHOW_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -22,14 +21,18 @@ const SHOW_PATIENCE: Duration = Duration::from_secs(3);
 #[serde(deny_unknown_fields)]
 pub struct NewUser {
     pub address: Address,
-    pub password: String,
+    pub password: Option<String>,
+    pub password_hash: Option<String>,
     pub quota_bytes: Option<u64>,
 }
 
+/// Has either field, as a [`NewUser`] has.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewPassword {
-    pub password: String,
+    pub password: Option<String>,
+    /// As Dovecot stores it.
+    pub password_hash: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,25 +86,48 @@ impl Admin {
         self.ask(account, Operation::Change(change)).await
     }
 
-    pub(super) async fn hash(&self, password: &str) -> Result<String, ApiError> {
-        if !(1..=MAX_PASSWORD_BYTES).contains(&password.len()) || password.contains('\0') {
-            let rule = format!("a password has 1 to {MAX_PASSWORD_BYTES} bytes, and no NUL");
-            return Err(ApiError::BadRequest(rule));
+    pub(super) async fn hash(&self, secret: Secret) -> Result<String, Refusal> {
+        match secret {
+            Secret::Clear(password) => self.passwords.hash(&password).await,
+            Secret::Hashed(hash) => Ok(hash),
         }
-        Ok(self.passwords.hash(password.as_bytes()).await?)
+    }
+
+    /// False if the account exists already. Then it is left as it is.
+    pub(super) async fn create(
+        &self,
+        address: &Address,
+        secret: Secret,
+        quota_bytes: Option<u64>,
+    ) -> Result<bool, Refusal> {
+        let account = Account {
+            password_hash: self.hash(secret).await?,
+            quota_bytes,
+        };
+        let create = Change::CreateAccounts(vec![(address.clone(), account)]);
+        Ok(self.change(address, create).await? != Answer::Created(0))
+    }
+}
+
+fn secret(password: Option<String>, hash: Option<String>) -> Result<Secret, ApiError> {
+    match (password, hash) {
+        (Some(password), None) => Ok(Secret::clear(password.into())?),
+        (None, Some(hash)) => Ok(Secret::import(&hash, None)?),
+        _ => Err(ApiError::BadRequest(
+            "give either `password` or `password_hash`".into(),
+        )),
     }
 }
 
 pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<StatusCode, ApiError> {
     let user: NewUser = parse_body(&body)?;
-    let account = Account {
-        password_hash: admin.hash(&user.password).await?,
-        quota_bytes: user.quota_bytes,
-    };
-    let create = Change::CreateAccounts(vec![(user.address.clone(), account)]);
-    match admin.change(&user.address, create).await? {
-        Answer::Created(0) => Err(ApiError::UserExists(user.address)),
-        _ => Ok(StatusCode::CREATED),
+    let secret = secret(user.password, user.password_hash)?;
+    match admin
+        .create(&user.address, secret, user.quota_bytes)
+        .await?
+    {
+        true => Ok(StatusCode::CREATED),
+        false => Err(ApiError::UserExists(user.address)),
     }
 }
 
@@ -153,8 +179,8 @@ pub(super) async fn set_password(
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<StatusCode, ApiError> {
-    let NewPassword { password } = parse_body(&body)?;
-    let hash = admin.hash(&password).await?;
+    let new: NewPassword = parse_body(&body)?;
+    let hash = admin.hash(secret(new.password, new.password_hash)?).await?;
     edit(&admin, &address, Change::SetPassword { hash }).await
 }
 

@@ -9,8 +9,8 @@ use reqwest::Url;
 
 use crate::certificates;
 use crate::config::{
-    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Etcd, EtcdPaths, Keys, Limits,
-    Listen, Member, Security, check_etcd_url,
+    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Delivery, Etcd, EtcdPaths, Keys,
+    Limits, Listen, Logins, Member, Proxies, Security, check_etcd_url,
 };
 use crate::files;
 use crate::process::say;
@@ -95,6 +95,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             tls: certificates::tls_files(Path::new(&folder)),
             security: options.security.clone(),
             limits: Limits::default(),
+            logins: Logins::default(),
+            delivery: Delivery::default(),
+            proxies: Proxies::default(),
             repair: RepairSettings::default(),
             cluster: cluster.clone(),
         };

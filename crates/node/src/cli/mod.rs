@@ -4,6 +4,7 @@ mod certify;
 pub mod client;
 mod disks;
 mod fault;
+mod import;
 mod incidents;
 mod init;
 mod quarantine;

@@ -8,6 +8,7 @@ use candor_mail::Address;
 use reqwest::Method;
 
 use super::client::Client;
+use super::import::Import;
 use crate::admin::users::{Cursor, NewPassword, NewQuota, NewUser, User, UserPage};
 use crate::process::say;
 
@@ -22,6 +23,8 @@ pub enum Command {
         #[arg(long, value_name = "SIZE", default_value = "none", value_parser = parse_quota)]
         quota: Quota,
     },
+    /// Create the accounts of a Dovecot passwd-file, with their password hashes and quotas
+    Import(Import),
     /// Print every address, one a line
     List,
     /// Show an account's database, usage and quota
@@ -31,7 +34,7 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Change a password
+    /// Change a password, and end the account's open sessions
     Passwd {
         address: Address,
         #[command(flatten)]
@@ -53,6 +56,9 @@ pub struct Password {
     /// Without this, it is asked for, or read from standard input
     #[arg(long)]
     password: Option<String>,
+    /// Instead, a hash as Dovecot stores it, such as '{SHA512-CRYPT}$6$...'
+    #[arg(long, conflicts_with = "password")]
+    hash: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,20 +72,26 @@ impl Command {
                 password,
                 quota,
             } => {
+                let NewPassword {
+                    password,
+                    password_hash,
+                } = password.obtain()?;
                 let user = NewUser {
                     address,
-                    password: password.obtain()?,
+                    password,
+                    password_hash,
                     quota_bytes: quota.0,
                 };
                 client.change(Method::POST, &["users"], &user).await?;
                 say(format_args!("added {}", user.address));
             }
+            Self::Import(import) => import.run(client).await?,
             Self::List => list(client).await?,
             Self::Show { address, json } => show(client, &address, json).await?,
             Self::Passwd { address, password } => {
                 let path = ["users", address.as_str(), "password"];
                 let password = password.obtain()?;
-                (client.change(Method::PUT, &path, &NewPassword { password })).await?;
+                (client.change(Method::PUT, &path, &password)).await?;
                 say(format_args!("changed the password of {address}"));
             }
             Self::Quota { address, quota } => {
@@ -131,20 +143,28 @@ async fn show(client: &Client, address: &Address, json: bool) -> anyhow::Result<
 }
 
 impl Password {
-    fn obtain(self) -> anyhow::Result<String> {
-        if let Some(password) = self.password {
-            return Ok(password);
-        }
-        if !io::stdin().is_terminal() {
-            let line = io::stdin().lines().next();
-            return Ok(line.context("give --password, or a line on standard input")??);
-        }
-        let password = rpassword::prompt_password("Password: ")?;
-        if password != rpassword::prompt_password("Again: ")? {
-            bail!("the passwords differ");
-        }
-        Ok(password)
+    fn obtain(self) -> anyhow::Result<NewPassword> {
+        let password = match (self.password, &self.hash) {
+            (None, None) => Some(ask_for_password()?),
+            (password, _) => password,
+        };
+        Ok(NewPassword {
+            password,
+            password_hash: self.hash,
+        })
     }
+}
+
+fn ask_for_password() -> anyhow::Result<String> {
+    if !io::stdin().is_terminal() {
+        let line = io::stdin().lines().next();
+        return Ok(line.context("give --password, or a line on standard input")??);
+    }
+    let password = rpassword::prompt_password("Password: ")?;
+    if password != rpassword::prompt_password("Again: ")? {
+        bail!("the passwords differ");
+    }
+    Ok(password)
 }
 
 fn parse_quota(text: &str) -> Result<Quota, &'static str> {

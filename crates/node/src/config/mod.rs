@@ -1,6 +1,8 @@
 //! A node's configuration file.
 
+mod accounts;
 mod etcd;
+mod proxies;
 mod read;
 mod repair;
 mod security;
@@ -19,7 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::process::random_bytes;
 
+pub use accounts::{Delivery, Logins};
 pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
+pub use proxies::Proxies;
 pub use repair::RepairTable;
 pub use security::{Network, NodeFiles, Security, TlsFiles};
 
@@ -39,6 +43,9 @@ pub struct Config {
     pub tls: TlsFiles,
     pub security: Security,
     pub limits: Limits,
+    pub logins: Logins,
+    pub delivery: Delivery,
+    pub proxies: Proxies,
     pub repair: RepairSettings,
     pub cluster: Cluster,
 }

@@ -49,6 +49,12 @@ struct Document {
     security: Option<Spanned<Security>>,
     #[serde(default)]
     limits: LimitsTable,
+    #[serde(default)]
+    logins: Logins,
+    #[serde(default)]
+    delivery: Delivery,
+    #[serde(default)]
+    proxies: Proxies,
     repair: Option<Spanned<RepairTable>>,
     cluster: ClusterTable,
     coordinator: Spanned<CoordinatorTable>,
@@ -166,6 +172,9 @@ impl Document {
             tls,
             security,
             limits: self.limits.check()?,
+            logins: self.logins,
+            delivery: self.delivery.clone(),
+            proxies: self.proxies.clone(),
             repair,
             cluster,
         })

@@ -35,6 +35,15 @@ fn example() -> Config {
             imap_connections: 7,
             lmtp_connections: 8,
         },
+        logins: Logins::UNLIMITED,
+        proxies: Proxies {
+            imap_proxies: vec!["10.0.0.0/8".parse().unwrap()],
+            lmtp_proxies: vec!["::1".parse().unwrap()],
+        },
+        delivery: Delivery {
+            delimiters: String::from("-\"").try_into().unwrap(),
+            detail_folders: true,
+        },
         repair: RepairSettings {
             newer_patches: false,
             scrub_bytes_a_second: 3 * MIB,

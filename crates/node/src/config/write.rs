@@ -43,6 +43,9 @@ max_message_bytes = {max_message_bytes}
 imap_connections = {imap_connections}
 lmtp_connections = {lmtp_connections}
 
+{logins}
+{delivery}
+{proxies}
 [repair]
 # Where a bad page may be repaired from: a peer's page of the same version, a peer's newer page,
 # or an older page rolled forward along the log. Switch one off only to test the others.
@@ -82,6 +85,9 @@ admin_token = {admin_token}
             max_message_bytes = limits.max_message_bytes,
             imap_connections = limits.imap_connections,
             lmtp_connections = limits.lmtp_connections,
+            logins = self.logins.to_toml(),
+            proxies = self.proxies.to_toml(),
+            delivery = self.delivery.to_toml(),
             exact_patches = repair.exact_patches,
             newer_patches = repair.newer_patches,
             log_rebuilds = repair.log_rebuilds,

@@ -11,7 +11,8 @@ use super::Options;
 use super::identity::Identity;
 use crate::certificates;
 use crate::config::{
-    Cluster, Config, CoordinatorChoice, Etcd, Limits, Listen, Member, Security, TlsFiles,
+    Cluster, Config, CoordinatorChoice, Delivery, Etcd, Limits, Listen, Logins, Member, Proxies,
+    Security, TlsFiles,
 };
 use crate::files::{self, FolderLock};
 
@@ -73,6 +74,9 @@ impl Plan {
                 false => Security::cleartext(),
             },
             limits: Limits::default(),
+            logins: Logins::UNLIMITED,
+            delivery: Delivery::default(),
+            proxies: Proxies::default(),
             repair: RepairSettings::default(),
             cluster: cluster.clone(),
         });

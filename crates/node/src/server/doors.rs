@@ -9,14 +9,13 @@ use candor_protocol::intake::Budget;
 use candor_protocol::{imap, lmtp};
 
 use super::HostService;
-use super::entrance::{AdminEntrance, LmtpEntrance, with_implicit_tls};
+use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance};
 use super::listener::{Connections, Door, bind};
-use super::stream::ClientStream;
 use super::tls::NodeTls;
 use crate::admin::faults::Injector;
 use crate::admin::{self, Admin};
 use crate::config::Config;
-use crate::login::{Passwords, StoredLogin};
+use crate::login::{Gate, Passwords};
 
 /// For all the messages on their way in, however many and large they are.
 const INTAKE_BYTES: usize = 128 << 20;
@@ -111,14 +110,20 @@ impl Doors {
             hostname: rustix::system::uname().nodename().to_string_lossy().into(),
             max_message_bytes,
             requires_tls: security.lmtp_requires_tls,
+            delimiters: config.delivery.delimiters.clone().into(),
+            detail_folders: config.delivery.detail_folders,
             ..Default::default()
         });
-        let entrance = Arc::new(LmtpEntrance::new(security.lmtp_networks.clone(), tls.lmtp));
+        let entrance = Arc::new(LmtpEntrance::new(
+            config.proxies.lmtp_proxies.clone(),
+            security.lmtp_networks.clone(),
+            tls.lmtp,
+        ));
         let shared = (entrance, settings, service.clone(), budget.clone());
-        tokio::spawn(self.lmtp.serve(move |stream, client| {
+        tokio::spawn(self.lmtp.serve(move |stream, peer| {
             let (entrance, settings, service, budget) = shared.clone();
             async move {
-                if let Some(stream) = entrance.admit(stream, client) {
+                if let Some((stream, client)) = entrance.admit(stream, peer).await {
                     lmtp::serve(stream, client, settings, service, budget).await;
                 }
             }
@@ -129,22 +134,20 @@ impl Doors {
             requires_tls: !security.allow_cleartext_passwords,
             ..Default::default()
         });
-        let login = StoredLogin {
-            service: service.clone(),
-            passwords,
-        };
-        let shared = (tls.imap, settings, service, login, budget);
+        let entrance = Arc::new(ImapEntrance {
+            proxies: config.proxies.imap_proxies.clone(),
+            gate: Gate::new(service.clone(), passwords, config.logins),
+            tls: tls.imap,
+        });
+        let shared = (entrance, settings, service, budget);
         let imaps = self.imaps.map(|door| (door, true));
         for (door, starts_with_tls) in [(self.imap, false)].into_iter().chain(imaps) {
             let shared = shared.clone();
-            tokio::spawn(door.serve(move |stream, client| {
-                let (tls, settings, service, login, budget) = shared.clone();
+            tokio::spawn(door.serve(move |stream, peer| {
+                let (entrance, settings, service, budget) = shared.clone();
                 async move {
-                    let stream = match starts_with_tls {
-                        true => with_implicit_tls(stream, tls).await,
-                        false => Some(ClientStream::Clear(stream, tls)),
-                    };
-                    if let Some(stream) = stream {
+                    let admitted = entrance.admit(stream, peer, starts_with_tls).await;
+                    if let Some((stream, client, login)) = admitted {
                         imap::serve(stream, client, settings, service, login, budget).await;
                     }
                 }

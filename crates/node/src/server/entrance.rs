@@ -1,6 +1,7 @@
 //! What comes between accepting a connection and its session: who may enter, and TLS.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use candor_protocol::Transport;
@@ -10,8 +11,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::HostService;
+use super::proxy::find_client;
 use super::stream::ClientStream;
 use crate::config::Network;
+use crate::login::{Gate, Visitor};
 
 const FIRST_BYTE_PATIENCE: Duration = Duration::from_secs(15);
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(1);
@@ -20,6 +24,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The type of a TLS handshake's record, with which no HTTP request starts.
 const TLS_HANDSHAKE: u8 = 22;
 
+const CROWDED: &str = "* BYE [UNAVAILABLE] Too many connections from your address\r\n";
 /// Not a 554: a list that lacks one of the provider's own servers must not bounce mail.
 const NOT_LISTED: &str = "421 4.7.1 Your address is not among this server's lmtp_networks\r\n";
 const NEEDS_HTTPS: &str = "HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\
@@ -27,30 +32,66 @@ const NEEDS_HTTPS: &str = "HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\
                            {\"error\": \"this port speaks HTTPS only\"}\n";
 
 /// For a port on which TLS comes first.
-pub async fn with_implicit_tls(stream: TcpStream, tls: Option<Acceptor>) -> Option<ClientStream> {
+async fn with_implicit_tls(stream: TcpStream, tls: Option<Acceptor>) -> Option<ClientStream> {
     let mut stream = ClientStream::Clear(stream, tls);
     stream.start_tls().await.ok().map(|()| stream)
 }
 
+pub struct ImapEntrance {
+    pub proxies: Vec<Network>,
+    pub gate: Arc<Gate<HostService>>,
+    pub tls: Option<Acceptor>,
+}
+
+impl ImapEntrance {
+    pub async fn admit(
+        &self,
+        mut stream: TcpStream,
+        peer: SocketAddr,
+        starts_with_tls: bool,
+    ) -> Option<(ClientStream, SocketAddr, Visitor<HostService>)> {
+        let client = find_client(&self.proxies, &mut stream, peer).await?;
+        // Before the handshake, so that those that stall count too.
+        let Some(visitor) = self.gate.admit(client.ip()) else {
+            if !starts_with_tls {
+                let _ = rustix::io::write(&stream, CROWDED.as_bytes());
+            }
+            return None;
+        };
+        let stream = match starts_with_tls {
+            true => with_implicit_tls(stream, self.tls.clone()).await?,
+            false => ClientStream::Clear(stream, self.tls.clone()),
+        };
+        Some((stream, client, visitor))
+    }
+}
+
 pub struct LmtpEntrance {
+    proxies: Vec<Network>,
     networks: Vec<Network>,
     tls: Option<Acceptor>,
     next_warning: Mutex<Instant>,
 }
 
 impl LmtpEntrance {
-    pub fn new(networks: Vec<Network>, tls: Option<Acceptor>) -> Self {
+    pub fn new(proxies: Vec<Network>, networks: Vec<Network>, tls: Option<Acceptor>) -> Self {
         let next_warning = Mutex::new(Instant::now());
         Self {
+            proxies,
             networks,
             tls,
             next_warning,
         }
     }
 
-    pub fn admit(&self, stream: TcpStream, client: SocketAddr) -> Option<ClientStream> {
+    pub async fn admit(
+        &self,
+        mut stream: TcpStream,
+        peer: SocketAddr,
+    ) -> Option<(ClientStream, SocketAddr)> {
+        let client = find_client(&self.proxies, &mut stream, peer).await?;
         if self.networks.iter().any(|it| it.contains(client.ip())) {
-            return Some(ClientStream::Clear(stream, self.tls.clone()));
+            return Some((ClientStream::Clear(stream, self.tls.clone()), client));
         }
         // A new socket has room for one line, so a stranger holds no place among the connections.
         let _ = rustix::io::write(&stream, NOT_LISTED.as_bytes());

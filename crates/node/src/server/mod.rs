@@ -4,6 +4,7 @@ mod data_folder;
 mod doors;
 mod entrance;
 mod listener;
+mod proxy;
 mod service;
 mod stream;
 mod tls;

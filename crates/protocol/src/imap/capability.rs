@@ -12,6 +12,7 @@ const ALWAYS: &[&str] = &[
     "ENABLE",
     "ESEARCH",
     "ESORT",
+    "ID",
     "IDLE",
     "LIST-EXTENDED",
     "LIST-STATUS",
@@ -19,6 +20,8 @@ const ALWAYS: &[&str] = &[
     "MOVE",
     "NAMESPACE",
     "QRESYNC",
+    "QUOTA",
+    "QUOTA=RES-STORAGE",
     "SEARCHRES",
     "SORT",
     "SORT=DISPLAY",
@@ -46,8 +49,9 @@ pub fn before_login(connection: &Connection<impl Stream>) -> String {
     if connection.tls() == Tls::Offered {
         text.push_str(" STARTTLS");
     }
-    if !connection.may_carry_passwords() {
-        text.push_str(" LOGINDISABLED");
-    }
+    text.push_str(match connection.may_carry_passwords() {
+        true => " AUTH=PLAIN SASL-IR",
+        false => " LOGINDISABLED",
+    });
     text
 }

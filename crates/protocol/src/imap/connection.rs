@@ -124,6 +124,14 @@ impl<T: Stream> Connection<T> {
         line.await?.ok_or(Failure::Bye("The command is too long"))
     }
 
+    /// Sends an empty SASL challenge, and reads the client's answer.
+    pub async fn challenge(&mut self, limits: Limits) -> Result<Bytes, Failure> {
+        self.out.put("+ \r\n");
+        self.send().await?;
+        let line = self.read_line(limits).await?;
+        Ok(self.input.take_command(&line))
+    }
+
     async fn invite(&mut self, literal: Literal) -> Result<(), Failure> {
         if literal.waits {
             self.out.put("+ Ready\r\n");

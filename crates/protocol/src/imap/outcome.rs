@@ -61,6 +61,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::NoSuchAccount => Self::Bye("The account has been deleted"),
+            Refusal::PasswordChanged => Self::Bye("[EXPIRED] The password has been changed"),
             other => Self::Refused(other),
         }
     }
@@ -70,6 +71,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::NotActive { .. } | Refusal::Unavailable | Refusal::NewEra(_) => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",
+        Refusal::PasswordChanged => "EXPIRED",
         Refusal::FolderExists => "ALREADYEXISTS",
         Refusal::OnlyParent => "HASCHILDREN",
         Refusal::NoSuchMessage => "EXPUNGEISSUED",

@@ -2,21 +2,21 @@
 
 use std::net::SocketAddr;
 
-use candor_mail::Address;
 use tokio::time::Instant;
 
 use super::commands::{
-    append, copy, expunge, fetch, folders, idle, list, search, select, status, store,
+    append, copy, expunge, fetch, folders, id, idle, list, login, quota, search, select, status,
+    store,
 };
 use super::connection::{Connection, Frame, Limits, Stream};
 use super::outcome::{Done, Failure, Outcome, put_completion};
 use super::selection::Selection;
-use super::syntax::{self, Command, Key, Numbering};
+use super::syntax::{self, Command, Credentials, Key, Numbering};
 use super::user::User;
 use super::view::View;
 use super::{capability, enabled};
 use crate::intake::Budget;
-use crate::{Login, Push, Tls};
+use crate::{Denial, Login, Push, Tls};
 
 const MAX_BAD_COMMANDS_IN_A_ROW: u32 = 20;
 const MAX_FAILED_LOGINS: u32 = 5;
@@ -210,10 +210,9 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
                 Ok(Done::Plainly)
             }
             (Command::Noop, _) if selected.is_none() => Ok(Done::Plainly),
-            (Command::Login { user, password }, None) => {
-                Box::pin(self.log_in(&user, &password)).await
-            }
-            (Command::Login { .. }, Some(_)) => Err(Failure::Bad("Already logged in")),
+            (Command::Id, _) => Ok(id::id(out)),
+            (Command::Login(credentials), None) => Box::pin(self.log_in(credentials)).await,
+            (Command::Login(_), Some(_)) => Err(Failure::Bad("Already logged in")),
             (_, None) => Err(Failure::Bad("Log in first")),
             (Command::Enable(asked), _) => {
                 enabled::enable(out, asked);
@@ -231,6 +230,9 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
             }
             (Command::Select(command), Some(user)) => {
                 select::select(connection, user, selected, command).await
+            }
+            (Command::Quota(command), Some(user)) => {
+                Box::pin(quota::quota(out, user, selected.as_mut(), command)).await
             }
             (Command::Append(command), Some(user)) => {
                 let (view, budget) = (selected.as_mut(), self.budget.clone());
@@ -263,29 +265,23 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
         }
     }
 
-    async fn log_in(&mut self, user: &[u8], password: &[u8]) -> Outcome {
-        if !self.connection.may_carry_passwords() {
-            return Err(Failure::NEEDS_TLS);
+    async fn log_in(&mut self, credentials: Credentials) -> Outcome {
+        let limits = self.limits();
+        let claim = login::read_claim(&mut self.connection, limits, credentials).await?;
+        match login::check(&mut self.login, self.peer, claim).await {
+            Ok((account, incarnation)) => {
+                self.user = Some(User {
+                    service: self.service.clone(),
+                    account,
+                    incarnation,
+                });
+                Ok(Done::With(capability::text()))
+            }
+            Err(denial) => {
+                self.failed_logins += u32::from(denial != Denial::Unavailable);
+                Err(denial.into())
+            }
         }
-        let account = str::from_utf8(user).ok().map(str::parse::<Address>);
-        if let Some(Ok(account)) = account
-            && let Some(incarnation) =
-                (self.login.check(&account, password).await).map_err(Failure::Refused)?
-        {
-            let service = self.service.clone();
-            self.user = Some(User {
-                service,
-                account,
-                incarnation,
-            });
-            return Ok(Done::With(capability::text()));
-        }
-        tracing::info!(peer = %self.peer, "an IMAP login failed");
-        self.failed_logins += 1;
-        Err(Failure::No(
-            "AUTHENTICATIONFAILED",
-            "Wrong user name or password",
-        ))
     }
 }
 

@@ -1,5 +1,3 @@
-use candor_mail::Address;
-
 use super::reply::Reply;
 
 /// Twice what RFC 5321 asks for, since rewritten senders can be long.
@@ -15,8 +13,8 @@ pub(super) enum Command<'a> {
         sender: &'a [u8],
         size: Option<u64>,
     },
-    /// `None` is a well-formed path that can't be an account's.
-    Recipient(Option<Address>),
+    /// `None` is a well-formed path that is not in UTF-8.
+    Recipient(Option<String>),
     Data,
     Reset,
     Noop,
@@ -63,21 +61,23 @@ fn mail(arguments: &[u8]) -> Result<Command<'_>, Reply> {
 fn recipient(arguments: &[u8]) -> Result<Command<'_>, Reply> {
     match path(arguments, b"TO:") {
         None | Some(([], _)) => Err(Reply::BAD_RECIPIENT),
-        Some((mailbox, [])) => Ok(Command::Recipient(account(mailbox))),
+        Some((mailbox, [])) => Ok(Command::Recipient(unquoted(mailbox))),
         Some(_) => Err(Reply::UNKNOWN_PARAMETER),
     }
 }
 
 /// Quotes are spelling: `"ann"@example.org` is `ann@example.org`.
-fn account(mailbox: &[u8]) -> Option<Address> {
+fn unquoted(mailbox: &[u8]) -> Option<String> {
     let mailbox = str::from_utf8(mailbox).ok()?;
-    let quoted = mailbox
-        .strip_prefix('"')
-        .and_then(|it| it.rsplit_once("\"@"));
-    match quoted {
-        Some((user, domain)) => format!("{user}@{domain}").parse().ok(),
-        None => mailbox.parse().ok(),
+    let quoted = mailbox.strip_prefix('"');
+    let Some((user, domain)) = quoted.and_then(|it| it.rsplit_once("\"@")) else {
+        return Some(mailbox.to_owned());
+    };
+    let (mut text, mut user) = (String::new(), user.chars());
+    while let Some(next) = user.next() {
+        text.push(if next == '\\' { user.next()? } else { next });
     }
+    Some(text + "@" + domain)
 }
 
 /// Reads `keyword<mailbox> parameters`. A source route is dropped, as RFC 5321 asks.

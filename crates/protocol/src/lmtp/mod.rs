@@ -3,6 +3,7 @@
 mod command;
 mod connection;
 mod data;
+mod recipient;
 mod reply;
 mod session;
 mod trace;
@@ -23,6 +24,10 @@ pub struct Settings {
     pub max_recipients: usize,
     /// No mail is taken on a connection without TLS.
     pub requires_tls: bool,
+    /// Any of these characters begins the detail of `user+detail@domain`.
+    pub delimiters: String,
+    /// Whether mail with a detail goes to the folder of that name, if there is one.
+    pub detail_folders: bool,
     /// For a whole command, or for the next bytes of a message.
     pub idle_timeout: Duration,
     /// For a whole message, so that a trickle can't hold memory for ever.
@@ -38,6 +43,8 @@ impl Default for Settings {
             max_message_bytes: 64 << 20,
             max_recipients: 1000,
             requires_tls: false,
+            delimiters: "+".into(),
+            detail_folders: false,
             idle_timeout: Duration::from_secs(5 * 60),
             message_timeout: Duration::from_secs(30 * 60),
             write_timeout: Duration::from_secs(60),

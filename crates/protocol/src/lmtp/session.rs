@@ -3,13 +3,14 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
-use candor_mail::{Address, Flags, INBOX, InternalDate, Operation, Query, Request};
+use candor_mail::{Flags, InternalDate};
 use tokio::time::Instant;
 
 use super::Settings;
 use super::command::{self, Command};
 use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
+use super::recipient::Recipient;
 use super::reply::Reply;
 use super::trace::{HostName, Trace};
 use crate::intake::{Budget, Intake, Target};
@@ -35,10 +36,12 @@ pub(super) struct Session<T, S> {
 
 struct Transaction {
     sender: Vec<u8>,
+    /// As the client declared it, or else zero.
+    message_bytes: u64,
     /// Each once, in the order of their first mention.
-    accounts: Vec<Address>,
-    /// For each accepted RCPT, its place in `accounts`.
-    recipients: Vec<usize>,
+    recipients: Vec<Recipient>,
+    /// For each accepted RCPT, its place in `recipients`.
+    accepted: Vec<usize>,
 }
 
 impl<T: Transport, S: MailService> Session<T, S> {
@@ -171,38 +174,34 @@ impl<T: Transport, S: MailService> Session<T, S> {
         }
         self.transaction = Some(Transaction {
             sender: sender.to_vec(),
-            accounts: Vec::new(),
+            message_bytes: size.unwrap_or(0),
             recipients: Vec::new(),
+            accepted: Vec::new(),
         });
         Reply::SENDER_OK
     }
 
-    async fn recipient(&mut self, address: Option<Address>) -> Reply {
+    async fn recipient(&mut self, address: Option<String>) -> Reply {
         let Some(transaction) = &mut self.transaction else {
             return Reply::NEED_SENDER;
         };
-        if transaction.recipients.len() >= self.settings.max_recipients {
+        if transaction.accepted.len() >= self.settings.max_recipients {
             return Reply::TOO_MANY_RECIPIENTS;
         }
         let Some(address) = address else {
             return Reply::NO_SUCH_USER;
         };
-        let accounts = &mut transaction.accounts;
-        let known = accounts.iter().position(|account| *account == address);
-        let place = known.unwrap_or(accounts.len());
+        let bytes = transaction.message_bytes;
+        let found = match Recipient::find(&self.service, &self.settings, &address, bytes).await {
+            Ok(found) => found,
+            Err(refusal) => return Reply::from(&refusal),
+        };
+        let recipients = &mut transaction.recipients;
+        let known = recipients.iter().position(|other| *other == found);
+        transaction.accepted.push(known.unwrap_or(recipients.len()));
         if known.is_none() {
-            let request = Request {
-                account: address.clone(),
-                incarnation: None,
-                operation: Operation::Query(Query::Account),
-                watch: None,
-            };
-            if let Err(refusal) = self.service.call(request).await {
-                return Reply::from(&refusal);
-            }
-            accounts.push(address);
+            recipients.push(found);
         }
-        transaction.recipients.push(place);
         Reply::RECIPIENT_OK
     }
 
@@ -221,9 +220,9 @@ impl<T: Transport, S: MailService> Session<T, S> {
             Some(intake) => (intake.finish().await.iter())
                 .map(|result| result.as_ref().map_or_else(Reply::from, |_| Reply::SAVED))
                 .collect(),
-            None => vec![Reply::TOO_BIG; transaction.accounts.len()],
+            None => vec![Reply::TOO_BIG; transaction.recipients.len()],
         };
-        for place in transaction.recipients {
+        for place in transaction.accepted {
             self.reply(replies[place]);
         }
         // These don't wait behind later commands: a client that misses them delivers twice.
@@ -266,11 +265,11 @@ impl<T: Transport, S: MailService> Session<T, S> {
             tls: self.connection.tls(),
             date: candor_mime::format_date(unix_seconds),
         };
-        let target = |account: &Address| Target {
-            account: account.clone(),
+        let target = |recipient: &Recipient| Target {
+            account: recipient.account.clone(),
             incarnation: None,
-            folder: INBOX.into(),
-            prefix: trace.fields(account),
+            folder: recipient.folder.clone(),
+            prefix: trace.fields(recipient.name()),
             flags: Flags::default(),
             date: InternalDate {
                 unix_seconds,
@@ -278,6 +277,6 @@ impl<T: Transport, S: MailService> Session<T, S> {
             },
             watch: None,
         };
-        transaction.accounts.iter().map(target).collect()
+        transaction.recipients.iter().map(target).collect()
     }
 }

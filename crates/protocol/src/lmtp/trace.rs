@@ -3,7 +3,6 @@
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use candor_mail::Address;
 
 use crate::Tls;
 
@@ -34,7 +33,7 @@ pub(super) struct Trace<'a> {
 }
 
 impl Trace<'_> {
-    pub fn fields(&self, recipient: &Address) -> Bytes {
+    pub fn fields(&self, recipient: &str) -> Bytes {
         let (HostName(client), HostName(server)) = (self.client, self.server);
         let (peer, date) = (self.peer.to_canonical(), &self.date);
         let family = if peer.is_ipv6() { "IPv6:" } else { "" };
@@ -53,6 +52,8 @@ impl Trace<'_> {
 
 #[cfg(test)]
 mod tests {
+    use candor_mail::Address;
+
     use super::*;
     use crate::lmtp::command::MAX_PATH_BYTES;
 
@@ -69,6 +70,6 @@ mod tests {
         };
         let mut recipients = (1..2000).filter_map(|n| format!("{}@b", "a".repeat(n)).parse().ok());
         let longest: Address = recipients.next_back().unwrap();
-        assert!(trace.fields(&longest).len() <= candor_mail::MAX_PREFIX_BYTES);
+        assert!(trace.fields(longest.as_str()).len() <= candor_mail::MAX_PREFIX_BYTES);
     }
 }

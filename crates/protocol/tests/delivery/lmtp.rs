@@ -270,3 +270,106 @@ proptest! {
         prop_assert_eq!(whole, split);
     }
 }
+
+fn to_each(recipients: &[&str]) -> String {
+    let commands = recipients.iter().map(|it| format!("RCPT TO:<{it}>\r\n"));
+    format!(
+        "MAIL FROM:<>\r\n{}DATA\r\n\r\nhi\r\n.\r\n",
+        String::from_iter(commands)
+    )
+}
+
+fn delivered_to(service: &Service, number: usize) -> Vec<String> {
+    let field = |it: Vec<u8>| {
+        let text = String::from_utf8(it).unwrap();
+        text.lines().nth(1).unwrap().replace("Delivered-To: ", "")
+    };
+    let mut fields = Vec::from_iter(service.inbox(number).into_iter().map(field));
+    fields.sort();
+    fields
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_detail_is_kept_in_the_trace_and_a_real_name_comes_first() {
+    let service = Service::with_users(11);
+    // With this delimiter, `u10` is a real name that looks like `u1` with an empty detail.
+    let settings = Settings {
+        delimiters: "+0".into(),
+        ..Settings::default()
+    };
+    let input = to_each(&[
+        "U1+Lists@Example.test",
+        "\"u1+a\\+b\"@example.test",
+        "u10@example.test",
+        "u10+x@example.test",
+        "+u1@example.test",
+        "u11+u1@example.test",
+        "u1@example.test+x",
+        "\"u1+a> b\"@example.test",
+    ]);
+    let expected = [
+        "250, ".repeat(5),
+        "550 5.1.1, ".repeat(4),
+        "354, 250, 250, 250, 250".into(),
+    ];
+    assert_eq!(codes(&service, settings, input).await, expected.concat());
+    assert_eq!(
+        delivered_to(&service, 1),
+        ["u1+Lists@example.test", "u1+a+b@example.test"]
+    );
+    assert_eq!(
+        delivered_to(&service, 10),
+        ["u10+x@example.test", "u10@example.test"]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn mail_waits_while_it_is_unknown_whether_the_whole_name_is_an_account() {
+    let service = Service::with_users(1)
+        .failing(|request| (request.account != user(0)).then_some(Refusal::Unavailable));
+    let input = "MAIL FROM:<>\r\nRCPT TO:<u0+x@example.test>\r\n";
+    assert_eq!(
+        codes(&service, Settings::default(), input).await,
+        "250, 451 4.3.0"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_detail_names_a_folder_only_by_the_setting_and_only_if_it_exists() {
+    for (detail_folders, in_inbox) in [(false, 4), (true, 3)] {
+        let service = Service::with_users(1);
+        service.ask(
+            0,
+            Operation::Change(Change::CreateFolder {
+                uses: Default::default(),
+                name: "Lists".into(),
+            }),
+        );
+        let input = to_each(&[
+            "u0+Lists@example.test",
+            "u0+Other@example.test",
+            "u0+@example.test",
+            "u0+..//@example.test",
+        ]);
+        let settings = Settings {
+            detail_folders,
+            ..Settings::default()
+        };
+        assert!(
+            codes(&service, settings, input)
+                .await
+                .ends_with("354, 250, 250, 250, 250")
+        );
+        assert_eq!(service.inbox(0).len(), in_inbox);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_declared_size_that_cannot_fit_is_refused_before_the_message_is_sent() {
+    let service = Service::with_users(2);
+    service.ask(0, Operation::Change(Change::SetQuota { bytes: Some(1000) }));
+    let input = "MAIL FROM:<> SIZE=1000\r\nRCPT TO:<u0+x@example.test>\r\nRCPT TO:<u1@example.test>\r\n\
+                 RSET\r\nMAIL FROM:<> SIZE=500\r\nRCPT TO:<u0@example.test>\r\n";
+    let codes = codes(&service, Settings::default(), input).await;
+    assert_eq!(codes, "250, 552 5.2.2, 250, 250, 250, 250");
+}

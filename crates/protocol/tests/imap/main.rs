@@ -1,5 +1,6 @@
 //! IMAP dialogues with a real store.
 
+mod accounts;
 mod changes;
 mod costs;
 mod failures;

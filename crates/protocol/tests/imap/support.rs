@@ -6,7 +6,7 @@ use candor_mail::{
 };
 use candor_protocol::imap::{Settings, serve};
 use candor_protocol::intake::Budget;
-use candor_protocol::{Login, Lookout, MailService, Push};
+use candor_protocol::{Denial, Login, Lookout, MailService, Push};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -154,16 +154,15 @@ impl Lookout for WorldLookout {
 }
 
 impl Login for World {
-    async fn check(
-        &self,
-        account: &Address,
-        password: &[u8],
-    ) -> Result<Option<Incarnation>, Refusal> {
+    async fn check(&mut self, account: &Address, password: &[u8]) -> Result<Incarnation, Denial> {
         let operation = Operation::Query(candor_mail::Query::Account);
-        let Answer::Account(_, incarnation) = self.call(request(operation)).await?.answer else {
+        let reply = self.call(request(operation)).await;
+        let Answer::Account(_, incarnation) = reply.or(Err(Denial::Unavailable))?.answer else {
             panic!("no account");
         };
-        Ok((account.as_str() == USER && password == b"secret").then_some(incarnation))
+        (account.as_str() == USER && password == b"secret")
+            .then_some(incarnation)
+            .ok_or(Denial::Wrong)
     }
 }
 

@@ -65,6 +65,58 @@ fn a_password_and_a_quota_can_be_changed() {
 }
 
 #[test]
+fn a_new_password_ends_logins_and_a_rehash_neither_ends_them_nor_undoes_it() {
+    let mail = LocalMail::new();
+    let call = |incarnation, operation| {
+        let request = Request {
+            account: address(ANN),
+            incarnation,
+            operation,
+            watch: None,
+        };
+        mail.call(request).map(|reply| reply.answer)
+    };
+    let change = |change| call(None, Operation::Change(change)).unwrap();
+    let read = |incarnation| {
+        call(incarnation, Operation::Query(Query::Account)).map(|answer| match answer {
+            Answer::Account(account, current) => (account.password_hash, current),
+            other => panic!("{other:?}"),
+        })
+    };
+    let rehash = |from: &str, to: &str| {
+        change(Change::Rehash {
+            from: from.into(),
+            to: to.into(),
+        })
+    };
+    change(create_accounts([ANN]));
+    let (weak, login) = read(None).unwrap();
+    rehash(&weak, "strong");
+    assert_eq!(read(Some(login)), Ok(("strong".into(), login)));
+
+    change(Change::SetPassword { hash: "new".into() });
+    rehash("strong", "late");
+    assert_eq!(read(None).unwrap().0, "new");
+    assert_eq!(read(Some(login)), Err(Refusal::PasswordChanged));
+    let deletion = Operation::Change(Change::DeleteAccount);
+    assert_eq!(call(Some(login), deletion), Err(Refusal::PasswordChanged));
+}
+
+#[test]
+fn only_case_makes_two_spellings_one_address() {
+    assert_eq!(address("KÅRE@Example.org"), address("kåre@example.org"));
+    for text in [
+        "\u{212a}im@x",
+        "k\u{212b}re@x",
+        "kim@x\0",
+        "kim\0@x",
+        "kim@x ",
+    ] {
+        assert_eq!(text.parse::<Address>(), Err(BadAddress), "{text:?}");
+    }
+}
+
+#[test]
 fn a_new_account_never_repeats_a_uid_validity_whatever_the_clock_says() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let mut seen = Vec::new();

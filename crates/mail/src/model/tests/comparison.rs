@@ -201,6 +201,7 @@ impl<'r> World<'r> {
                 Change::Expunge { folder, uids }
             }
             _ => {
+                self.rehash(person);
                 let bytes = (self.below(4) == 0).then(|| self.accounts[person].bytes() * 3 / 2);
                 Change::SetQuota { bytes }
             }
@@ -213,6 +214,22 @@ impl<'r> World<'r> {
         let before = Uid(self.random.random_range(0..plain.uid_next + 3));
         let folder = plain.id;
         self.make(person, Change::ClaimRecent { folder, before }, &[]);
+    }
+
+    /// Of two that start from one hash the first holds, and the mail is none the worse.
+    fn rehash(&mut self, person: usize) {
+        let who = PEOPLE[person];
+        let Ok(Answer::Account(mut account, login)) = self.lone.ask(who, Query::Account) else {
+            panic!("no account");
+        };
+        let from = account.password_hash;
+        account.password_hash = "r".repeat(from.len() % 200 + 1);
+        for to in [account.password_hash.clone(), "late".into()] {
+            let from = from.clone();
+            self.lone.must(who, Change::Rehash { from, to });
+        }
+        let found = self.lone.ask(who, Query::Account);
+        assert_eq!(found, Ok(Answer::Account(account, login)));
     }
 
     /// Gives Ann's INBOX more messages than one round of news can tell of.
@@ -334,6 +351,11 @@ impl<'r> World<'r> {
             self.lone.ask(who, Query::Usage),
             Ok(Answer::Usage { messages, bytes })
         );
+        let quota = account.quota.map(|limit_bytes| Quota {
+            used_bytes: bytes,
+            limit_bytes,
+        });
+        assert_eq!(self.lone.ask(who, Query::Quota), Ok(Answer::Quota(quota)));
 
         let uids = self.uids(plain);
         let since = ModSeq((self.below(2) * self.below(plain.modseq as usize + 1)) as u64);

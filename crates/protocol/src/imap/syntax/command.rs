@@ -1,5 +1,6 @@
 use candor_mail::{FlagEdit, Flags, InternalDate, ModSeq};
 
+use super::account::{self, Credentials, QuotaCommand};
 use super::cursor::{Cursor, is_atom_byte};
 use super::list::{Create, List};
 use super::{Fetch, Literal, Malformed, Numbering, Parsed, Search, Select, SequenceSet, Target};
@@ -15,7 +16,9 @@ pub enum Command {
     Noop,
     Logout,
     StartTls,
-    Login { user: Vec<u8>, password: Vec<u8> },
+    Id,
+    Login(Credentials),
+    Quota(QuotaCommand),
     List(List),
     Namespace,
     Folder(FolderChange),
@@ -126,10 +129,15 @@ fn command(cursor: &mut Cursor) -> Parsed<Command> {
         b"CLOSE" => Command::Close,
         b"UNSELECT" => Command::Unselect,
         b"EXPUNGE" => Command::Expunge(None),
-        b"LOGIN" => Command::Login {
+        b"LOGIN" => Command::Login(Credentials::Given {
             user: string(cursor)?,
             password: string(cursor)?,
-        },
+        }),
+        b"AUTHENTICATE" => Command::Login(account::authenticate(cursor)?),
+        b"ID" => account::id(cursor).map(|()| Command::Id)?,
+        b"GETQUOTA" => Command::Quota(QuotaCommand::Get(string(cursor)?)),
+        b"GETQUOTAROOT" => Command::Quota(QuotaCommand::GetRoot(name(cursor)?)),
+        b"SETQUOTA" => Command::Quota(account::set_quota(cursor)?),
         b"LIST" => Command::List(List::parse(cursor)?),
         b"LSUB" => Command::List(List::parse_lsub(cursor)?),
         b"NAMESPACE" => Command::Namespace,

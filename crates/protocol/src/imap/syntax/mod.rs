@@ -1,5 +1,6 @@
 //! The grammar of commands. It knows nothing of sessions, sockets or stored mail.
 
+mod account;
 mod command;
 mod cursor;
 pub mod date;
@@ -15,6 +16,7 @@ mod sequence;
 mod tests;
 pub mod utf7;
 
+pub use account::{Credentials, QuotaCommand};
 pub use command::{
     Append, Command, FolderChange, Name, StatusItem, Store, awaits_message, parse, tag,
 };

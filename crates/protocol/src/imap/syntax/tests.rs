@@ -10,10 +10,10 @@ fn parsed(text: &str) -> Command {
 
 #[test]
 fn strings_may_be_atoms_quoted_or_literals() {
-    let expected = Command::Login {
+    let expected = Command::Login(Credentials::Given {
         user: b"me".to_vec(),
         password: br#"a"b\c"#.to_vec(),
-    };
+    });
     assert_eq!(parsed(r#"a login me "a\"b\\c""#), expected);
     assert_eq!(parsed("a LOGIN {2}\r\nme {5+}\r\na\"b\\c"), expected);
 }

@@ -1,0 +1,101 @@
+//! The settings of logging in, and of finding a recipient's account.
+
+use serde::Deserialize;
+use toml::Value;
+
+/// Each node counts for itself. A limit of zero is none.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Logins {
+    pub throttle: bool,
+    /// That have not logged in yet.
+    pub connections_per_address: u32,
+    pub connections_per_account: u32,
+}
+
+#[derive(Clone, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Delivery {
+    pub delimiters: Delimiters,
+    pub detail_folders: bool,
+}
+
+#[derive(Clone, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Delimiters(String);
+
+impl Logins {
+    pub const UNLIMITED: Self = Self {
+        throttle: false,
+        connections_per_address: 0,
+        connections_per_account: 0,
+    };
+
+    pub(super) fn to_toml(self) -> String {
+        format!(
+            "[logins]
+# Slows down and then refuses those who keep giving wrong passwords.
+throttle = {}
+# IMAP connections to this node, from one address before login and of one account after it.
+# 0 means no limit. Behind a proxy, all clients have one address unless it sends PROXY headers.
+connections_per_address = {}
+connections_per_account = {}
+",
+            self.throttle, self.connections_per_address, self.connections_per_account
+        )
+    }
+}
+
+impl Default for Logins {
+    fn default() -> Self {
+        Self {
+            throttle: true,
+            connections_per_address: 200,
+            connections_per_account: 100,
+        }
+    }
+}
+
+impl Delivery {
+    pub(super) fn to_toml(&self) -> String {
+        format!(
+            "[delivery]
+# Any of these characters begins the detail of user+detail@domain.
+delimiters = {}
+# Puts such mail into the folder that the detail names, if it exists, instead of INBOX.
+detail_folders = {}
+",
+            Value::from(self.delimiters.0.as_str()),
+            self.detail_folders
+        )
+    }
+}
+
+impl Default for Delivery {
+    fn default() -> Self {
+        Self {
+            delimiters: Delimiters("+".into()),
+            detail_folders: false,
+        }
+    }
+}
+
+impl TryFrom<String> for Delimiters {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        match text
+            .chars()
+            .all(|it| it.is_ascii_punctuation() && it != '@')
+        {
+            true => Ok(Self(text)),
+            false => Err("expected punctuation other than @, such as \"+\" or \"+-\", or \"\""),
+        }
+    }
+}
+
+impl From<Delimiters> for String {
+    fn from(Delimiters(text): Delimiters) -> Self {
+        text
+    }
+}

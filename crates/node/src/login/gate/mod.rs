@@ -1,0 +1,129 @@
+//! One connection's way in.
+
+#[cfg(test)]
+mod tests;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_mail::{Address, Change, Incarnation, Operation, Refusal};
+use candor_protocol::{Denial, Login, MailService};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::seats::{Seat, Seats};
+use super::throttle::Throttle;
+use super::{Origin, Passwords, Verdict, ask, read_account};
+use crate::config::Logins;
+
+/// Longer than any hash that we take, so that a failure does not show the account's scheme.
+const FAILURE_TIME: Duration = Duration::from_secs(1);
+const REHASH_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Gate<Service> {
+    service: Service,
+    passwords: Passwords,
+    throttle: Throttle,
+    delays_failures: bool,
+    by_origin: Seats<Origin>,
+    by_account: Seats<Address>,
+}
+
+pub struct Visitor<Service> {
+    gate: Arc<Gate<Service>>,
+    origin: Origin,
+    /// It holds the first until it has logged in, and the second from then on.
+    seats: (Option<Seat<Origin>>, Option<Seat<Address>>),
+}
+
+impl<Service: MailService> Gate<Service> {
+    pub fn new(service: Service, passwords: Passwords, settings: Logins) -> Arc<Self> {
+        Arc::new(Self {
+            service,
+            passwords,
+            throttle: Throttle::new(settings.throttle),
+            delays_failures: settings.throttle,
+            by_origin: Seats::new(settings.connections_per_address),
+            by_account: Seats::new(settings.connections_per_account),
+        })
+    }
+
+    /// `None` if the address has too many connections that have not logged in.
+    pub fn admit(self: &Arc<Self>, client: IpAddr) -> Option<Visitor<Service>> {
+        let origin = client.into();
+        Some(Visitor {
+            seats: (Some(self.by_origin.take(&origin)?), None),
+            gate: self.clone(),
+            origin,
+        })
+    }
+
+    /// Reads the account every time, so a changed password or a deletion holds at once, everywhere.
+    async fn check(
+        &self,
+        origin: Origin,
+        account: &Address,
+        password: &[u8],
+    ) -> Result<Incarnation, Denial> {
+        // First, so that no credit is held while a database fails over.
+        let found = match read_account(&self.service, account).await {
+            Ok((stored, incarnation)) => Some((stored.password_hash, incarnation)),
+            Err(Refusal::NoSuchAccount) => None,
+            Err(_) => return Err(Denial::Unavailable),
+        };
+        let attempt = self.throttle.begin(origin, account).await?;
+        let (passwords, rank) = (&self.passwords, attempt.rank);
+        let subject = found
+            .as_ref()
+            .map_or(account.as_str(), |(stored, _)| stored);
+        let guess = passwords.fingerprint(subject, password);
+        let verdict = match &found {
+            // A repetition runs up no debt, so it must not cost a hash either.
+            _ if attempt.last_wrong == Some(guess) => Ok(Verdict::Wrong),
+            Some((stored, _)) => passwords.verify(stored, password, rank).await,
+            None => passwords.pretend_to_verify(account, password, rank).await,
+        };
+        match (verdict, found) {
+            (Ok(Verdict::Wrong), _) | (Ok(_), None) => {
+                attempt.fail(guess);
+                Err(Denial::Wrong)
+            }
+            (Ok(verdict), Some((stored, incarnation))) => {
+                attempt.succeed();
+                if let Verdict::RightButWeak(better) = verdict {
+                    self.rehash(account, stored, better).await;
+                }
+                Ok(incarnation)
+            }
+            // The right password would have been let in, so this was a guess all the same.
+            (Err(_), Some((stored, _))) if passwords.remembers(&stored) => {
+                attempt.fail(guess);
+                Err(Denial::Unavailable)
+            }
+            (Err(_), _) => {
+                attempt.withdraw();
+                Err(Denial::Unavailable)
+            }
+        }
+    }
+
+    async fn rehash(&self, account: &Address, from: String, to: String) {
+        let change = Operation::Change(Change::Rehash { from, to });
+        // If this fails, the next login tries again.
+        let _ = timeout(REHASH_PATIENCE, ask(&self.service, account, change)).await;
+    }
+}
+
+impl<Service: MailService> Login for Visitor<Service> {
+    async fn check(&mut self, account: &Address, password: &[u8]) -> Result<Incarnation, Denial> {
+        let (gate, began) = (&self.gate, Instant::now());
+        let outcome = gate.check(self.origin, account, password).await;
+        if outcome.is_err() && gate.delays_failures {
+            sleep_until(began + FAILURE_TIME).await;
+        }
+        let incarnation = outcome?;
+        let seat = gate.by_account.take(account);
+        self.seats = (None, Some(seat.ok_or(Denial::TooManySessions)?));
+        Ok(incarnation)
+    }
+}

@@ -1,0 +1,221 @@
+//! Reads Dovecot's passwd-file: `user:password:uid:gid:gecos:home:shell:extra fields`.
+
+use std::collections::{BTreeSet, HashSet};
+
+use candor_mail::{Address, BadAddress};
+use serde::{Deserialize, Serialize};
+
+use super::{BadPassword, Secret};
+
+/// To pass over one of these would let in somebody whom Dovecot keeps out.
+const RESTRICTIONS: [&str; 6] = [
+    "allow_nets",
+    "allow_real_nets",
+    "deny",
+    "fail",
+    "noauthenticate",
+    "nologin",
+];
+
+/// What Dovecot's configuration says about the file.
+#[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Defaults {
+    /// For passwords that name no {SCHEME} [default: CRYPT]
+    #[arg(long)]
+    pub scheme: Option<String>,
+    /// For user names that have none
+    #[arg(long)]
+    pub domain: Option<String>,
+}
+
+#[derive(Default)]
+pub struct PasswdFile<'a> {
+    pub entries: Vec<Entry<'a>>,
+    pub bad_lines: Vec<BadLine>,
+    /// The extra fields that mean nothing here.
+    pub ignored: BTreeSet<&'a str>,
+}
+
+pub struct Entry<'a> {
+    pub line: &'a str,
+    pub address: Address,
+    pub secret: Secret,
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+#[error("line {number}: {problem}")]
+pub struct BadLine {
+    number: usize,
+    problem: Problem,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+enum Problem {
+    #[error("it is not in UTF-8")]
+    Encoding,
+    #[error(transparent)]
+    Address(#[from] BadAddress),
+    #[error("an earlier line has the same address")]
+    Repeated,
+    #[error(transparent)]
+    Password(#[from] BadPassword),
+    #[error("expected a quota such as userdb_quota_rule=*:storage=2G")]
+    Quota,
+    #[error("Candor cannot enforce `{0}`")]
+    Restricted(&'static str),
+}
+
+impl<'a> PasswdFile<'a> {
+    pub fn parse(text: &'a [u8], defaults: &Defaults) -> Self {
+        let (mut file, mut seen) = (Self::default(), HashSet::new());
+        for (line, number) in text.split(|&byte| byte == b'\n').zip(1..) {
+            let line = line.strip_suffix(b"\r").unwrap_or(line);
+            if line.trim_ascii().is_empty() || line.starts_with(b"#") {
+                continue;
+            }
+            match file.entry(line, defaults, &mut seen) {
+                Ok(entry) => file.entries.push(entry),
+                Err(problem) => file.bad_lines.push(BadLine { number, problem }),
+            }
+        }
+        file
+    }
+
+    fn entry(
+        &mut self,
+        line: &'a [u8],
+        defaults: &Defaults,
+        seen: &mut HashSet<Address>,
+    ) -> Result<Entry<'a>, Problem> {
+        let line = str::from_utf8(line).or(Err(Problem::Encoding))?;
+        let mut fields = line.splitn(8, ':');
+        let [user, password] = [(); 2].map(|()| fields.next().unwrap_or_default());
+        let address: Address = match &defaults.domain {
+            Some(domain) if !user.contains('@') => format!("{user}@{domain}").parse()?,
+            _ => user.parse()?,
+        };
+        if !seen.insert(address.clone()) {
+            return Err(Problem::Repeated);
+        }
+        let secret = Secret::import(password, defaults.scheme.as_deref())?;
+        // A quota that a missing colon has put in the wrong field would be lost without a word.
+        if fields
+            .by_ref()
+            .take(5)
+            .any(|it| it.contains("userdb_quota"))
+        {
+            return Err(Problem::Quota);
+        }
+        let quota_bytes = self.extra_fields(fields.next().unwrap_or_default())?;
+        Ok(Entry {
+            line,
+            address,
+            secret,
+            quota_bytes,
+        })
+    }
+
+    /// Gives the quota. To Dovecot, one of zero is none.
+    fn extra_fields(&mut self, fields: &'a str) -> Result<Option<u64>, Problem> {
+        let mut quota = 0;
+        for field in fields.split_whitespace() {
+            let (name, value) = field.split_once('=').unwrap_or((field, ""));
+            if let Some(name) = RESTRICTIONS.iter().find(|it| **it == name) {
+                return Err(Problem::Restricted(name));
+            }
+            match value.strip_prefix("*:") {
+                Some(limits) if name.starts_with("userdb_quota_rule") => {
+                    for limit in limits.split(':') {
+                        match limit.split_once('=').ok_or(Problem::Quota)? {
+                            ("storage", size) => quota = bytes(size, 1024)?,
+                            ("bytes", size) => quota = bytes(size, 1)?,
+                            (other, _) => drop(self.ignored.insert(other)),
+                        }
+                    }
+                }
+                _ if name == "userdb_quota_storage_size" => quota = bytes(value, 1)?,
+                _ => drop(self.ignored.insert(name)),
+            }
+        }
+        Ok((quota > 0).then_some(quota))
+    }
+}
+
+/// `bare_unit` is for a number without a unit.
+fn bytes(size: &str, bare_unit: u64) -> Result<u64, Problem> {
+    let digits = size.bytes().take_while(u8::is_ascii_digit).count();
+    let unit = match size[digits..].to_ascii_uppercase().as_str() {
+        "UNLIMITED" if digits == 0 => return Ok(0),
+        "" => bare_unit,
+        "B" => 1,
+        "K" | "KB" | "KIB" => 1 << 10,
+        "M" | "MB" | "MIB" => 1 << 20,
+        "G" | "GB" | "GIB" => 1 << 30,
+        "T" | "TB" | "TIB" => 1 << 40,
+        _ => return Err(Problem::Quota),
+    };
+    let number = size[..digits].parse::<u64>().ok();
+    (number.and_then(|it| it.checked_mul(unit))).ok_or(Problem::Quota)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotas_are_read_in_dovecots_units() {
+        let text = "# users\n\nann:x\r\n\
+            b@b.test:x:1:1::/home/b::userdb_mail=maildir:~ userdb_quota_rule=*:storage=100\n\
+            c:x::::::userdb_quota_rule=*:messages=9:bytes=2G userdb_quota_rule2=Trash:storage=+1M\n\
+            d:x::::::userdb_quota_storage_size=5M\n\
+            e:x::::::userdb_quota_rule=*:storage=0";
+        let defaults = Defaults {
+            scheme: Some("PLAIN".into()),
+            domain: Some("a.test".into()),
+        };
+        let file = PasswdFile::parse(text.as_bytes(), &defaults);
+        assert_eq!(file.bad_lines, []);
+        let found = Vec::from_iter(
+            file.entries
+                .iter()
+                .map(|it| (it.address.as_str(), it.quota_bytes)),
+        );
+        let expected = [
+            ("ann@a.test", None),
+            ("b@b.test", Some(100 << 10)),
+            ("c@a.test", Some(2 << 30)),
+            ("d@a.test", Some(5 << 20)),
+            ("e@a.test", None),
+        ];
+        assert_eq!(found, expected);
+        assert_eq!(
+            file.ignored,
+            ["messages", "userdb_mail", "userdb_quota_rule2"].into()
+        );
+    }
+
+    #[test]
+    fn every_bad_line_is_named() {
+        let text = b"a@x:{PLAIN}p\nA@x:{PLAIN}q\nb:{PLAIN}p\nc@x:\nd@x:{PLAIN}\xe9\n\
+            e@x:{PLAIN}p::::::nologin=y\n\
+            f@x:{PLAIN}p::::::userdb_quota_rule=*:storage=99999999T\n\
+            g@x:{PLAIN}p:::::userdb_quota_rule=*:storage=1G\n";
+        let file = PasswdFile::parse(text, &Defaults::default());
+        let problems = [
+            Problem::Repeated,
+            BadAddress.into(),
+            BadPassword::Malformed.into(),
+            Problem::Encoding,
+            Problem::Restricted("nologin"),
+            Problem::Quota,
+            Problem::Quota,
+        ];
+        let expected = (2..)
+            .zip(problems)
+            .map(|(number, problem)| BadLine { number, problem });
+        assert_eq!(file.bad_lines, Vec::from_iter(expected));
+        assert_eq!(file.entries.len(), 1);
+    }
+}

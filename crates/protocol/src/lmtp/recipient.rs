@@ -1,0 +1,103 @@
+//! Whose mail an address is, with or without a detail (`user+detail@domain`).
+
+use candor_mail::{Address, Answer, INBOX, Operation, Query, Refusal, Request};
+
+use super::Settings;
+use crate::MailService;
+
+#[derive(PartialEq)]
+pub(super) struct Recipient {
+    pub account: Address,
+    pub folder: String,
+    /// The account's address with the detail put back, if there was one.
+    detailed: Option<String>,
+}
+
+impl Recipient {
+    /// The longest name that is an account's wins, so `a+b` keeps its mail, and that of `a+b+c`,
+    /// from `a`. Each name lives in a database of its own. If one can't be asked, the mail must
+    /// wait, since the next name is somebody else's.
+    pub async fn find(
+        service: &impl MailService,
+        settings: &Settings,
+        address: &str,
+        message_bytes: u64,
+    ) -> Result<Self, Refusal> {
+        // This also keeps a detail from bringing into a header what an address can't.
+        let whole = address.parse().or(Err(Refusal::NoSuchAccount))?;
+        if exists_with_room(service, &whole, message_bytes).await? {
+            return Ok(Self {
+                account: whole,
+                folder: INBOX.into(),
+                detailed: None,
+            });
+        }
+        let (local, domain) = address.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
+        for (at, delimiter) in local.rmatch_indices(|it| settings.delimiters.contains(it)) {
+            let Ok(account) = format!("{}@{domain}", &local[..at]).parse() else {
+                continue;
+            };
+            if exists_with_room(service, &account, message_bytes).await? {
+                let detail = &local[at + delimiter.len()..];
+                let is_folder =
+                    settings.detail_folders && has_folder(service, &account, detail).await?;
+                let (user, domain) = (local[..at].to_lowercase(), domain.to_lowercase());
+                return Ok(Self {
+                    account,
+                    folder: if is_folder { detail } else { INBOX }.into(),
+                    detailed: Some(format!("{user}{delimiter}{detail}@{domain}")),
+                });
+            }
+        }
+        Err(Refusal::NoSuchAccount)
+    }
+
+    /// For the trace fields.
+    pub fn name(&self) -> &str {
+        self.detailed.as_deref().unwrap_or(self.account.as_str())
+    }
+}
+
+/// An account without room is an error. Saving the message weighs it again, exactly.
+async fn exists_with_room(
+    service: &impl MailService,
+    account: &Address,
+    message_bytes: u64,
+) -> Result<bool, Refusal> {
+    match ask(service, account, Query::Quota).await {
+        // Not even an exact fit leaves room for the trace fields.
+        Ok(Answer::Quota(Some(quota)))
+            if quota.used_bytes.saturating_add(message_bytes) >= quota.limit_bytes =>
+        {
+            Err(Refusal::OverQuota)
+        }
+        Ok(_) => Ok(true),
+        Err(Refusal::NoSuchAccount) => Ok(false),
+        Err(other) => Err(other),
+    }
+}
+
+async fn has_folder(
+    service: &impl MailService,
+    account: &Address,
+    name: &str,
+) -> Result<bool, Refusal> {
+    match ask(service, account, Query::Folder { name: name.into() }).await {
+        Err(refusal) if refusal.is_temporary() => Err(refusal),
+        answer => Ok(answer.is_ok()),
+    }
+}
+
+async fn ask(
+    service: &impl MailService,
+    account: &Address,
+    query: Query,
+) -> Result<Answer, Refusal> {
+    let request = Request {
+        account: account.clone(),
+        incarnation: None,
+        operation: Operation::Query(query),
+        watch: None,
+    };
+    Ok(service.call(request).await?.answer)
+}
