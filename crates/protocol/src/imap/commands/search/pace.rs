@@ -127,13 +127,12 @@ impl<'a> Pace<'a> {
     ) -> Result<T, Failure> {
         let mut event = pin!(event);
         if let Some(result) = poll_immediate(&mut event).await {
-            self.step().await?;
-            return result;
+            let value = result?;
+            return self.step().await.map(|()| value);
         }
         self.node_turn = None;
-        let result = event.await;
-        self.next_stretch().await?;
-        result
+        let value = event.await?;
+        self.next_stretch().await.map(|()| value)
     }
 
     /// Does work that can't be cut into stretches. Unless it is little, it leaves the runtime.
