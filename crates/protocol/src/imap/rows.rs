@@ -22,6 +22,7 @@ pub struct Rows {
     extras: Extras,
     ready: Vec<Message>,
     unread: UidSet,
+    batch: Option<u32>,
 }
 
 impl Rows {
@@ -31,7 +32,15 @@ impl Rows {
             extras,
             ready: Vec::new(),
             unread: uids,
+            batch: None,
         }
+    }
+
+    /// Asks for no more than `messages` at a time. It takes more round trips, but the other users
+    /// of the database wait less behind each.
+    pub fn in_batches_of(mut self, messages: u32) -> Self {
+        self.batch = Some(messages);
+        self
     }
 
     /// For the messages that `choose` picks once the view is up to date. To need just one round
@@ -74,9 +83,14 @@ impl Rows {
             selection.tell_flag_changes().await?;
         }
         selection.connection.make_room().await?;
-        let query = query(selection.view, self.unread.clone(), self.extras);
+        let mut asked = self.unread.clone();
+        let beyond = self.batch.and_then(|messages| asked.select(messages));
+        if let Some(beyond) = beyond {
+            asked.remove_range(beyond..);
+        }
+        let query = query(selection.view, asked, self.extras);
         let (messages, next) = unpack(selection.query(query).await?)?;
-        self.advance(next);
+        self.advance(next.or(beyond.map(Uid)));
         Ok(Some(messages))
     }
 

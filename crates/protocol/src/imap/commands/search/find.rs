@@ -16,6 +16,9 @@ use crate::imap::selection::Selection;
 use crate::imap::syntax::{Criteria, Key, Place};
 use crate::imap::view::View;
 
+/// Few enough that nobody notices waiting behind them at the store.
+const BATCH_MESSAGES: u32 = 128;
+
 /// How much of a message must be read. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Depth {
@@ -73,6 +76,10 @@ pub async fn find(
     let stars = Stars::of(selection.view);
     loop {
         let mut undecided = UidSet::new();
+        // With an index to go by, the store passes over most messages for nothing.
+        if depth > Depth::Row || all_changed_since(key) == ModSeq::default() {
+            rows = rows.in_batches_of(BATCH_MESSAGES);
+        }
         while let Some(messages) = pace.wait_for(rows.next(selection)).await? {
             for mut message in messages {
                 let text = match read(selection, &mut message, depth, strings, pace).await {
@@ -169,7 +176,7 @@ pub async fn read_each(
     pace: &mut Pace<'_>,
     mut visit: impl FnMut(Message) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
-    let mut rows = Rows::of(uids, depth.extras());
+    let mut rows = Rows::of(uids, depth.extras()).in_batches_of(BATCH_MESSAGES);
     while let Some(messages) = pace.wait_for(rows.next(selection)).await? {
         for message in messages {
             visit(message)?;
