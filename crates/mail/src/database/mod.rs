@@ -13,7 +13,7 @@ use candor_replica::{Action, Input, Proof, Replica};
 use candor_store::{Epoch, Interrupt, JobId, PageId, Position};
 use candor_tree::Progress;
 
-use crate::model::{self, Stop, Time};
+use crate::model::{self, Stop, Stride, Time};
 use crate::quarantine::Quarantine;
 use crate::{AccountKey, Answer, Call, Change, Operation, Owner, Refusal, Reply};
 use stopwatch::Stopwatch;
@@ -94,6 +94,7 @@ pub struct Database {
     awaiting_quarantine: BTreeSet<JobId>,
     quarantine: Quarantine,
     upkeep: Upkeep,
+    stride: Stride,
     outputs: VecDeque<Output>,
 }
 
@@ -114,8 +115,14 @@ impl Database {
             awaiting_quarantine: BTreeSet::new(),
             quarantine: Quarantine::default(),
             upkeep: Upkeep::default(),
+            stride: Stride::USUAL,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// For the steps of long changes. The copies of a database need not agree on it.
+    pub fn with_stride(self, stride: Stride) -> Self {
+        Self { stride, ..self }
     }
 
     pub fn replica(&self) -> &Replica {
@@ -320,7 +327,7 @@ impl Database {
             }
             (Stage::Run, Operation::Change(change)) => replica
                 .write(id, |pages| {
-                    model::change(pages, call, change, time, is_quarantined)
+                    model::change(pages, call, change, time, self.stride, is_quarantined)
                 })
                 .map(|reply| {
                     job.has_begun |= reply.is_none();
@@ -328,7 +335,9 @@ impl Database {
                 }),
             (Stage::Resume, _) if is_quarantined => Err(Refusal::Unavailable.into()),
             (Stage::Resume, _) => replica
-                .write(id, |pages| model::resume(pages, &call.request.account))
+                .write(id, |pages| {
+                    model::resume(pages, &call.request.account, self.stride)
+                })
                 .map(|progress| match progress {
                     Progress::More => Stage::Resume,
                     Progress::Done => Stage::Run,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bulk::{Advance, Plan};
 use super::mailbox::Mailbox;
-use super::meter::{Meter, WriteMeter};
+use super::meter::{Meter, Stride, WriteMeter};
 use super::receipts::{self, Receipt};
 use super::renaming::Renaming;
 use super::{Result, Stop, keys, records, removal};
@@ -59,9 +59,11 @@ pub(super) fn begin(
     mut mailbox: Mailbox,
     id: CallId,
     task: Task,
+    stride: Stride,
 ) -> Result<Option<Answer>> {
     let mut advance = Advance::default();
-    if task.step(&mut Meter::new(pages), &mut mailbox, &mut advance)? == Progress::Done {
+    let meter = &mut Meter::with_stride(pages, stride);
+    if task.step(meter, &mut mailbox, &mut advance)? == Progress::Done {
         return task.answer(pages, &mailbox, advance).map(Some);
     }
     let tree = mailbox.tree()?;
@@ -72,11 +74,16 @@ pub(super) fn begin(
     Ok(None)
 }
 
-pub(super) fn resume(pages: &mut dyn WritePages, mut mailbox: Mailbox) -> Result<Progress> {
+pub(super) fn resume(
+    pages: &mut dyn WritePages,
+    mut mailbox: Mailbox,
+    stride: Stride,
+) -> Result<Progress> {
     let tree = mailbox.tree()?;
     let (id, task): (CallId, Task) = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
-    let receipt = match task.step(&mut Meter::new(pages), &mut mailbox, &mut advance) {
+    let meter = &mut Meter::with_stride(pages, stride);
+    let receipt = match task.step(meter, &mut mailbox, &mut advance) {
         Ok(Progress::More) => {
             records::put(pages, tree, keys::ADVANCE, &advance)?;
             return Ok(Progress::More);

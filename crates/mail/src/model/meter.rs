@@ -10,27 +10,42 @@ use rustc_hash::FxHashSet;
 const MAX_TOUCHED_PAGES: usize = MAX_JOB_PAGES / 8;
 /// Even if every byte of them changes, that is well under 1 MiB of log.
 const MAX_WRITTEN_PAGES: usize = 48;
-/// A few milliseconds, in units of one record looked up.
-const MAX_WORK: usize = 4096;
 /// The work of changing one message.
 pub(super) const CHANGE_WORK: usize = 8;
+
+/// How much one job does before it stops, in units of one record looked up.
+#[derive(Clone, Copy, Debug)]
+pub struct Stride(usize);
+
+impl Stride {
+    /// A few milliseconds.
+    pub const USUAL: Self = Self(4096);
+    /// One message or folder at a time, which makes a long change of nearly every change.
+    pub const SHORTEST: Self = Self(CHANGE_WORK);
+}
 
 pub(super) struct Meter<'p, Pages: ?Sized> {
     pages: &'p mut Pages,
     touched: FxHashSet<PageId>,
     written: FxHashSet<PageId>,
     work: usize,
+    stride: Stride,
 }
 
 pub(super) type WriteMeter<'p, 'job> = Meter<'p, dyn WritePages + 'job>;
 
 impl<'p, Pages: ?Sized> Meter<'p, Pages> {
     pub fn new(pages: &'p mut Pages) -> Self {
+        Self::with_stride(pages, Stride::USUAL)
+    }
+
+    pub fn with_stride(pages: &'p mut Pages, stride: Stride) -> Self {
         Self {
             pages,
             touched: FxHashSet::default(),
             written: FxHashSet::default(),
             work: 0,
+            stride,
         }
     }
 
@@ -39,7 +54,7 @@ impl<'p, Pages: ?Sized> Meter<'p, Pages> {
     }
 
     pub fn is_spent(&self) -> bool {
-        self.work >= MAX_WORK
+        self.work >= self.stride.0
             || self.touched.len() >= MAX_TOUCHED_PAGES
             || self.written.len() >= MAX_WRITTEN_PAGES
     }

@@ -47,6 +47,7 @@ use bulk::Plan;
 use long_change::Task;
 use mailbox::Mailbox;
 use marks::Mark;
+pub use meter::Stride;
 pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
 use stop::Result;
@@ -132,6 +133,7 @@ pub(crate) fn change(
     call: &Call,
     change: &Change,
     now: Time,
+    stride: Stride,
     is_quarantined: bool,
 ) -> Result<Option<Reply>> {
     let answer = match receipts::find(pages, call.id)? {
@@ -146,7 +148,7 @@ pub(crate) fn change(
             return Err(Refusal::Unavailable.into());
         }
         None => {
-            let Some(answer) = apply(pages, call, change, now)? else {
+            let Some(answer) = apply(pages, call, change, now, stride)? else {
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
             };
@@ -168,9 +170,15 @@ pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal)
 }
 
 /// Takes the account's long change, if it has one, one bounded step further.
-pub(crate) fn resume(pages: &mut dyn WritePages, address: &Address) -> Result<Progress> {
+pub(crate) fn resume(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    stride: Stride,
+) -> Result<Progress> {
     match Mailbox::find(pages, address)? {
-        Some(mailbox) if mailbox.header.has_long_change => long_change::resume(pages, mailbox),
+        Some(mailbox) if mailbox.header.has_long_change => {
+            long_change::resume(pages, mailbox, stride)
+        }
         _ => Ok(Progress::Done),
     }
 }
@@ -195,10 +203,14 @@ fn apply(
     call: &Call,
     change: &Change,
     now: Time,
+    stride: Stride,
 ) -> Result<Option<Answer>> {
     directory::check_incarnation(pages, &call.request)?;
     let address = &call.request.account;
     let open = |pages: &mut dyn WritePages| Mailbox::open(pages, address);
+    let begin = |pages: &mut dyn WritePages, mailbox, task| {
+        long_change::begin(pages, mailbox, call.id, task, stride)
+    };
     match change {
         Change::CreateAccounts(new) => {
             let created = accounts::create(pages, new, now.unix_seconds)?;
@@ -212,12 +224,12 @@ fn apply(
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;
             let task = mailbox.begin_removal(pages, name)?;
-            return long_change::begin(pages, mailbox, call.id, task);
+            return begin(pages, mailbox, task);
         }
         Change::RenameFolder { from, to } => {
             let mut mailbox = open(pages)?;
             let task = mailbox.begin_renaming(pages, from, to)?;
-            return long_change::begin(pages, mailbox, call.id, task);
+            return begin(pages, mailbox, task);
         }
         Change::Subscribe { name } => open(pages)?.set_subscribed(pages, name, true)?,
         Change::Unsubscribe { name } => open(pages)?.set_subscribed(pages, name, false)?,
@@ -240,7 +252,7 @@ fn apply(
             let mailbox = open(pages)?;
             let edit = flags::Edit::new(*edit, flags)?;
             let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
-            return long_change::begin(pages, mailbox, call.id, Task::Messages(plan));
+            return begin(pages, mailbox, Task::Messages(plan));
         }
         Change::Copy {
             folder,
@@ -250,7 +262,7 @@ fn apply(
         } => {
             let mailbox = open(pages)?;
             let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
-            return long_change::begin(pages, mailbox, call.id, Task::Messages(plan));
+            return begin(pages, mailbox, Task::Messages(plan));
         }
         &Change::ClaimRecent { folder, before } => {
             let first = open(pages)?.claim_recent(pages, folder, before)?;
@@ -259,7 +271,7 @@ fn apply(
         Change::Expunge { folder, uids } => {
             let mailbox = open(pages)?;
             let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
-            return long_change::begin(pages, mailbox, call.id, Task::Messages(plan));
+            return begin(pages, mailbox, Task::Messages(plan));
         }
     }
     Ok(Some(Answer::Done))

@@ -7,7 +7,7 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::model::{self, Stop};
-use crate::{Call, CallId, Era, Operation, Refusal, Reply};
+use crate::{Call, CallId, Era, Operation, Refusal, Reply, Stride};
 
 const JOB: JobId = JobId(1);
 /// The smallest log that takes a record of 2 MiB.
@@ -19,6 +19,7 @@ pub(crate) struct Lone {
     pub disk: MemoryDisk,
     pub unix_seconds: u64,
     pub served_seconds: u64,
+    pub stride: Stride,
     calls: u64,
 }
 
@@ -35,6 +36,7 @@ impl Lone {
             disk,
             unix_seconds: 1_700_000_000,
             served_seconds: 0,
+            stride: Stride::USUAL,
             calls: 0,
         };
         lone.lead();
@@ -71,23 +73,24 @@ impl Lone {
 
     /// One job of the call. `None` if it has begun a long change.
     pub fn attempt(&mut self, call: &Call) -> Result<Option<Reply>, Stop> {
-        let now = self.time();
+        let (now, stride) = (self.time(), self.stride);
         match &call.request.operation {
             Operation::Query(query) => {
                 self.read(|pages| model::query(pages, &call.request, query, false).map(Some))
             }
             Operation::Change(change) => {
-                self.write(|pages| model::change(pages, call, change, now, false))
+                self.write(|pages| model::change(pages, call, change, now, stride, false))
             }
         }
     }
 
     pub fn call(&mut self, call: &Call) -> Result<Reply, Refusal> {
+        let stride = self.stride;
         loop {
             let stop = match self.attempt(call) {
                 Ok(Some(reply)) => return Ok(reply),
                 Ok(None) | Err(Stop::Unfinished) => {
-                    match self.write(|pages| model::resume(pages, &call.request.account)) {
+                    match self.write(|pages| model::resume(pages, &call.request.account, stride)) {
                         Ok(_) => continue,
                         Err(stop) => stop,
                     }

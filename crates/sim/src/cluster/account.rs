@@ -1,14 +1,16 @@
 //! One account as its clients know it. Deeds become requests here, and answers become history,
-//! once their bytes and UIDVALIDITY have been checked.
+//! once their bytes have been checked.
 
 use std::collections::BTreeMap;
 
+use candor_mail::Uses;
 use candor_mail::{Address, Answer, Change, FolderId, InternalDate, Message, ModSeq, NewMessage};
 use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UidValidity, UploadId};
 
 use super::history::Entry;
 use super::mail::{HEAD_BYTES, Mail, Marks};
-use super::mailbox::{Deed, Place, Told};
+use super::mailbox::{Deed, Told};
+use super::place::Place;
 
 pub(super) const ACCOUNTS: usize = 64;
 const PIECE: u64 = PIECE_BYTES as u64;
@@ -22,7 +24,6 @@ pub(super) struct Account {
     pub open_changes: usize,
     /// The folders that have been opened, with the messages of their last listing.
     folders: BTreeMap<Place, (FolderId, BTreeMap<u32, Mail>)>,
-    validities: BTreeMap<Place, UidValidity>,
 }
 
 pub(super) fn address(number: usize) -> Address {
@@ -52,7 +53,6 @@ impl Account {
             history: Vec::new(),
             open_changes: 0,
             folders: BTreeMap::new(),
-            validities: BTreeMap::new(),
         }
     }
 
@@ -60,12 +60,24 @@ impl Account {
         self.folders.get(&place).map(|(_, messages)| messages)
     }
 
+    pub fn selected(&self, place: Place) -> FolderId {
+        self.folders[&place].0
+    }
+
     pub fn request(&self, place: Place, deed: &Deed, uploaded: u64) -> Request {
-        let folder = || self.folders[&place].0;
+        let folder = || self.selected(place);
         let operation = match *deed {
             Deed::Create => Operation::Change(Change::CreateFolder {
                 name: place.name(),
-                uses: candor_mail::Uses::NONE,
+                uses: Uses::NONE,
+            }),
+            Deed::Delete => Operation::Change(Change::DeleteFolder { name: place.name() }),
+            Deed::Rename { to } => Operation::Change(Change::RenameFolder {
+                from: place.name(),
+                to: to.name(),
+            }),
+            Deed::Names => Operation::Query(Query::Names {
+                with_subscriptions: false,
             }),
             Deed::Append { mail, marks } => Operation::Change(append(place, mail, marks, uploaded)),
             Deed::Store {
@@ -123,38 +135,34 @@ impl Account {
     pub fn interpret(
         &mut self,
         place: Place,
+        selected: Option<FolderId>,
         deed: &mut Deed,
         result: Result<Answer, Refusal>,
     ) -> Told {
         match (deed, result) {
+            (Deed::Open, Err(Refusal::NoSuchFolder)) => {
+                self.folders.remove(&place);
+                Told::NoSuchFolder
+            }
             (_, Err(Refusal::NoSuchFolder)) => Told::NoSuchFolder,
+            (_, Err(Refusal::OnlyParent)) => Told::OnlyParent,
             (_, Err(Refusal::FolderExists)) => Told::FolderExists,
             (_, Err(Refusal::NoSuchMessage)) => Told::Content(None),
-            (_, Ok(Answer::Done)) => Told::Done,
-            (_, Ok(Answer::Stored { conflicts, .. })) if conflicts.is_empty() => Told::Done,
-            (_, Ok(Answer::Appended { uid_validity, uid })) => {
-                self.check_validity(place, uid_validity);
-                Told::Appended(uid.0)
+            (_, Ok(Answer::Done | Answer::FolderDeleted(_))) => Told::Done,
+            (_, Ok(Answer::Names(names))) => {
+                Told::Names(names.iter().map(|it| Place::named(&it.name)).collect())
             }
-            (
-                Deed::Copy { to, .. },
-                Ok(Answer::Copied {
-                    uid_validity,
-                    source,
-                    first,
-                }),
-            ) => {
-                self.check_validity(*to, uid_validity);
+            (_, Ok(Answer::Stored { conflicts, .. })) if conflicts.is_empty() => Told::Done,
+            (_, Ok(Answer::Appended { uid, .. })) => Told::Appended(uid.0),
+            (Deed::Copy { .. }, Ok(Answer::Copied { source, first, .. })) => {
                 Told::Copied(source.iter().zip(first.0..).collect())
             }
             (_, Ok(Answer::Opened(opened))) => {
                 let folder = opened.folder;
-                self.check_validity(place, folder.uid_validity);
-                let (id, _) = self
-                    .folders
-                    .entry(place)
-                    .or_insert((folder.id, BTreeMap::new()));
-                assert_eq!(*id, folder.id, "changed folder: {}", self.address);
+                assert_eq!(folder.id.0, folder.uid_validity.0, "changed folder");
+                if self.folders.get(&place).is_none_or(|it| it.0 != folder.id) {
+                    self.folders.insert(place, (folder.id, BTreeMap::new()));
+                }
                 assert_eq!(opened.uids.len(), u64::from(folder.messages), "wrong count");
                 Told::Opened {
                     uids: opened.uids.iter().collect(),
@@ -165,9 +173,11 @@ impl Account {
                 *until = next.map(|uid| uid.0);
                 let listed: Vec<_> = messages.iter().map(recognise).collect();
                 let known = listed.iter().map(|&(uid, mail, _)| (uid, mail)).collect();
-                self.folders
-                    .entry(place)
-                    .and_modify(|folder| folder.1 = known);
+                if let Some(folder) = self.folders.get_mut(&place)
+                    && Some(folder.0) == selected
+                {
+                    folder.1 = known;
+                }
                 Told::Listed(listed)
             }
             (Deed::Read { uid, mail, offset }, Ok(Answer::Content(content))) => {
@@ -182,10 +192,15 @@ impl Account {
             (deed, result) => panic!("wrong answer: {deed:?} got {result:?}"),
         }
     }
+}
 
-    fn check_validity(&mut self, place: Place, validity: UidValidity) {
-        let first = *self.validities.entry(place).or_insert(validity);
-        assert_eq!(first, validity, "changed folder: {}", self.address);
+/// The UIDVALIDITY in an answer, and whose it is.
+pub(super) fn validity(place: Place, deed: &Deed, answer: &Answer) -> Option<(Place, UidValidity)> {
+    match (deed, answer) {
+        (_, Answer::Appended { uid_validity, .. }) => Some((place, *uid_validity)),
+        (Deed::Copy { to, .. }, Answer::Copied { uid_validity, .. }) => Some((*to, *uid_validity)),
+        (_, Answer::Opened(opened)) => Some((place, opened.folder.uid_validity)),
+        _ => None,
     }
 }
 

@@ -8,7 +8,8 @@ use candor_store::PageId;
 use rand::RngExt;
 
 use super::account::ACCOUNTS;
-use super::mailbox::{Deed, Place, Told};
+use super::mailbox::{Deed, Told};
+use super::place::Place;
 use super::process::Verification;
 use super::swarm::{Noise, millis};
 use super::world::{Cluster, NODES};
@@ -194,7 +195,7 @@ impl Cluster {
     pub(super) fn read_everything(&mut self, is_excused: impl Fn(usize) -> bool) {
         for account in 0..ACCOUNTS {
             if !self.workload.accounts[account].history.is_empty() {
-                for place in Place::BOTH {
+                for &place in self.swarm.places() {
                     let node = NODES[account % NODES.len()];
                     let is_read = self.read_folder(node, account, place).is_some();
                     assert!(

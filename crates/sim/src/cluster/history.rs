@@ -2,24 +2,30 @@
 //!
 //! There must be one order of the calls, with each between its start and its answer, in which a
 //! perfect [`Mailbox`] gives the same answers. A change that was given up may come at any time
-//! after its start, once, or never. Lost or doubled mail, a reused UID, the return of expunged mail
-//! and a stale read each leave no such order.
+//! after its start, once, or never. Lost or doubled mail, a reused UID or UIDVALIDITY, the return of
+//! expunged mail, half a rename and a stale read each leave no such order.
 
 use std::time::Duration;
 
+use candor_mail::{FolderId, UidValidity};
 use rustc_hash::FxHashSet;
 
-use super::mailbox::{Deed, Mailbox, Place, Told};
+use super::mailbox::{Deed, Mailbox, Told};
+use super::place::Place;
 
 const MAX_STEPS: usize = 2_000_000;
 
 #[derive(Debug)]
 pub(super) struct Entry {
     pub place: Place,
+    /// For a deed that needs one.
+    pub selected: Option<FolderId>,
     pub deed: Deed,
     pub began: Duration,
     /// `None` for a change that was given up.
     pub ended: Option<(Duration, Told)>,
+    /// If the answer had one.
+    pub validity: Option<(Place, UidValidity)>,
 }
 
 /// A way to have ordered the first calls.
@@ -104,11 +110,18 @@ impl Partial {
         for (index, &at) in self.unplaced.iter().enumerate().rev() {
             let (entry, mut next) = (&entries[at], self.clone());
             next.unplaced.remove(index);
-            let told = next.mailbox.apply(entry.place, &entry.deed);
+            let told = next.mailbox.apply(entry.place, entry.selected, &entry.deed);
+            let is_valid = (entry.validity).is_none_or(|(at, told)| next.mailbox.confirm(at, told));
             match &entry.ended {
-                Some((_, actual)) if *actual != told => {}
-                // A read that fits now can gain nothing by waiting.
-                Some(_) if !entry.deed.is_change() => return stack.push(next),
+                Some((_, actual)) if *actual != told || !is_valid => {}
+                // A read that fits now can gain nothing by waiting, unless it is the first to tell
+                // a UIDVALIDITY: that may be a later folder's.
+                Some(_)
+                    if !entry.deed.is_change()
+                        && next.mailbox.validities_told() == self.mailbox.validities_told() =>
+                {
+                    return stack.push(next);
+                }
                 Some(_) => answered.push(next),
                 None if next.mailbox != self.mailbox => given_up.push(next),
                 None => {}

@@ -1,33 +1,22 @@
 //! What one account would answer if it lived on one perfect machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{FlagEdit, Flags, INBOX};
+use candor_mail::{FlagEdit, Flags, FolderId, UidValidity};
 
 use super::mail::{Mail, Marks};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Place {
-    Inbox,
-    /// It has to be created first, so some calls are refused.
-    Archive,
-}
-
-impl Place {
-    pub const BOTH: [Self; 2] = [Self::Inbox, Self::Archive];
-
-    pub fn name(self) -> String {
-        match self {
-            Self::Inbox => INBOX,
-            Self::Archive => "Archive",
-        }
-        .to_owned()
-    }
-}
+use super::place::Place;
 
 #[derive(Clone, Debug)]
 pub(super) enum Deed {
     Create,
+    Delete,
+    /// Of INBOX or a parent, to a parent.
+    Rename {
+        to: Place,
+    },
+    /// Asks which folders there are.
+    Names,
     Append {
         mail: Mail,
         marks: Marks,
@@ -59,7 +48,19 @@ pub(super) enum Deed {
 
 impl Deed {
     pub fn is_change(&self) -> bool {
-        !matches!(self, Self::Open | Self::List { .. } | Self::Read { .. })
+        !matches!(
+            self,
+            Self::Names | Self::Open | Self::List { .. } | Self::Read { .. }
+        )
+    }
+
+    /// Whether it goes to the folder that was last opened, whatever that is called by now.
+    pub fn needs_selection(&self) -> bool {
+        use Deed::*;
+        matches!(
+            self,
+            Store { .. } | Copy { .. } | Expunge | List { .. } | Read { .. }
+        )
     }
 }
 
@@ -68,6 +69,8 @@ pub(super) enum Told {
     Done,
     NoSuchFolder,
     FolderExists,
+    OnlyParent,
+    Names(Vec<Place>),
     Appended(u32),
     /// The sources that existed, each with its new UID.
     Copied(Vec<(u32, u32)>),
@@ -81,6 +84,8 @@ pub(super) enum Told {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Folder {
+    /// Unknown until a client is told it. It is also the folder's id.
+    validity: Option<u32>,
     last_uid: u32,
     messages: BTreeMap<u32, (Mail, Marks)>,
 }
@@ -94,24 +99,54 @@ impl Folder {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Mailbox(BTreeMap<Place, Folder>);
+pub(super) struct Mailbox {
+    folders: BTreeMap<Place, Folder>,
+    /// Every UIDVALIDITY that a client has been told, also of folders that are gone.
+    validities: BTreeSet<u32>,
+}
 
 impl Mailbox {
     pub fn new() -> Self {
-        Self([(Place::Inbox, Folder::default())].into())
+        Self {
+            folders: [(Place::Inbox, Folder::default())].into(),
+            validities: BTreeSet::new(),
+        }
     }
 
-    pub fn apply(&mut self, place: Place, deed: &Deed) -> Told {
-        let Some(folder) = self.0.get_mut(&place) else {
-            if matches!(deed, Deed::Create) {
-                self.0.insert(place, Folder::default());
-                return Told::Done;
-            }
+    pub fn validities_told(&self) -> usize {
+        self.validities.len()
+    }
+
+    /// Whether the folder can have this UIDVALIDITY: it keeps one for life, and no other has it.
+    pub fn confirm(&mut self, place: Place, UidValidity(told): UidValidity) -> bool {
+        match self.folders.get_mut(&place).map(|it| &mut it.validity) {
+            Some(Some(known)) => *known == told,
+            Some(unknown) => self.validities.insert(*unknown.insert(told)),
+            None => false,
+        }
+    }
+
+    /// `selected` counts instead of `place`, if it is given.
+    pub fn apply(&mut self, place: Place, selected: Option<FolderId>, deed: &Deed) -> Told {
+        match *deed {
+            Deed::Create => return self.create(place),
+            Deed::Delete => return self.delete(place),
+            Deed::Rename { to } => return self.rename(place, to),
+            Deed::Names => return Told::Names(self.folders.keys().copied().collect()),
+            _ => {}
+        }
+        let found = self.folders.iter_mut().find(|(at, folder)| match selected {
+            Some(FolderId(id)) => folder.validity == Some(id),
+            None => **at == place,
+        });
+        let Some((&place, folder)) = found else {
             return Told::NoSuchFolder;
         };
         let messages = &mut folder.messages;
         match deed {
-            Deed::Create => Told::FolderExists,
+            Deed::Create | Deed::Delete | Deed::Rename { .. } | Deed::Names => {
+                unreachable!("done above")
+            }
             &Deed::Append { mail, marks } => Told::Appended(folder.add((mail, marks))),
             Deed::Store { uids, edit, marks } => {
                 for (_, (_, Marks(old))) in
@@ -146,17 +181,61 @@ impl Mailbox {
         }
     }
 
-    fn copy(&mut self, from: Place, uids: &[u32], to: Place, remove: bool) -> Told {
-        if !self.0.contains_key(&to) {
+    fn is_in_hierarchy(&self, place: Place) -> bool {
+        let mut family = [place].into_iter().chain(place.child());
+        family.any(|place| self.folders.contains_key(&place))
+    }
+
+    fn create(&mut self, place: Place) -> Told {
+        if self.folders.contains_key(&place) {
+            return Told::FolderExists;
+        }
+        for place in [place].into_iter().chain(place.parent()) {
+            self.folders.entry(place).or_default();
+        }
+        Told::Done
+    }
+
+    fn delete(&mut self, place: Place) -> Told {
+        match self.folders.remove(&place) {
+            Some(_) => Told::Done,
+            None if self.is_in_hierarchy(place) => Told::OnlyParent,
+            None => Told::NoSuchFolder,
+        }
+    }
+
+    fn rename(&mut self, from: Place, to: Place) -> Told {
+        if !self.is_in_hierarchy(from) {
             return Told::NoSuchFolder;
         }
-        let mut sources = self.0[&from].messages.clone();
+        if self.is_in_hierarchy(to) {
+            return Told::FolderExists;
+        }
+        if from == Place::Inbox {
+            let uids: Vec<_> = self.folders[&from].messages.keys().copied().collect();
+            self.create(to);
+            self.copy(from, &uids, to, true);
+            return Told::Done;
+        }
+        for (from, to) in [(from, to)].into_iter().chain(from.child().zip(to.child())) {
+            if let Some(folder) = self.folders.remove(&from) {
+                self.folders.insert(to, folder);
+            }
+        }
+        Told::Done
+    }
+
+    fn copy(&mut self, from: Place, uids: &[u32], to: Place, remove: bool) -> Told {
+        if !self.folders.contains_key(&to) {
+            return Told::NoSuchFolder;
+        }
+        let mut sources = self.folders[&from].messages.clone();
         sources.retain(|uid, _| uids.contains(uid));
         let mut copied = Vec::new();
         for (uid, message) in sources {
-            copied.push((uid, self.0.entry(to).or_default().add(message)));
+            copied.push((uid, self.folders.entry(to).or_default().add(message)));
             if remove {
-                self.0.entry(from).or_default().messages.remove(&uid);
+                self.folders.entry(from).or_default().messages.remove(&uid);
             }
         }
         Told::Copied(copied)

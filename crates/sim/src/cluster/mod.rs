@@ -29,6 +29,7 @@ mod mailbox;
 mod network;
 mod node;
 mod paths;
+mod place;
 mod process;
 mod quarantine;
 mod repairs;

@@ -4,6 +4,10 @@ crate::totals::paths! {
     AppendInPieces,
     MessageMoved,
     ExpungeAcknowledged,
+    FolderDeleted,
+    FolderRenamed,
+    /// One of those two, acknowledged in a later epoch than it was first sent in.
+    ReshapedAcrossFailover,
     /// Acknowledged to a later attempt, after an earlier one went unanswered.
     RetryAcknowledged,
     ChangeGivenUp,

@@ -184,7 +184,8 @@ impl Cluster {
                 ));
                 let pacer = self.process(node).pacer.clone();
                 let replica = Replica::new(node, store, pacer, self.random.random());
-                self.process(node).copy = Copy::Open(Box::new(Database::new(replica)));
+                let database = Database::new(replica).with_stride(self.swarm.stride);
+                self.process(node).copy = Copy::Open(Box::new(database));
                 self.drive(node);
                 for peer in others(node) {
                     if self.network.is_up(node, peer) {

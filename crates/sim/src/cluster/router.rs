@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use candor_mail::{Call, CallId, Era, Operation, Refusal, Reply, Request};
 use candor_replica::NodeId;
+use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
 use rand::RngExt;
 
 use super::Path;
+use super::mailbox::Deed;
 use super::process::Local;
 use super::swarm::millis;
 use super::workload::Errand;
@@ -35,6 +37,7 @@ struct Pending {
     hint: Option<NodeId>,
     went_unanswered: bool,
     was_sent_twice: bool,
+    first_epoch: Epoch,
 }
 
 #[derive(Default)]
@@ -69,6 +72,7 @@ impl Router {
 impl Cluster {
     pub(super) fn call(&mut self, errand: Errand, request: Request) {
         let (node, client, deadline) = (errand.node, errand.client, self.now + GIVE_UP_AFTER);
+        let first_epoch = self.assignment().epoch;
         let process = self.process(node);
         let router = &mut process.router;
         router.changes += u64::from(matches!(request.operation, Operation::Change(_)));
@@ -89,6 +93,7 @@ impl Cluster {
             hint: None,
             went_unanswered: false,
             was_sent_twice: false,
+            first_epoch,
         };
         router.pending.insert(client, pending);
         self.attempt(node, client);
@@ -200,6 +205,13 @@ impl Cluster {
             .expect("it is current");
         if pending.went_unanswered && pending.errand.deed.is_change() {
             self.totals.hit(Path::RetryAcknowledged);
+        }
+        if matches!(pending.errand.deed, Deed::Delete | Deed::Rename { .. })
+            && result.is_ok()
+            && pending.went_unanswered
+            && pending.first_epoch < self.assignment().epoch
+        {
+            self.totals.hit(Path::ReshapedAcrossFailover);
         }
         self.answered(pending.errand, result.map(|reply| reply.answer));
     }

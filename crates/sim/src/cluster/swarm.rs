@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
+use candor_mail::Stride;
 use candor_replica::RepairSettings;
 use candor_store::{Config, Identity, MIN_LOG_BYTES, PAGE_BYTES};
 use rand::RngExt;
 
 use super::faults::Harm;
+use super::place::Place;
 use crate::chance::{Random, chance, spread};
 
 /// The smallest ring whose records can hold a whole piece of a long message.
@@ -25,6 +27,9 @@ pub(super) struct Swarm {
     pub attempt_patience: Duration,
     pub message_bytes: u32,
     pub has_pieces: bool,
+    /// The clients also rename and delete folders, and have more of them.
+    pub reshapes: bool,
+    pub stride: Stride,
     pub noise: Noise,
     pub clock_drift: f64,
     pub storm: Duration,
@@ -72,6 +77,8 @@ impl Swarm {
             attempt_patience: Duration::from_secs(3),
             message_bytes: 250_000,
             has_pieces: false,
+            reshapes: false,
+            stride: Stride::USUAL,
             noise: Noise::default(),
             clock_drift: 0.0,
             storm: Duration::ZERO,
@@ -101,7 +108,7 @@ impl Swarm {
             straggle: sometimes(50_000),
             coordinator: sometimes(300_000),
         };
-        Self {
+        let swarm = Self {
             config: Config {
                 log_bytes: if has_pieces {
                     RING_FOR_PIECES
@@ -128,6 +135,8 @@ impl Swarm {
             attempt_patience: millis(random, 256, 4_000),
             message_bytes: [2_000, 60_000, 250_000, 250_000][random.random_range(0..4)],
             has_pieces,
+            reshapes: false,
+            stride: Stride::USUAL,
             noise,
             clock_drift: [0.0, 0.01, 0.2][random.random_range(0..3)],
             storm: millis(random, 20_000, 120_000),
@@ -135,6 +144,27 @@ impl Swarm {
             fault_ms: spread(random, 1_000, 30_000),
             harms,
             has_several_liars: random.random_bool(0.2),
+        };
+        // The identity is as random as a further draw would be.
+        match swarm.config.identity.0[0] % 3 {
+            0 => swarm.reshaping(),
+            _ => swarm,
+        }
+    }
+
+    /// Even small folders then go in many steps, between any two of which the active may be lost.
+    pub fn reshaping(self) -> Self {
+        Self {
+            reshapes: true,
+            stride: Stride::SHORTEST,
+            ..self
+        }
+    }
+
+    pub fn places(&self) -> &'static [Place] {
+        match self.reshapes {
+            true => &Place::ALL,
+            false => &Place::ALL[..2],
         }
     }
 }

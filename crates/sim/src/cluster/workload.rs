@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use candor_mail::{Answer, FlagEdit, Flags, PIECE_BYTES, Refusal};
+use candor_mail::{Answer, FlagEdit, Flags, FolderId, PIECE_BYTES, Refusal, UidValidity};
 use candor_replica::NodeId;
 use rand::RngExt;
 
 use super::Path;
-use super::account::{ACCOUNTS, Account, creation};
+use super::account::{ACCOUNTS, Account, creation, validity};
 use super::history::Entry;
 use super::mail::{HEAD_BYTES, Mail, Marks};
-use super::mailbox::{Deed, Place, Told};
+use super::mailbox::{Deed, Told};
+use super::place::Place;
 use super::process::Local;
 use super::world::Cluster;
 use crate::chance::spread;
@@ -28,7 +29,9 @@ pub(super) struct Errand {
     /// `None` while it creates the accounts.
     account: Option<usize>,
     place: Place,
+    selected: Option<FolderId>,
     pub deed: Deed,
+    validity: Option<(Place, UidValidity)>,
     uploaded: u64,
     began: Duration,
 }
@@ -109,9 +112,36 @@ impl Cluster {
             return self.rest_client(node, client);
         }
         let account = usable[self.random.random_range(0..usable.len())];
-        let place = Place::BOTH[usize::from(self.random.random_bool(0.3))];
-        let deed = self.choose_deed(account, place);
+        let (place, deed) = if self.swarm.reshapes && self.random.random_bool(0.25) {
+            self.choose_reshaping()
+        } else {
+            let place = match self.random.random_bool(0.3) {
+                true => self.choose_other_than_inbox(),
+                false => Place::Inbox,
+            };
+            (place, self.choose_deed(account, place))
+        };
         self.begin(node, client, Some(account), place, deed);
+    }
+
+    fn choose_other_than_inbox(&mut self) -> Place {
+        match self.swarm.reshapes {
+            true => Place::ALL[self.random.random_range(1..Place::ALL.len())],
+            false => Place::Archive,
+        }
+    }
+
+    fn choose_reshaping(&mut self) -> (Place, Deed) {
+        let place = self.choose_other_than_inbox();
+        let side = self.random.random_range(0..2);
+        let (from, to) = (Place::PARENTS[side], Place::PARENTS[1 - side]);
+        match self.random.random_range(0..20) {
+            0..2 => (place, Deed::Create),
+            2..10 => (place, Deed::Delete),
+            10..15 => (from, Deed::Rename { to }),
+            15..17 => (Place::Inbox, Deed::Rename { to }),
+            _ => (place, Deed::Names),
+        }
     }
 
     fn new_mail(&mut self, bytes: u64) -> Mail {
@@ -138,7 +168,7 @@ impl Cluster {
         let mut some: Vec<_> = known.iter().map(|(&uid, &mail)| (uid, mail)).collect();
         some.retain(|_| random.random_range(0..known.len()) < 3);
         let uids = some.iter().map(|&(uid, _)| uid).collect();
-        let to = Place::BOTH[usize::from(place == Place::Inbox)];
+        let to = Place::ALL[usize::from(place == Place::Inbox)];
         match (random.random_range(0..20), some.first()) {
             (0..6, _) => self.choose_append(),
             (6..8, _) => Deed::Open,
@@ -191,16 +221,19 @@ impl Cluster {
         place: Place,
         deed: Deed,
     ) {
-        let began = self.now;
-        if let Some(account) = account {
-            self.workload.accounts[account].open_changes += usize::from(deed.is_change());
+        let (began, mut selected) = (self.now, None);
+        if let Some(account) = account.map(|at| &mut self.workload.accounts[at]) {
+            account.open_changes += usize::from(deed.is_change());
+            selected = deed.needs_selection().then(|| account.selected(place));
         }
         self.proceed(Errand {
             node,
             client,
             account,
             place,
+            selected,
             deed,
+            validity: None,
             uploaded: 0,
             began,
         });
@@ -230,11 +263,15 @@ impl Cluster {
             return self.proceed(errand);
         }
         let account = &mut self.workload.accounts[account];
-        let told = account.interpret(errand.place, &mut errand.deed, result);
+        errand.validity =
+            (result.as_ref().ok()).and_then(|answer| validity(errand.place, &errand.deed, answer));
+        let told = account.interpret(errand.place, errand.selected, &mut errand.deed, result);
         account.open_changes -= usize::from(errand.deed.is_change());
         let paths: &[_] = match (&errand.deed, &told) {
             (deed, _) if !deed.is_change() => &[Path::ReadAnswered],
-            (_, Told::NoSuchFolder | Told::FolderExists) => &[],
+            (_, Told::NoSuchFolder | Told::FolderExists | Told::OnlyParent) => &[],
+            (Deed::Delete, _) => &[Path::ChangeAcknowledged, Path::FolderDeleted],
+            (Deed::Rename { .. }, _) => &[Path::ChangeAcknowledged, Path::FolderRenamed],
             (_, _) if errand.uploaded > 0 => &[Path::ChangeAcknowledged, Path::AppendInPieces],
             (Deed::Copy { remove: true, .. }, _) => &[Path::ChangeAcknowledged, Path::MessageMoved],
             (Deed::Expunge, _) => &[Path::ChangeAcknowledged, Path::ExpungeAcknowledged],
@@ -252,7 +289,12 @@ impl Cluster {
 
     fn end(&mut self, errand: Errand, told: Option<Told>) {
         let Errand {
-            place, deed, began, ..
+            place,
+            selected,
+            deed,
+            validity,
+            began,
+            ..
         } = errand;
         match errand.client {
             SCRIPTED => self.workload.scripted = Some(told.clone()),
@@ -265,9 +307,11 @@ impl Cluster {
             let ended = told.map(|told| (self.now, told));
             self.workload.accounts[account].history.push(Entry {
                 place,
+                selected,
                 deed,
                 began,
                 ended,
+                validity,
             });
         }
     }

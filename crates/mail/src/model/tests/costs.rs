@@ -26,7 +26,9 @@ fn cost(lone: &mut Lone, operation: Operation, watch: Option<Watch>) -> Cost {
             Operation::Query(query) => {
                 model::query(meter as &mut dyn ReadPages, &call.request, query, false)?
             }
-            Operation::Change(change) => model::change(meter, &call, change, now, false)?.unwrap(),
+            Operation::Change(change) => {
+                model::change(meter, &call, change, now, Stride::USUAL, false)?.unwrap()
+            }
         };
         Ok(meter.touched_and_written())
     });

@@ -209,7 +209,8 @@ fn a_quarantined_mailbox_keeps_its_folders() {
     for change in [delete_folder("a"), rename("a", "b"), subscribe("a")] {
         let call = lone.new_call(ANN, Operation::Change(change.clone()));
         let now = lone.time();
-        let result = lone.write(|pages| model::change(pages, &call, &change, now, true));
+        let result =
+            lone.write(|pages| model::change(pages, &call, &change, now, Stride::USUAL, true));
         assert!(matches!(result, Err(Stop::Refused(Refusal::Unavailable))));
     }
 }

@@ -256,8 +256,9 @@ impl Lone {
     }
 
     pub fn resume(&mut self, who: &str) -> Progress {
-        let address = address(who);
-        self.write(|pages| model::resume(pages, &address)).unwrap()
+        let (address, stride) = (address(who), self.stride);
+        self.write(|pages| model::resume(pages, &address, stride))
+            .unwrap()
     }
 
     pub fn tree(&mut self, who: &str) -> Option<Tree> {
