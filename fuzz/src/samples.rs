@@ -139,6 +139,7 @@ pub fn every_request() -> Vec<Request> {
         Query::Accounts { after: None },
         Query::Names {
             with_subscriptions: true,
+            even_if_many: false,
         },
         Query::Folders {
             names: vec!["a".into(), "b".into()],

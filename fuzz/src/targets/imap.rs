@@ -173,6 +173,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "STORE 1:2 +FLAGS.SILENT (\\Deleted $new)\r\nUID EXPUNGE 1\r\nEXPUNGE\r\nCLOSE",
         "COPY 1:3 a\r\nUID MOVE 2:* a/b\r\nEXAMINE a/b\r\nSTORE 1 FLAGS \\Seen\r\nNOOP",
         "APPEND INBOX (\\Draft) \" 4-Jan-2027 10:00:00 -0130\" {7}\r\nTo: a\r\n\r\nFETCH * ALL",
+        "SUBSCRIBE a/b\r\nRENAME a c/d\r\nDELETE c/d\r\nUNSUBSCRIBE a/c\r\nRENAME INBOX e\r\nNAMESPACE\r\n",
+        "CREATE s (USE (\\Sent))\r\nLIST (SUBSCRIBED RECURSIVEMATCH) \"\" (% s*) RETURN (CHILDREN STATUS (SIZE))\r\n",
         "CREATE \"&AOk-/x\"\r\nLIST \"\" *\r\nLSUB a/ %\r\nAPPEND {1+}\r\na {0+}\r\n",
         "ID (\"name\" NIL)\r\nGETQUOTAROOT a\r\nGETQUOTA \"\"\r\nSETQUOTA a (STORAGE 1)",
         "STATUS a/b (MESSAGES RECENT UIDNEXT UIDVALIDITY UNSEEN)\r\nCAPABILITY\r\nLOGOUT",

@@ -23,6 +23,7 @@ pub enum Answer {
     Accounts(Vec<Address>),
     Created(u32),
     Names(Vec<ListedName>),
+    ManyNames,
     FolderDeleted(FolderId),
     Folders(Vec<Folder>),
     Folder(Folder),

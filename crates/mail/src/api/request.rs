@@ -44,8 +44,12 @@ pub enum Query {
     Quota,
     /// `Accounts`: the next few of the database, in order. None means the end.
     Accounts { after: Option<Address> },
-    /// `Names`: all of them as they are at one moment, each followed by those under it.
-    Names { with_subscriptions: bool },
+    /// `Names`: all of them as they are at one moment, each followed by those under it. Or
+    /// `ManyNames`, which costs nothing, and lets the asker limit how often it asks for so much.
+    Names {
+        with_subscriptions: bool,
+        even_if_many: bool,
+    },
     /// `Folders`: those that exist, in the same order. At most [`MAX_DESCRIBED`].
     Folders { names: Vec<String> },
     /// `Folder`.

@@ -21,6 +21,10 @@ const USUAL_NAMES: [(Uses, &[&str]); 5] = [
 ];
 
 impl Mailbox<'_> {
+    pub fn has_many_names(&self) -> bool {
+        self.header.folders.is_large() || self.header.subscriptions.is_large()
+    }
+
     pub fn list_names(
         &self,
         pages: &mut dyn ReadPages,

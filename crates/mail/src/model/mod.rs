@@ -82,9 +82,13 @@ pub(crate) fn query(
             } = open(pages)?.header;
             Answer::Usage { messages, bytes }
         }
-        &Query::Names { with_subscriptions } => {
-            Answer::Names(open(pages)?.list_names(pages, with_subscriptions)?)
-        }
+        &Query::Names {
+            with_subscriptions,
+            even_if_many,
+        } => match open(pages)? {
+            mailbox if !even_if_many && mailbox.has_many_names() => Answer::ManyNames,
+            mailbox => Answer::Names(mailbox.list_names(pages, with_subscriptions)?),
+        },
         Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
         Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
         Query::Open { name } => Answer::Opened(open(pages)?.open_folder(pages, name)?),

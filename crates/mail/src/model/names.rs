@@ -41,6 +41,11 @@ impl Tally {
         bytes: INBOX.len() as u64,
     };
 
+    /// Listing a smaller one costs about as much as delivering a message.
+    pub fn is_large(self) -> bool {
+        self.names > MAX_NAMES / 16 || self.bytes > MAX_LIST_BYTES / 16
+    }
+
     pub fn add(&mut self, list: NameList, name: &str) -> Result<()> {
         self.names = increase(self.names, 1)?;
         self.bytes = increase(self.bytes, name.len() as u64)?;

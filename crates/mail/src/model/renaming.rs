@@ -11,10 +11,11 @@ use super::bulk::Plan;
 use super::keys::NameList;
 use super::long_change::Task;
 use super::mailbox::Mailbox;
+use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::names::{self, MAX_NAMES, Named};
-use super::{Result, Stop, marks, records};
-use crate::{INBOX, Refusal, SEPARATOR, UidSet, Uses, canonical_name};
+use super::{Result, Stop, records};
+use crate::{INBOX, Refusal, SEPARATOR, Uses, canonical_name};
 
 /// Neither name lies under the other, so what is left to do is what is left under `from`.
 #[derive(Serialize, Deserialize)]
@@ -62,7 +63,7 @@ impl Mailbox<'_> {
     fn begin_emptying_inbox(&mut self, pages: &mut dyn WritePages, to: &str) -> Result<Task> {
         self.create_folder(pages, to, Uses::NONE)?;
         let inbox = self.folder(pages, self.inbox)?;
-        let uids: UidSet = self.marked(pages, &inbox, marks::Mark::Present, marks::ALL)?;
+        let uids = self.marked(pages, &inbox, Mark::Present, marks::ALL)?;
         Plan::copy(pages, self, inbox.id, &uids, to, true).map(Task::EmptyInbox)
     }
 }

@@ -15,6 +15,7 @@ mod input;
 mod names;
 mod outcome;
 mod output;
+mod pace;
 mod progress;
 mod recent;
 mod rows;
@@ -30,8 +31,8 @@ use std::time::Duration;
 
 use crate::intake::Budget;
 use crate::{Login, Push, Transport};
-pub use commands::search::SearchBudget;
 use connection::Connection;
+pub use pace::SearchBudget;
 use session::Session;
 
 #[derive(Clone, Debug)]

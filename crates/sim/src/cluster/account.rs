@@ -78,6 +78,7 @@ impl Account {
             }),
             Deed::Names => Operation::Query(Query::Names {
                 with_subscriptions: false,
+                even_if_many: false,
             }),
             Deed::Append { mail, marks } => Operation::Change(append(place, mail, marks, uploaded)),
             Deed::Store {

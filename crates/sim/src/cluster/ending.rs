@@ -215,7 +215,7 @@ impl Cluster {
         Some(self.now - began)
     }
 
-    fn read_folder(&mut self, node: NodeId, account: usize, place: Place) -> Option<()> {
+    pub(super) fn read_folder(&mut self, node: NodeId, account: usize, place: Place) -> Option<()> {
         if self.ask(node, account, place, Deed::Open)? == Told::NoSuchFolder {
             return Some(());
         }

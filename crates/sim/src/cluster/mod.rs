@@ -33,6 +33,7 @@ mod place;
 mod process;
 mod quarantine;
 mod repairs;
+mod reshaping;
 mod router;
 mod swarm;
 mod traps;
@@ -41,6 +42,7 @@ mod world;
 
 use crate::Simulation;
 pub use paths::Path;
+pub use reshaping::Reshaping;
 pub use world::{Cluster, NODES};
 
 pub type Totals = crate::Totals<Path>;

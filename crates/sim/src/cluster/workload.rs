@@ -86,7 +86,19 @@ impl Cluster {
         place: Place,
         deed: Deed,
     ) -> Option<Told> {
+        self.ask_amid(node, account, place, deed, |_| {})
+    }
+
+    pub(super) fn ask_amid(
+        &mut self,
+        node: NodeId,
+        account: usize,
+        place: Place,
+        deed: Deed,
+        harm: impl FnOnce(&mut Self),
+    ) -> Option<Told> {
         self.begin(node, SCRIPTED, Some(account), place, deed);
+        harm(self);
         self.run_until(Duration::from_secs(60), |it| it.workload.scripted.is_some());
         self.workload
             .scripted
@@ -122,26 +134,6 @@ impl Cluster {
             (place, self.choose_deed(account, place))
         };
         self.begin(node, client, Some(account), place, deed);
-    }
-
-    fn choose_other_than_inbox(&mut self) -> Place {
-        match self.swarm.reshapes {
-            true => Place::ALL[self.random.random_range(1..Place::ALL.len())],
-            false => Place::Archive,
-        }
-    }
-
-    fn choose_reshaping(&mut self) -> (Place, Deed) {
-        let place = self.choose_other_than_inbox();
-        let side = self.random.random_range(0..2);
-        let (from, to) = (Place::PARENTS[side], Place::PARENTS[1 - side]);
-        match self.random.random_range(0..20) {
-            0..2 => (place, Deed::Create),
-            2..10 => (place, Deed::Delete),
-            10..15 => (from, Deed::Rename { to }),
-            15..17 => (Place::Inbox, Deed::Rename { to }),
-            _ => (place, Deed::Names),
-        }
     }
 
     fn new_mail(&mut self, bytes: u64) -> Mail {

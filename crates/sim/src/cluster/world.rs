@@ -93,7 +93,16 @@ impl Cluster {
     /// A cluster that suffers only what the caller does to it. It serves, with both passives as
     /// ackers, and its clients are at work.
     pub fn calm(seed: u64) -> Self {
-        let mut cluster = Self::new(seed, Swarm::calm);
+        Self::settled(seed, Swarm::calm)
+    }
+
+    /// The same, but its clients also rename and delete folders, and changes go in many steps.
+    pub fn calm_with_short_steps(seed: u64) -> Self {
+        Self::settled(seed, |random| Swarm::calm(random).reshaping())
+    }
+
+    fn settled(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
+        let mut cluster = Self::new(seed, swarm);
         cluster.await_health();
         cluster.run_for(Duration::from_secs(2));
         cluster

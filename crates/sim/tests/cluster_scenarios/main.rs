@@ -4,6 +4,7 @@ mod clocks;
 mod damage;
 mod failing_disks;
 mod failover;
+mod folders;
 mod overlaps;
 mod partitions;
 mod patrols;

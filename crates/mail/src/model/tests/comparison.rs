@@ -1,5 +1,7 @@
 //! Random calls, repeated and interleaved, on a store whose tiny cache interrupts every job.
 
+mod reshaping;
+
 use std::collections::BTreeMap;
 
 use candor_replica::NodeId;
@@ -28,6 +30,7 @@ struct Session {
 #[derive(Debug, Default)]
 struct Reached {
     long_changes: u32,
+    long_reshapings: u32,
     interleavings: u32,
     repeats: u32,
     given_up: u32,
@@ -55,12 +58,13 @@ fn the_pages_agree_with_a_plain_model() {
         if seed >= 8 {
             world.grow();
         }
-        (0..400).for_each(|_| world.step());
+        (0..480).for_each(|_| world.step());
         world.finish();
     }
     println!("{reached:?}");
     let counts = [
         reached.long_changes,
+        reached.long_reshapings,
         reached.interleavings,
         reached.repeats,
         reached.given_up,
@@ -80,6 +84,7 @@ impl<'r> World<'r> {
             for name in FOLDERS {
                 let (watch, view) = (lone.open(who, name).watch, BTreeMap::new());
                 (accounts[person].folders).insert(name.into(), PlainFolder::new(watch.folder));
+                accounts[person].last_folder = watch.folder.0;
                 sessions.push(Session {
                     person,
                     watch,
@@ -104,7 +109,8 @@ impl<'r> World<'r> {
 
     fn step(&mut self) {
         let (person, name) = (self.below(2), FOLDERS[self.below(2)]);
-        match self.below(100) {
+        match self.below(120) {
+            100.. => self.reshape(person),
             0..65 => self.change(person, name),
             65..77 if !self.sent.is_empty() => {
                 let back = self.below(self.sent.len().min(30));
@@ -387,6 +393,7 @@ impl<'r> World<'r> {
 
     /// Ann expunges everything, and Bob is deleted.
     fn finish(mut self) {
+        (0..2).for_each(|person| self.delete_extra_folders(person));
         for session in 0..self.sessions.len() {
             while !self.follow(session) {}
         }

@@ -1,6 +1,7 @@
 //! Deleting, renaming, subscribing and listing.
 
 use candor_store::MAX_JOB_PAGES;
+use candor_tree::{KeyRange, Progress};
 
 use super::support::*;
 use crate::model::meter::Meter;
@@ -72,12 +73,12 @@ fn deleting_frees_the_quota_and_all_but_the_bodies_that_have_copies() {
 
 #[test]
 fn a_deleted_folder_leaves_no_key_behind() {
-    let (mut lone, inbox) = with_folders(&["old"]);
+    let (mut lone, inbox) = with_folders(&[]);
     lone.fill(inbox, 3);
     let tree = lone.tree(ANN).unwrap();
     let count_keys = |lone: &mut Lone| {
-        let all = || candor_tree::KeyRange::all();
-        let keys = lone.read(|pages| model::records::keys(pages, tree, all(), usize::MAX));
+        let keys =
+            lone.read(|pages| model::records::keys(pages, tree, KeyRange::all(), usize::MAX));
         keys.unwrap().len()
     };
     let before = count_keys(&mut lone);
@@ -279,11 +280,9 @@ fn the_most_names_are_renamed_in_steps_and_listed_by_one_small_job() {
 
     let call = lone.new_call(ANN, Operation::Change(rename("p", "q")));
     assert_eq!(lone.attempt(&call).unwrap(), None);
-    lone.resume(ANN);
+    assert_eq!(lone.resume(ANN), Progress::More);
     lone.restart(64 << 10);
-    let with_subscriptions = true;
-    let query = Query::Names { with_subscriptions };
-    let listing = lone.new_call(ANN, Operation::Query(query.clone()));
+    let listing = lone.new_call(ANN, Operation::Query(ALL_NAMES));
     assert!(matches!(lone.attempt(&listing), Err(Stop::Unfinished)));
     let names = lone.folder_names();
     assert_eq!(names.len() as u64, MAX_NAMES);
@@ -292,7 +291,7 @@ fn the_most_names_are_renamed_in_steps_and_listed_by_one_small_job() {
 
     let cost = lone.read(|pages| {
         let meter = &mut Meter::new(pages);
-        let reply = model::query(meter, &listing.request, &query, false)?;
+        let reply = model::query(meter, &listing.request, &ALL_NAMES, false)?;
         Ok((meter.touched_and_written().0, reply))
     });
     let (pages, reply) = cost.unwrap();

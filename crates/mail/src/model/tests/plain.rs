@@ -1,6 +1,6 @@
 //! What one account must hold, in the plainest form.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -22,6 +22,8 @@ pub struct PlainFolder {
 pub struct PlainAccount {
     pub quota: Option<u64>,
     pub folders: BTreeMap<String, PlainFolder>,
+    pub last_folder: u32,
+    pub subscriptions: BTreeSet<String>,
 }
 
 impl PlainFolder {
@@ -153,7 +155,7 @@ impl PlainAccount {
                 folder.first_recent = before.clamp(first, Uid(folder.uid_next));
                 return Ok(Answer::Claimed { first });
             }
-            other => panic!("not modelled: {other:?}"),
+            other => return self.apply_reshaping(other),
         }
         Ok(Answer::Done)
     }

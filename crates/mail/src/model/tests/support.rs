@@ -16,6 +16,11 @@ pub const UPLOAD: UploadId = UploadId([7; 16]);
 pub const CACHE_BYTES: usize = 256 << 20;
 pub const EVERY: RangeInclusive<u32> = 1..=u32::MAX;
 
+pub const ALL_NAMES: Query = Query::Names {
+    with_subscriptions: true,
+    even_if_many: true,
+};
+
 pub fn address(text: &str) -> Address {
     text.parse().unwrap()
 }
@@ -175,8 +180,7 @@ impl Lone {
     }
 
     pub fn names(&mut self, who: &str) -> Vec<ListedName> {
-        let with_subscriptions = true;
-        match self.ask(who, Query::Names { with_subscriptions }) {
+        match self.ask(who, ALL_NAMES) {
             Ok(Answer::Names(names)) => names,
             other => panic!("{other:?}"),
         }

@@ -7,7 +7,7 @@ mod levels;
 mod outline;
 mod pattern;
 
-use candor_mail::{Answer, Folder, MAX_DESCRIBED, Operation, Query};
+use candor_mail::{Answer, Folder, ListedName, MAX_DESCRIBED, Operation, Query};
 
 use super::status::put_status;
 use crate::MailService;
@@ -15,17 +15,13 @@ use crate::imap::connection::{Connection, Stream};
 use crate::imap::enabled::Enabled;
 use crate::imap::names::{put_listed, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::output::Output;
+use crate::imap::pace::Pace;
 use crate::imap::syntax::{List, ListForm, Name};
 use crate::imap::user::User;
 use crate::imap::view::View;
 use outline::Row;
 use pattern::{MAX_PATTERN_BYTES, Patterns};
-
-/// About a fifth of a millisecond, in steps of the automaton.
-const WORK_IN_A_TURN: usize = 100_000;
-/// What it takes to handle a name at all, and to write out each of its bytes.
-const NAME_WORK: usize = 200;
-const BYTE_WORK: usize = 4;
 
 pub async fn list(
     connection: &mut Connection<impl Stream>,
@@ -39,23 +35,52 @@ pub async fn list(
         out.put("\r\n");
         return Ok(Done::Plainly);
     }
+    let settings = connection.settings.clone();
+    let mut pace = Pace::new(&settings.searches, &user.account);
+    let names = names(out, user, view, &command, &mut pace).await?;
+    let mut memory = pace.memory();
+    memory.claim(
+        names
+            .iter()
+            .map(|it| size_of::<Row>() + it.name.len())
+            .sum(),
+    )?;
     let patterns = compile(&command, out.enabled)?;
-    let with_subscriptions = command.criteria.subscribed || command.returns_subscribed;
-    let query = Operation::Query(Query::Names { with_subscriptions });
-    let names = match user.ask_watching(query, view, out).await? {
-        Answer::Names(names) => names,
-        other => return Err(Failure::unexpected(other)),
-    };
-    let (mut rows, mut turn) = (Vec::with_capacity(names.len()), Turn::default());
+    let mut rows = Vec::with_capacity(names.len());
     for listed in names.into_iter().rev() {
-        turn.spend(patterns.work(&listed.name)).await;
+        pace.step().await?;
         let row = Row::new(listed, rows.last_mut(), &patterns, command.criteria);
         rows.push(row);
     }
     // A slow reader may keep the rest for a long time.
     drop(patterns);
     rows.reverse();
-    respond(connection, user, &command, &rows).await
+    respond(connection, user, &command, &rows, pace).await
+}
+
+/// An account with many has one such read at the store, however many sessions ask.
+async fn names(
+    out: &mut Output,
+    user: &User<impl MailService>,
+    view: Option<&mut View>,
+    command: &List,
+    pace: &mut Pace<'_>,
+) -> Result<Vec<ListedName>, Failure> {
+    let query = |even_if_many| {
+        Operation::Query(Query::Names {
+            with_subscriptions: command.criteria.subscribed || command.returns_subscribed,
+            even_if_many,
+        })
+    };
+    let mut answer = user.ask_watching(query(false), view, out).await?;
+    if answer == Answer::ManyNames {
+        pace.take_turn().await?;
+        answer = (pace.wait_for(async { Ok(user.ask(query(true)).await?) })).await?;
+    }
+    match answer {
+        Answer::Names(names) => Ok(names),
+        other => Err(Failure::unexpected(other)),
+    }
 }
 
 fn compile(command: &List, enabled: Enabled) -> Result<Patterns, Failure> {
@@ -79,6 +104,7 @@ async fn respond(
     user: &User<impl MailService>,
     command: &List,
     rows: &[Row],
+    mut pace: Pace<'_>,
 ) -> Outcome {
     let verb = match command.form {
         ListForm::Lsub => "LSUB",
@@ -86,7 +112,7 @@ async fn respond(
     };
     let has_status = |row: &&Row| !command.status.is_empty() && row.has_status();
     let mut undescribed = rows.iter().filter(has_status).peekable();
-    let (mut described, mut turn) = (Vec::new().into_iter().peekable(), Turn::default());
+    let mut described = Vec::new().into_iter().peekable();
     for row in rows {
         if undescribed
             .peek()
@@ -94,23 +120,22 @@ async fn respond(
         {
             let batch = undescribed.by_ref().take(MAX_DESCRIBED);
             let names = batch.map(|row| row.listed.name.clone()).collect();
-            described = describe(user, names).await?.into_iter().peekable();
+            let folders = pace.wait_for(describe(user, names)).await?;
+            described = folders.into_iter().peekable();
         }
-        let (out, mut work) = (&mut connection.out, 0);
+        let out = &mut connection.out;
         for line in row.lines(command) {
             put_listed(out, verb, &line.attributes, line.name);
             if line.has_child_info {
                 out.put(" (\"CHILDINFO\" (\"SUBSCRIBED\"))");
             }
             out.put("\r\n");
-            work += NAME_WORK + BYTE_WORK * line.name.len();
         }
         // A folder that has gone since it was listed has no STATUS, as RFC 5819 allows.
         if let Some(folder) = described.next_if(|folder| folder.name == row.listed.name) {
             put_status(out, &folder, &command.status);
         }
-        turn.spend(work).await;
-        connection.make_room().await?;
+        pace.wait_for(connection.make_room()).await?;
     }
     Ok(Done::Plainly)
 }
@@ -122,21 +147,5 @@ async fn describe(
     match user.ask(Operation::Query(Query::Folders { names })).await? {
         Answer::Folders(folders) => Ok(folders),
         other => Err(Failure::unexpected(other)),
-    }
-}
-
-/// Lets the thread's other sessions run, every so often.
-#[derive(Default)]
-struct Turn {
-    work: usize,
-}
-
-impl Turn {
-    async fn spend(&mut self, work: usize) {
-        self.work += NAME_WORK + work;
-        if self.work >= WORK_IN_A_TURN {
-            self.work = 0;
-            tokio::task::yield_now().await;
-        }
     }
 }

@@ -64,11 +64,6 @@ impl Patterns {
         self.words.last_mut().expect("a state has been added")
     }
 
-    /// The most steps that [`Self::matching_levels`] takes.
-    pub fn work(&self, name: &str) -> usize {
-        name.len() * self.words.len()
-    }
-
     /// Which of the name and its ancestors match some pattern.
     pub fn matching_levels(&self, name: &str) -> Levels {
         let mut states: Vec<u64> = self.words.iter().map(|word| word.first).collect();

@@ -4,13 +4,13 @@
 use candor_mail::{Answer, Message, ModSeq, PIECE_BYTES, Query, Refusal, UidSet};
 
 use super::bounds::{Bounds, Marks};
-use super::pace::Pace;
 use super::text::Strings;
 use super::verdict::{Facts, Stars, Text};
 use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
 use crate::imap::outcome::Failure;
+use crate::imap::pace::Pace;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Criteria, Key, Place};

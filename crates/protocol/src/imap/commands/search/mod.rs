@@ -1,10 +1,9 @@
 //! SEARCH, SORT and THREAD. `find` picks the messages, `sort` or `thread` arranges them, and
-//! `report` tells the client. `pace` sees to it that other users don't notice.
+//! `report` tells the client. The session's `pace` sees to it that other users don't notice.
 
 mod bounds;
 mod envelope;
 mod find;
-mod pace;
 mod report;
 mod sort;
 mod text;
@@ -17,11 +16,10 @@ use candor_mime::Charset;
 use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::pace::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Arrangement, Key, Returns, Search};
 use find::{Depth, find, read_each};
-use pace::Pace;
-pub use pace::SearchBudget;
 use report::Report;
 use text::Strings;
 

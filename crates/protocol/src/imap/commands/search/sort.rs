@@ -7,11 +7,11 @@ use super::envelope::{
     address_spec, base_subject, display_name, local_part, sent_or_arrived_seconds,
 };
 use super::find::{Depth, read_each};
-use super::pace::Pace;
 use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::content::structure_of;
 use crate::imap::outcome::Failure;
+use crate::imap::pace::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Direction, SortKey};
 

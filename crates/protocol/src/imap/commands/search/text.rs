@@ -9,11 +9,11 @@ use candor_mime::{
 use memchr::memmem::Finder;
 
 use super::envelope::spellings;
-use super::pace::Pace;
 use crate::MailService;
 use crate::imap::content::Content;
 use crate::imap::header::{Block, Blocks};
 use crate::imap::outcome::Failure;
+use crate::imap::pace::Pace;
 use crate::imap::syntax::{EnvelopeField, Place};
 
 const PIECE_BYTES: usize = 32 * 1024;

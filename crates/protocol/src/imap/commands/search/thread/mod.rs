@@ -13,11 +13,11 @@ use candor_mime::{Envelope, MessageId};
 
 use super::envelope::{base_subject, sent_or_arrived_seconds};
 use super::find::{Depth, read_each};
-use super::pace::Pace;
 use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::content::structure_of;
 use crate::imap::outcome::Failure;
+use crate::imap::pace::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Threading;
 pub use forest::Token;

@@ -3,8 +3,8 @@ use candor_mime::MessageId;
 
 use super::{Summary, Token, first_id, references};
 use crate::imap::SearchBudget;
-use crate::imap::commands::search::pace::Pace;
 use crate::imap::outcome::Failure;
+use crate::imap::pace::Pace;
 
 const LENGTH: u32 = 100_000;
 

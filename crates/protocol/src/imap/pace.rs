@@ -1,4 +1,5 @@
 //! Shares a node's threads and memory between searches, and keeps most of both for other work.
+//! LIST counts as a search, of names.
 //!
 //! A search runs in short stretches. The first few are free, so that an ordinary search waits for
 //! nobody. For each later one it needs its account's turn and then one of the node's. So an account
@@ -28,7 +29,10 @@ const COMMANDS_OF_A_NODE: usize = 6;
 
 const TOO_LONG: Failure = Failure::No("LIMIT", "The search takes too long");
 const TOO_LARGE: Failure = Failure::No("LIMIT", "Too many messages to sort or thread at once");
-const TOO_MANY: Failure = Failure::No("LIMIT", "Too much is being sorted just now; try again");
+const TOO_MANY: Failure = Failure::No(
+    "LIMIT",
+    "Too much is being sorted or listed just now; try again",
+);
 
 /// What all the searches of a node may use. Clones share it.
 #[derive(Clone, Debug)]
@@ -146,9 +150,14 @@ impl<'a> Pace<'a> {
         if is_little {
             return work();
         }
-        self.free_stretches = 0;
-        self.next_stretch().await?;
+        self.take_turn().await?;
         (tokio::task::spawn_blocking(work).await).unwrap_or(Err(Failure::Broken))
+    }
+
+    /// Before work that is known to be long.
+    pub async fn take_turn(&mut self) -> Result<(), Failure> {
+        self.free_stretches = 0;
+        self.next_stretch().await
     }
 
     pub fn memory(&mut self) -> Memory {
