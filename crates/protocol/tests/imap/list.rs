@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use candor_mail::{Change, Operation, Query, Uses};
 use candor_protocol::MailService;
+use candor_protocol::imap::Settings;
 
 use crate::support::{Client, World, change, message};
 
@@ -155,6 +157,26 @@ async fn a_folder_that_goes_before_its_status_is_read_just_has_none() {
     check(&mut client, "LIST a/ % RETURN (STATUS (SIZE))", &expected).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_account_with_many_folders_reads_them_no_faster_through_many_sessions() {
+    let world = World::new();
+    create(&world, (0..999).map(|number| format!("f{number}"))).await;
+    let (mut clients, settings) = (Vec::new(), Settings::default());
+    for _ in 0..10 {
+        let mut client = world.connect(settings.clone()).await;
+        client.log_in().await;
+        clients.push(client);
+    }
+    let began = tokio::time::Instant::now();
+    for client in &mut clients {
+        client.send("a LIST \"\" x\r\n").await;
+    }
+    for client in &mut clients {
+        assert!(client.responses().await.starts_with("a OK"));
+    }
+    assert!(began.elapsed().as_millis() >= 20, "{:?}", began.elapsed());
+}
+
 #[tokio::test]
 async fn the_worst_patterns_over_the_most_folders_leave_the_thread_to_others() {
     let world = World::new();
@@ -163,13 +185,15 @@ async fn the_worst_patterns_over_the_most_folders_leave_the_thread_to_others() {
     let list = |count| format!(r#"LIST "" ({})"#, vec!["*a%a*a%a*b"; count].join(" "));
     client.check(&list(800), &["a NO [LIMIT]"]).await;
 
-    // The test has one thread, so this counts only while the session has let go of it.
+    // The test has one thread, so this counts the stretches of work after which it is let go.
     let turns = Arc::new(AtomicUsize::new(0));
     let counter = turns.clone();
     tokio::spawn(async move {
         loop {
-            counter.fetch_add(1, Ordering::Relaxed);
+            let began = Instant::now();
             tokio::task::yield_now().await;
+            let has_worked = began.elapsed().as_micros() > 400;
+            counter.fetch_add(has_worked.into(), Ordering::Relaxed);
         }
     });
     client.check(&list(740), &["a OK"]).await;

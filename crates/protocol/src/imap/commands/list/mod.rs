@@ -7,7 +7,10 @@ mod levels;
 mod outline;
 mod pattern;
 
+use std::time::Duration;
+
 use candor_mail::{Answer, Folder, ListedName, MAX_DESCRIBED, Operation, Query};
+use tokio::time::sleep;
 
 use super::status::put_status;
 use crate::MailService;
@@ -22,6 +25,10 @@ use crate::imap::user::User;
 use crate::imap::view::View;
 use outline::Row;
 use pattern::{MAX_PATTERN_BYTES, Patterns};
+
+/// About ten times what reading it takes, so that an account which lists many names over and over
+/// leaves its database mostly free.
+const REST_FOR_A_NAME: Duration = Duration::from_micros(2);
 
 pub async fn list(
     connection: &mut Connection<impl Stream>,
@@ -72,15 +79,21 @@ async fn names(
             even_if_many,
         })
     };
-    let mut answer = user.ask_watching(query(false), view, out).await?;
-    if answer == Answer::ManyNames {
-        pace.take_turn().await?;
-        answer = (pace.wait_for(async { Ok(user.ask(query(true)).await?) })).await?;
+    match user.ask_watching(query(false), view, out).await? {
+        Answer::Names(names) => return Ok(names),
+        Answer::ManyNames => pace.take_turn().await?,
+        other => return Err(Failure::unexpected(other)),
     }
-    match answer {
-        Answer::Names(names) => Ok(names),
-        other => Err(Failure::unexpected(other)),
-    }
+    let read_and_rest = async {
+        match user.ask(query(true)).await? {
+            Answer::Names(names) => {
+                sleep(REST_FOR_A_NAME * names.len() as u32).await;
+                Ok(names)
+            }
+            other => Err(Failure::unexpected(other)),
+        }
+    };
+    pace.wait_for(read_and_rest).await
 }
 
 fn compile(command: &List, enabled: Enabled) -> Result<Patterns, Failure> {

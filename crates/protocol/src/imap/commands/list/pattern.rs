@@ -132,7 +132,8 @@ mod tests {
             let matching = patterns.matching_levels(&name);
             let ends = name.match_indices('/').map(|(end, _)| end).chain([name.len()]);
             for (level, end) in ends.enumerate() {
-                let matches = |text: &String| by_definition(text.as_bytes(), name[..end].as_bytes());
+                let ancestor = &name.as_bytes()[..end];
+                let matches = |text: &String| by_definition(text.as_bytes(), ancestor);
                 prop_assert_eq!(matching.has(level), texts.iter().any(matches));
             }
         }
