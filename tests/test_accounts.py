@@ -8,7 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import mail
+from harness import mail, tls
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
 from harness.imap import Imap
@@ -186,6 +186,26 @@ class Limits(ClusterCase):
         self.assertEqual(authenticate(sessions[0], user, PASSWORD), "OK")
         senders = [re.search(rb"Received: .*\[(.*)\]", it)[1] for it in sessions[0].bodies().values()]
         self.assertEqual(senders, [b"IPv6:2001:db8::7", b"127.0.0.2"])
+
+    def test_proxy_header_comes_before_tls_and_passwords_only_after_it(self):
+        node = self.start(tls=True, users=1).nodes[0]
+        trust = tls.trusting(self.cluster.dir / "ca.pem")
+        file = Path(node.entry["config"])
+        file.write_text(file.read_text().replace("imap_proxies = []", 'imap_proxies = ["127.0.0.9"]'))
+        node.kill()
+        # The harness would ask in the clear whether the node is up.
+        node.answers = lambda: "started" in node.log.read_text()
+        node.start()
+        proxied = coming_from("127.0.0.9", b"PROXY TCP4 192.0.2.7 127.0.0.1 1000 993\r\n")
+        implicit = Imap(node.entry["imaps"], connect=tls.connector(trust, proxied))
+        upgraded = node.imap(connect=proxied)
+        self.assertNotIn(b"AUTH=", upgraded.greeting)
+        self.assertEqual(authenticate(upgraded, address(0), PASSWORD), "[PRIVACYREQUIRED]")
+        tls.secure_imap(upgraded, trust, node.entry["imap"])
+        for session in (implicit, upgraded):
+            self.assertIn(b"AUTH=PLAIN", session.ok("CAPABILITY").untagged[0])
+            self.assertEqual([authenticate(session, address(0), it) for it in ("x", PASSWORD)], [WRONG, "OK"])
+        self.assertEqual(len(re.findall(r"login failed.*192\.0\.2\.7", node.log.read_text())), 2)
 
     def start_haproxy(self, node, source):
         """Returns its addresses for IMAP, with version 1, and for LMTP, with version 2."""
