@@ -97,6 +97,7 @@ impl Mailbox<'_> {
         }
         let [start, end] = [first, last].map(|uid| keys::marks(folder.id, mark, uid / CHUNK_UIDS));
         let mut cursor = self.tree()?.forward(KeyRange::new(&start[..]..=&end[..]));
+        let mut span = Span::default();
         for _ in 0..max_chunks {
             let Some((key, stored)) = cursor.next(pages)? else {
                 break;
@@ -104,7 +105,7 @@ impl Mailbox<'_> {
             let base = keys::parse_chunk(key)?.checked_mul(CHUNK_UIDS);
             let base = base.ok_or_else(malformed)?;
             if stored.len() == BITMAP_BYTES {
-                add_bitmap(&mut uids, base, stored);
+                span.add(&mut uids, base, stored);
                 continue;
             }
             for run in runs(stored) {
@@ -112,6 +113,7 @@ impl Mailbox<'_> {
                 uids.insert_range(base + first..=base + last);
             }
         }
+        span.empty_into(&mut uids);
         uids.remove_range(..first);
         if let Some(beyond) = last.checked_add(1).filter(|&uid| uid < folder.uid_next.0) {
             uids.remove_range(beyond..folder.uid_next.0);
@@ -143,15 +145,46 @@ pub(super) fn flip(
     Ok(())
 }
 
-/// From exactly 4,096 bits, roaring 0.11 builds a set that it cannot compare or serialize rightly.
-/// Smaller parts avoid that, but are slower.
-fn add_bitmap(uids: &mut UidSet, base: u32, bitmap: &[u8]) {
-    let part_bytes = match bitmap.iter().map(|byte| byte.count_ones()).sum() {
-        4096_u32 => BITMAP_BYTES / 4,
-        _ => BITMAP_BYTES,
-    };
-    for (part, offset) in bitmap.chunks(part_bytes).zip((0..).step_by(part_bytes * 8)) {
-        *uids |= UidSet::from_lsb0_bytes(base + offset, part);
+/// Gathers the bitmaps that share one of roaring's containers. It can copy a container's worth as
+/// it is, but would take each of them apart into its members.
+#[derive(Default)]
+struct Span {
+    base: u32,
+    bits: Vec<u8>,
+}
+
+impl Span {
+    const UIDS: u32 = 1 << 16;
+
+    /// In ascending order of `base`.
+    fn add(&mut self, uids: &mut UidSet, base: u32, bitmap: &[u8]) {
+        let offset = base % Self::UIDS;
+        if base - offset != self.base {
+            self.empty_into(uids);
+            self.base = base - offset;
+        }
+        self.bits.resize(offset as usize / 8, 0);
+        self.bits.extend_from_slice(bitmap);
+    }
+
+    /// From exactly 4,096 bits, roaring 0.11 builds a set that it cannot compare or serialize
+    /// rightly. Smaller parts avoid that, but are slower.
+    fn empty_into(&mut self, uids: &mut UidSet) {
+        let words = self
+            .bits
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(u64::from_le_bytes);
+        let part_bytes = match words.map(u64::count_ones).sum() {
+            4096_u32 => BITMAP_BYTES / 4,
+            _ => Self::UIDS as usize / 8,
+        };
+        for (part, offset) in (self.bits.chunks(part_bytes)).zip((0..).step_by(part_bytes * 8)) {
+            *uids |= UidSet::from_lsb0_bytes(self.base + offset, part);
+        }
+        self.bits.clear();
     }
 }
 

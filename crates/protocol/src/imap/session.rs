@@ -124,7 +124,8 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
         let settings = &self.connection.settings;
         match self.user {
             None => Limits {
-                command_bytes: 4096,
+                // The longest ID that RFC 2971 allows has 30 values of 1,024 bytes.
+                command_bytes: 33 * 1024,
                 literal_bytes: 1024,
                 skipped_bytes: 16 * 1024,
                 deadline: self.login_deadline,

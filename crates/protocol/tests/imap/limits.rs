@@ -76,6 +76,15 @@ async fn long_sets_are_taken_but_endless_lines_are_not() {
 }
 
 #[tokio::test]
+async fn the_longest_id_is_taken_before_login_but_no_longer_line() {
+    let mut client = World::new().connect(Settings::default()).await;
+    let pair = |number| format!("\"{number:030}\" \"{}\"", "v".repeat(1024));
+    let pairs: Vec<_> = (0..30).map(pair).collect();
+    client.run(&format!("ID ({})", pairs.join(" "))).await;
+    (client.check(&"x".repeat(34 * 1024), &["* BYE The command is too long"])).await;
+}
+
+#[tokio::test]
 async fn endless_nonsense_and_guessing_end_the_session() {
     for (line, answer, allowed) in [("\r\n", "* BAD", 20), ("b LOGIN x@y z\r\n", "b NO", 5)] {
         let mut client = World::new().connect(Settings::default()).await;

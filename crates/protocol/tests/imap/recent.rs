@@ -1,8 +1,8 @@
 //! \Recent, and IMAP4rev2, which has none.
 
-use candor_mail::{Change, Operation, Refusal};
+use candor_mail::{Change, Operation, Refusal, Uid};
 
-use crate::support::{Client, World, message};
+use crate::support::{Client, World, change, message};
 
 async fn session(world: &World) -> Client {
     let mut client = world.logged_in().await;
@@ -80,11 +80,8 @@ async fn of_two_sessions_that_both_see_a_message_unclaimed_only_one_gets_it() {
     deliver(&world, 2).await;
     world.meddle(|mail, request| {
         if let Operation::Change(Change::ClaimRecent { folder, .. }) = request.operation {
-            let before = candor_mail::Uid(2);
-            mail.call(crate::support::change(Change::ClaimRecent {
-                folder,
-                before,
-            }))?;
+            let before = Uid(2);
+            mail.call(change(Change::ClaimRecent { folder, before }))?;
         }
         mail.call(request)
     });
@@ -110,6 +107,15 @@ async fn a_failed_claim_fails_nothing_is_not_repeated_and_leaves_the_flag_for_th
     );
     world.recover();
     assert!(client.run("SELECT INBOX").await.contains("* 1 RECENT"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_is_never_answered_does_not_hold_up_select() {
+    let mut world = World::new();
+    deliver(&world, 1).await;
+    world.stalls_changes = true;
+    let mut client = session(&world).await;
+    assert!(client.run("SELECT INBOX").await.contains("* 0 RECENT"));
 }
 
 #[tokio::test]

@@ -22,6 +22,8 @@ pub struct World {
     calls: Arc<Mutex<Vec<Operation>>>,
     meddler: Arc<Mutex<Meddler>>,
     changes: watch::Sender<()>,
+    /// In the sessions that start afterwards, no change is ever answered.
+    pub stalls_changes: bool,
 }
 
 pub struct WorldLookout(World, watch::Receiver<()>);
@@ -33,6 +35,7 @@ impl World {
             calls: Arc::default(),
             meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
             changes: watch::Sender::new(()),
+            stalls_changes: false,
         };
         world.create_account();
         world
@@ -126,6 +129,9 @@ impl MailService for World {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.calls.lock().unwrap().push(request.operation.clone());
         let is_change = matches!(request.operation, Operation::Change(_));
+        if is_change && self.stalls_changes {
+            std::future::pending::<()>().await;
+        }
         let result = self.meddler.lock().unwrap()(&self.mail, request);
         if is_change {
             self.stir();

@@ -161,10 +161,15 @@ fn a_session_that_missed_too_many_expunges_is_told_what_is_left() {
 #[test]
 fn sets_of_every_shape_survive_their_pages_and_the_wire() {
     let (mut lone, folder) = Lone::with_accounts(CACHE_BYTES);
-    lone.fill(folder, 20_000);
-    // The first has exactly 4,096 members, where a set changes its form.
-    let shapes: [UidSet; 4] = [
+    lone.fill(folder, 80_000);
+    // The first two have exactly 4,096 members, where a set changes its form.
+    let shapes: [UidSet; 6] = [
         (1..8192).step_by(2).collect(),
+        (8192..24_576).step_by(4).collect(),
+        // Bitmaps with a run and a gap between them, and on both sides of 65,536.
+        ((9000..16_000).step_by(3).chain(17_000..17_100))
+            .chain((50_000..80_000).step_by(9))
+            .collect(),
         set(8191..=16_383),
         (8192..20_000).step_by(64).collect(),
         (1..=20_000).filter(|uid| uid % 7 < 3).collect(),
@@ -173,7 +178,7 @@ fn sets_of_every_shape_survive_their_pages_and_the_wire() {
         lone.must(ANN, add(folder, deleted.clone(), Flags::DELETED));
         let answer = lone.ask(ANN, Query::Marked { folder }).unwrap();
         let sent: Answer = postcard::from_bytes(&postcard::to_stdvec(&answer).unwrap()).unwrap();
-        let unseen = set(1..=20_000);
+        let unseen = set(1..=80_000);
         assert_eq!(sent, Answer::Marked { unseen, deleted });
         lone.must(
             ANN,
