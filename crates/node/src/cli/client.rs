@@ -241,3 +241,26 @@ async fn accept(answer: Response) -> anyhow::Result<Response> {
     let message = (body["error"].as_str()).map_or_else(|| code.to_string(), str::to_owned);
     Err(Rejection { code, message }.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_token_leaves_the_machine_in_the_clear_only_when_asked_to() {
+        for (address, has_ca, scheme) in [
+            ("mail1:1", true, Some("https")),
+            ("127.0.0.1:1", true, Some("https")),
+            ("mail1:1", false, None),
+            ("10.0.0.1:1", false, None),
+            ("https://localhost:1", false, None),
+            ("ftp://mail1:1", true, None),
+            ("http://mail1:1", false, Some("http")),
+            ("localhost:1", false, Some("http")),
+            ("[::1]:1", false, Some("http")),
+        ] {
+            let url = to_url(address, has_ca).ok();
+            assert_eq!(url.as_ref().map(Url::scheme), scheme, "{address}");
+        }
+    }
+}

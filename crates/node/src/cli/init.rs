@@ -18,11 +18,11 @@ use crate::process::say;
 const DEFAULT_PORT: u16 = 11000;
 const LOG_MIB: u64 = 256;
 const DATABASES_PER_HOST: usize = 4;
+const EXAMPLE: &str = "Example:\n  \
+    candor init mail1 mail2 mail3 --etcd http://etcd1:2379 --lmtp-networks 10.0.1.0/24";
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example:\n  candor init mail1 mail2 mail3 --etcd http://etcd1:2379 --lmtp-networks 10.0.1.0/24"
-)]
+#[command(after_help = EXAMPLE)]
 pub struct Options {
     /// Three or more hosts. IMAP, LMTP, admin, peers and IMAPS get five ports, from PORT (11000) up
     #[arg(required = true, value_name = "HOST[:PORT]")]
@@ -117,6 +117,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
          Then, anywhere:\n    \
          candor status --config FILE\n    \
          candor user add you@example.org --config FILE\n\
+         LMTP takes mail only from lmtp_networks, in each file.\n\
          Keep {} off the nodes: only `candor certify` needs it.\n\
          Mail apps will not trust mail.pem until you replace it, and mail.key, with your own.",
         ca.key.display()
