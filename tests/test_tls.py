@@ -120,12 +120,18 @@ class Dev(TlsCase):
             self.assertIn(word, session.greeting)
         self.assertNotIn(b"AUTH=", session.greeting)
         self.assertIn("[PRIVACYREQUIRED]", session.run(LOGIN).text)
+        self.assertIn("[PRIVACYREQUIRED]", session.run("AUTHENTICATE PLAIN AGEAYg==").text)
         self.assertEqual(session.run("SELECT INBOX").status, "BAD")
         tls.secure_imap(session, self.trust, "localhost:0")
         [offered] = session.ok("CAPABILITY").lines("CAPABILITY")
         self.assertNotRegex(offered, b"STARTTLS|LOGINDISABLED")
         self.assertEqual(session.run("STARTTLS").status, "BAD")
         session.ok(LOGIN)
+
+    def test_curl_logs_in_after_starttls(self):
+        command = ["curl", "-sS", "--ssl-reqd", "--cacert", self.ca, "--user", f"{USER}:{PASSWORD}"]
+        listed = subprocess.check_output([*command, f"imap://{self.node.entry['imap']}/"], timeout=60)
+        self.assertIn(b"INBOX", listed)
 
     def test_commands_slipped_in_behind_starttls_are_never_run(self):
         session = self.node.imap()

@@ -23,7 +23,7 @@ pub enum TlsError {
         certificate: PathBuf,
         ca: PathBuf,
         name: String,
-        cause: rustls::Error,
+        cause: Box<rustls::Error>,
     },
     #[error("cannot make a certificate: {0}")]
     Issuing(#[from] rcgen::Error),

@@ -105,7 +105,7 @@ impl Configs {
             certificate: own.certificate.clone(),
             ca: ca.to_owned(),
             name: name.to_owned(),
-            cause,
+            cause: cause.into(),
         })?;
 
         // Resumed sessions would bring the wall clock back in, and links are made seldom.
