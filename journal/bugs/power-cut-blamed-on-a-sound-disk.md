@@ -13,5 +13,7 @@ hole is logged as a power cut or a lie, and repaired, but not recorded against t
 
 **A wrong first fix** excused only holes that looked blank, corrupt or left over. But a header that is torn
 between two sectors names another position, and so looked misdirected. Now only the place counts.
+And a checkpoint could overtake a log write, and name its records as committed in the root. It now names only
+what is synced (`a_checkpoint_that_overtakes_a_log_write_does_not_get_the_disk_blamed`).
 
 **Tests.** `test_restarts.PowerLoss`, `a_last_write_that_is_torn_inside_a_header_is_not_blamed_on_the_disk` and `a_hole_that_no_power_cut_explains_is_blamed_on_the_disk`.

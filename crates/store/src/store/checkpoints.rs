@@ -120,11 +120,17 @@ impl Store {
             self.read_back
                 .add(&self.config, last.checkpoint.position, pages);
         }
+        // Recovery blames the disk if the log ends before this, so it leaves out what is still
+        // being written.
+        let known_commit = match self.known_commit > self.log.end().position {
+            true => self.known_commit,
+            false => self.known_commit.min(self.log.durable()),
+        };
         let plan = Plan {
             root: Root {
                 read_back_from: self.read_back.oldest().unwrap_or(image.point.position),
                 bookmark: self.bookmark,
-                ..last.successor(image.point, self.known_commit)
+                ..last.successor(image.point, known_commit.max(last.known_commit))
             },
             parts: match snapshot {
                 true => image.into_parts(),

@@ -1,6 +1,6 @@
 //! The log lies too: holes, old laps and lost tails (I5).
 
-use candor_disk::{Fault, FileKind, Filter, Rule};
+use candor_disk::{Fault, FileKind, Filter, Request, Rule};
 use candor_store::{Config, Damage, Epoch, Event, Finding, Interrupt, LogError};
 use candor_store::{MIN_LOG_BYTES, OpenMode};
 use candor_store::{PAYLOAD_BYTES, PageFault, PageId, Payload, Position, ReadId, Record, Run};
@@ -223,6 +223,47 @@ fn an_old_lap_in_place_of_a_synced_record_is_blamed_on_the_disk() {
     let old_lap = finding(FileKind::Log, lost.0 % MIN_LOG_BYTES, stale);
     assert_eq!(read_log(&mut node, lost).unwrap_err(), old_lap);
     assert_eq!(node.full_check().findings, [old_lap]);
+}
+
+#[test]
+fn a_restart_blames_an_old_lap_that_lies_beyond_the_reach_of_the_last_write() {
+    let log_bytes = 64 << 20;
+    let mut node = Node::leader_on(
+        new_disk(0),
+        Config {
+            log_bytes,
+            ..config(1)
+        },
+    );
+    let per_lap = log_bytes / EVEN_RECORD_BYTES;
+    let to_boundary = EVEN_RECORD_BYTES - node.end().position.0 % BLOCK;
+    write_record(&mut node, to_boundary);
+    write_even_records(&mut node, per_lap + 20);
+    node.save();
+    let lost = node.end().position;
+    let found = node.history[node.history.len() - per_lap as usize].lsn();
+    node.lose_next_write(FileKind::Log);
+    write_even_records(&mut node, (9 << 20) / EVEN_RECORD_BYTES);
+    node.restart();
+    let old_lap = finding(FileKind::Log, lost.0 % log_bytes, Damage::Stale { found });
+    assert_eq!(node.findings(), [old_lap]);
+}
+
+#[test]
+fn a_checkpoint_that_overtakes_a_log_write_does_not_get_the_disk_blamed() {
+    let mut leader = Node::leader();
+    let mut copy = leader.peer();
+    leader.fill(1, 1);
+    copy.feed(&leader.history);
+    let synced = copy.end();
+    leader.fill(2, 2);
+    copy.append(leader.history.last().unwrap().clone()).unwrap();
+    copy.commit(leader.end().position);
+    let number = copy.request_checkpoint();
+    copy.settle_but(|it| matches!(it, Request::Write { file, .. } if file.kind == FileKind::Log));
+    assert!(copy.has_saved(number));
+    copy.restart();
+    assert_eq!((copy.end(), copy.findings()), (synced, vec![]));
 }
 
 #[test]
