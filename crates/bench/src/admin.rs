@@ -1,6 +1,7 @@
 //! The part of one node's admin API that the benchmarks use.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -15,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 pub struct Admin {
     client: reqwest::Client,
-    address: SocketAddr,
+    url: String,
     token: String,
 }
 
@@ -68,19 +69,36 @@ impl Status {
 }
 
 impl Admin {
-    pub fn new(address: SocketAddr, token: &str) -> anyhow::Result<Self> {
+    /// With a CA, it uses TLS.
+    pub fn new(address: SocketAddr, token: &str, ca: Option<&Path>) -> anyhow::Result<Self> {
         let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE);
         // reqwest has no cryptography of its own here, and wants some even for plain HTTP.
         let client = client.tls_backend_preconfigured(candor_tls::verifying_client(None)?);
         Ok(Self {
-            client: client.build()?,
-            address,
+            client: (client.tls_backend_preconfigured(candor_tls::verifying_client(ca)?))
+                .build()?,
+            url: format!("{}://{address}", ca.map_or("http", |_| "https")),
             token: token.into(),
         })
     }
 
     pub async fn status(&self) -> anyhow::Result<Status> {
         self.call(Method::GET, "status", None).await
+    }
+
+    /// One that has no labels, and is a whole number.
+    pub async fn metric(&self, name: &str) -> anyhow::Result<u64> {
+        let request = self.client.get(format!("{}/metrics", self.url));
+        let text = request
+            .bearer_auth(&self.token)
+            .send()
+            .await?
+            .text()
+            .await?;
+        let value = (text.lines()).find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        Ok(value
+            .with_context(|| format!("no metric {name}"))?
+            .parse()?)
     }
 
     pub async fn ledger(&self) -> anyhow::Result<Ledger> {
@@ -137,7 +155,7 @@ impl Admin {
         path: &str,
         body: Option<Value>,
     ) -> anyhow::Result<String> {
-        let url = format!("http://{}/v1/{path}", self.address);
+        let url = format!("{}/v1/{path}", self.url);
         let mut request = self.client.request(method, &url).bearer_auth(&self.token);
         if let Some(body) = body {
             request = request.json(&body);

@@ -1,11 +1,12 @@
 //! A throwaway `candor dev` cluster. Dropping it ends its processes and deletes its data.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde::Deserialize;
 use tempfile::TempDir;
@@ -24,12 +25,14 @@ const POLL: Duration = Duration::from_millis(50);
 struct Manifest {
     nodes: Vec<Node>,
     admin_token: String,
+    ca_file: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
 pub struct Node {
     pub id: u32,
     pub imap: SocketAddr,
+    pub imaps: Option<SocketAddr>,
     pub lmtp: SocketAddr,
     admin: SocketAddr,
     peer: SocketAddr,
@@ -39,8 +42,52 @@ pub struct Node {
     command: Vec<String>,
 }
 
+impl Node {
+    pub fn kill(&self) -> anyhow::Result<()> {
+        Ok(kill_process(
+            Pid::from_raw(self.pid).context("no process id")?,
+            Signal::KILL,
+        )?)
+    }
+
+    pub fn resident_bytes(&self) -> anyhow::Result<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid))?;
+        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+        let kib = line.and_then(|line| line.trim().strip_suffix(" kB"));
+        Ok(kib.context("no VmRSS")?.parse::<u64>()? * 1024)
+    }
+
+    /// Of the threads that it has now, in the kernel too.
+    pub fn cpu_time(&self) -> anyhow::Result<Duration> {
+        let mut total = Duration::ZERO;
+        for thread in std::fs::read_dir(format!("/proc/{}/task", self.pid))? {
+            // It may just have ended.
+            if let Ok(text) = std::fs::read_to_string(thread?.path().join("schedstat")) {
+                total += Duration::from_nanos(text.split(' ').next().unwrap_or_default().parse()?);
+            }
+        }
+        Ok(total)
+    }
+}
+
+/// Where a benchmark's cluster comes from.
+#[derive(clap::Args)]
+pub struct Site {
+    /// Where to put the cluster, which is deleted afterwards [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The first of 20 ports
+    #[arg(long, default_value_t = 12300, value_parser = clap::value_parser!(u16).range(1..65_500))]
+    pub base_port: u16,
+    /// The server's program [default: `candor`, beside this one]
+    #[arg(long)]
+    candor: Option<PathBuf>,
+}
+
 pub struct Cluster {
     pub nodes: Vec<Node>,
+    /// Present if the cluster uses TLS.
+    pub ca_file: Option<PathBuf>,
     admins: Vec<Admin>,
     group: ProcessGroup,
     _folder: TempDir,
@@ -59,13 +106,17 @@ impl Drop for ProcessGroup {
 }
 
 impl Cluster {
-    /// Makes a new folder inside `parent`. The `options` are those of `candor dev`.
-    pub async fn start(program: &Path, parent: &Path, options: &str) -> anyhow::Result<Self> {
-        std::fs::create_dir_all(parent)?;
+    /// The `options` are those of `candor dev`.
+    pub async fn start(site: &Site, options: &str) -> anyhow::Result<Self> {
+        let beside = std::env::current_exe()?.with_file_name("candor");
+        let program = site.candor.as_ref().unwrap_or(&beside);
+        let parent = site.dir.clone().unwrap_or_else(std::env::temp_dir);
+        std::fs::create_dir_all(&parent)?;
         let folder = TempDir::with_prefix_in("candor-bench-", parent)?;
         let mut dev = Command::new(program)
             .args(["dev", "--password", PASSWORD, "--dir"])
             .arg(folder.path())
+            .args(["--base-port", &site.base_port.to_string()])
             .args(options.split_whitespace())
             .stdout(Stdio::piped())
             .process_group(0)
@@ -82,12 +133,18 @@ impl Cluster {
         ensure!(line.starts_with("ready"), "`candor dev` did not start");
         tokio::spawn(async move { tokio::io::copy(&mut output, &mut tokio::io::sink()).await });
 
-        let Manifest { nodes, admin_token } =
-            serde_json::from_slice(&std::fs::read(folder.path().join("cluster.json"))?)?;
-        let admins = nodes.iter().map(|it| Admin::new(it.admin, &admin_token));
+        let Manifest {
+            nodes,
+            admin_token,
+            ca_file,
+        } = serde_json::from_slice(&std::fs::read(folder.path().join("cluster.json"))?)?;
+        let admins = nodes
+            .iter()
+            .map(|it| Admin::new(it.admin, &admin_token, ca_file.as_deref()));
         Ok(Self {
             admins: admins.collect::<Result<_, _>>()?,
             nodes,
+            ca_file,
             group,
             _folder: folder,
         })
@@ -110,6 +167,23 @@ impl Cluster {
             }
         };
         (timeout(PATIENCE, healthy).await).context("the cluster did not become healthy")
+    }
+
+    /// Makes each database active on the node that `place` names for it.
+    pub async fn place_actives(&self, place: impl Fn(u32) -> u32) -> anyhow::Result<()> {
+        let admin = self.admin(1);
+        let databases = admin.status().await?.databases;
+        try_join_all(
+            databases
+                .iter()
+                .map(|it| admin.switch_over(it.id, place(it.id))),
+        )
+        .await?;
+        self.await_health().await?;
+        let databases = admin.status().await?.databases;
+        let are_placed = (databases.iter()).all(|it| it.active == Some(place(it.id)));
+        ensure!(are_placed, "the databases did not stay where they were put");
+        Ok(())
     }
 
     /// Sends all that a node says to its peers through the bottleneck, whichever end dials.

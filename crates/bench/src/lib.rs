@@ -1,10 +1,12 @@
 //! Benchmarks from the outside. They know only LMTP, IMAP and the admin API, and check every answer.
 //!
 //! - [`load`] works against any mail server.
-//! - [`admin`], [`cluster`] and [`storm`] are about Candor.
+//! - [`admin`], [`cluster`], [`folders`], [`idle`] and [`storm`] are about Candor.
 
 pub mod admin;
 pub mod bottleneck;
 pub mod cluster;
+pub mod folders;
+pub mod idle;
 pub mod load;
 pub mod storm;

@@ -1,19 +1,38 @@
 use std::process::ExitCode;
 
-use candor_bench::storm;
+use anyhow::bail;
+use candor_bench::{folders, idle, storm};
 use clap::Parser;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Benchmarks of a real Candor cluster on this machine
 #[derive(Parser)]
 enum Command {
     /// Lose many pages at once under load, and time the mail and the repair
     Storm(storm::Options),
+    /// Compare what everyday commands cost in a large folder and in a small one
+    Folders(folders::Options),
+    /// Hold many idling sessions on one node: their memory, and how soon they hear of mail
+    Idle(idle::Options),
 }
 
 #[tokio::main(worker_threads = 6)]
 async fn main() -> anyhow::Result<ExitCode> {
-    let Command::Storm(options) = Command::parse();
-    Ok(match storm::run(options).await? {
+    let run = async {
+        match Command::parse() {
+            Command::Storm(options) => storm::run(options).await,
+            Command::Folders(options) => folders::run(options).await,
+            Command::Idle(options) => idle::run(options).await,
+        }
+    };
+    // Dropping a benchmark ends its cluster.
+    let mut terminate = signal(SignalKind::terminate())?;
+    let is_within_limits = tokio::select! {
+        result = run => result?,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    };
+    Ok(match is_within_limits {
         true => ExitCode::SUCCESS,
         false => ExitCode::FAILURE,
     })

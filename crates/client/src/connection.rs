@@ -3,24 +3,33 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 const MAX_LINE_BYTES: u64 = 64 << 10;
 const MAX_LITERAL_BYTES: usize = 256 << 20;
 
-pub(crate) struct Connection(BufReader<TcpStream>);
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static> Stream for T {}
+
+pub async fn connect(server: SocketAddr) -> anyhow::Result<TcpStream> {
+    let stream = (TcpStream::connect(server).await)
+        .with_context(|| format!("cannot connect to {server}"))?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+pub(crate) struct Connection(BufReader<Box<dyn Stream>>);
 
 impl Connection {
-    pub async fn open(server: SocketAddr) -> anyhow::Result<Self> {
-        let stream = (TcpStream::connect(server).await)
-            .with_context(|| format!("cannot connect to {server}"))?;
-        stream.set_nodelay(true)?;
-        Ok(Self(BufReader::new(stream)))
+    pub fn over(stream: impl Stream) -> Self {
+        Self(BufReader::new(Box::new(stream)))
     }
 
     pub async fn send(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
-        Ok(self.0.write_all(bytes).await?)
+        self.0.write_all(bytes).await?;
+        Ok(self.0.flush().await?)
     }
 
     /// Without its ending.

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Stream, connect};
 
-/// A session with its user's inbox selected.
+/// A session that has logged in.
 pub struct Imap {
     connection: Connection,
     exists: u32,
@@ -18,7 +18,13 @@ impl Imap {
         user: &str,
         password: &str,
     ) -> anyhow::Result<Self> {
-        let mut connection = Connection::open(server).await?;
+        let mut session = Self::log_in(connect(server).await?, user, password).await?;
+        session.command("SELECT INBOX").await?;
+        Ok(session)
+    }
+
+    pub async fn log_in(stream: impl Stream, user: &str, password: &str) -> anyhow::Result<Self> {
+        let mut connection = Connection::over(stream);
         let greeting = connection.line().await?;
         ensure!(greeting.starts_with("* OK"), "IMAP said: {greeting}");
         let mut session = Self {
@@ -27,7 +33,6 @@ impl Imap {
         };
         let (user, password) = (quoted(user), quoted(password));
         session.command(&format!("LOGIN {user} {password}")).await?;
-        session.command("SELECT INBOX").await?;
         Ok(session)
     }
 
@@ -45,6 +50,41 @@ impl Imap {
         self.command(&format!("FETCH {number} BODY.PEEK[]")).await
     }
 
+    /// For a command that must succeed, and whose answer has no literal. Returns all its lines.
+    pub async fn run(&mut self, command: &str) -> anyhow::Result<Vec<String>> {
+        (self.connection.send(format!("b {command}\r\n").as_bytes())).await?;
+        let mut lines = Vec::new();
+        loop {
+            let line = self.connection.line().await?;
+            let is_last = line.starts_with("b ");
+            ensure!(
+                !is_last || line.starts_with("b OK"),
+                "IMAP answered: {line}"
+            );
+            lines.push(line);
+            if is_last {
+                return Ok(lines);
+            }
+        }
+    }
+
+    /// It never ends: all that the session can do from now on is [`Self::pushed`].
+    pub async fn idle(&mut self) -> anyhow::Result<()> {
+        self.connection.send(b"b IDLE\r\n").await?;
+        let line = self.connection.line().await?;
+        ensure!(line.starts_with('+'), "IMAP answered: {line}");
+        Ok(())
+    }
+
+    /// Waits to be told how many messages there are now.
+    pub async fn pushed(&mut self) -> anyhow::Result<u32> {
+        loop {
+            if let Some(count) = exists(&self.connection.line().await?)? {
+                return Ok(count);
+            }
+        }
+    }
+
     /// Returns the last literal of the answer.
     async fn command(&mut self, command: &str) -> anyhow::Result<Option<Vec<u8>>> {
         let request = format!("b {command}\r\n");
@@ -58,11 +98,16 @@ impl Imap {
             }
             if let Some((_, length)) = line.strip_suffix('}').and_then(|it| it.rsplit_once('{')) {
                 literal = Some(self.connection.literal(length.parse()?).await?);
-            } else if let Some(count) = line.strip_suffix(" EXISTS") {
-                self.exists = count.strip_prefix("* ").context("a bad EXISTS")?.parse()?;
+            } else if let Some(count) = exists(&line)? {
+                self.exists = count;
             }
         }
     }
+}
+
+fn exists(line: &str) -> anyhow::Result<Option<u32>> {
+    let parse = |count: &str| Ok(count.strip_prefix("* ").context("a bad EXISTS")?.parse()?);
+    line.strip_suffix(" EXISTS").map(parse).transpose()
 }
 
 fn quoted(text: &str) -> String {

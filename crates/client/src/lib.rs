@@ -5,3 +5,5 @@ mod connection;
 pub mod imap;
 pub mod lmtp;
 pub mod message;
+
+pub use connection::{Stream, connect};

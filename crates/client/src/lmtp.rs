@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 
 use anyhow::ensure;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, connect};
 
 pub struct Lmtp(Connection);
 
 impl Lmtp {
     pub async fn connect(server: SocketAddr) -> anyhow::Result<Self> {
-        let mut client = Self(Connection::open(server).await?);
+        let mut client = Self(Connection::over(connect(server).await?));
         client.expect("220").await?;
         client.0.send(b"LHLO bench.example.test\r\n").await?;
         client.expect("250").await?;

@@ -1,5 +1,7 @@
 //! What each operation took.
 
+use std::time::Duration;
+
 use candor_client::message::MessageId;
 use tokio::time::Instant;
 
@@ -26,8 +28,11 @@ pub struct Latencies(Vec<f64>);
 
 impl Latencies {
     pub fn of<'a>(samples: impl Iterator<Item = &'a Sample>) -> Self {
-        let took = |sample: &Sample| (sample.ended - sample.intended).as_secs_f64() * 1e3;
-        let mut all: Vec<_> = samples.map(took).collect();
+        Self::new(samples.map(|sample| sample.ended - sample.intended))
+    }
+
+    pub fn new(times: impl IntoIterator<Item = Duration>) -> Self {
+        let mut all: Vec<_> = times.into_iter().map(|it| it.as_secs_f64() * 1e3).collect();
         all.sort_by(f64::total_cmp);
         Self(all)
     }

@@ -10,15 +10,14 @@ mod watch;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::Context;
 use futures_util::future::try_join_all;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use crate::bottleneck::Bottleneck;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Site};
 use report::Run;
 use traffic::Traffic;
 use watch::Watch;
@@ -62,21 +61,14 @@ pub struct Options {
     /// How many pages to lose, at least
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u64).range(1000..))]
     pages: u64,
-    /// Where to put the cluster, which is deleted afterwards [default: the temporary folder]
-    #[arg(long)]
-    dir: Option<PathBuf>,
-    /// The first of 20 ports
-    #[arg(long, default_value_t = 12300, value_parser = clap::value_parser!(u16).range(1..65_500))]
-    base_port: u16,
     /// Write latency, lag and damage over time to this file
     #[arg(long)]
     csv: Option<PathBuf>,
     /// [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
-    /// The server's program [default: `candor`, beside this one]
-    #[arg(long)]
-    candor: Option<PathBuf>,
+    #[command(flatten)]
+    site: Site,
 }
 
 impl Variant {
@@ -104,12 +96,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     let mut files = getrlimit(Resource::Nofile);
     files.current = files.maximum;
     setrlimit(Resource::Nofile, files).context("cannot allow enough connections")?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let run = tokio::select! {
-        run = measure(&options) => run?,
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
-    };
+    let run = measure(&options).await?;
     if let Some(file) = &options.csv {
         std::fs::write(file, run.csv()).with_context(|| format!("cannot write {file:?}"))?;
     }
@@ -209,15 +196,10 @@ async fn measure(options: &Options) -> anyhow::Result<Run> {
 }
 
 async fn start_cluster(options: &Options) -> anyhow::Result<Cluster> {
-    let beside = std::env::current_exe()?.with_file_name("candor");
-    let program = options.candor.clone().unwrap_or(beside);
-    let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let (port, variant) = (options.base_port, options.variant);
-    let dev = format!(
-        "--faulty-disks --cache-mib {CACHE_MIB} --databases {DATABASES} --users {USERS} \
-         --base-port {port}"
-    );
-    let mut cluster = Cluster::start(&program, &parent, &dev).await?;
+    let (port, variant) = (options.site.base_port, options.variant);
+    let dev =
+        format!("--faulty-disks --cache-mib {CACHE_MIB} --databases {DATABASES} --users {USERS}");
+    let mut cluster = Cluster::start(&options.site, &dev).await?;
     if variant.is_capped() {
         let bottleneck = Bottleneck::new(CAP_BYTES_A_SECOND, CAP_BUFFER);
         (cluster.cap_egress(SOURCE, &bottleneck, port + PROXY_PORT_OFFSET)).await?;
@@ -227,12 +209,7 @@ async fn start_cluster(options: &Options) -> anyhow::Result<Cluster> {
     for node in &cluster.nodes {
         cluster.admin(node.id).set_repair(settings.clone()).await?;
     }
-    let admin = cluster.admin(VICTIM);
-    try_join_all((0..DATABASES).map(|id| admin.switch_over(id, active_for(id)))).await?;
-    cluster.await_health().await?;
-    let databases = admin.status().await?.databases;
-    let are_placed = (databases.iter()).all(|it| it.active == Some(active_for(it.id)));
-    ensure!(are_placed, "the databases did not stay where they were put");
+    cluster.place_actives(active_for).await?;
     Ok(cluster)
 }
 
