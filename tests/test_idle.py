@@ -1,25 +1,29 @@
 """IDLE: news is pushed to every node, whatever happens to the active copy or the way to it."""
 
 import re
+import ssl
 import time
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import PASSWORD, address
+from harness.imap import Imap
 from harness.network_cluster import NetworkCluster
-from harness.system import wait_until
+from harness.system import connect, wait_until
 
 USER = address(0)
 # Longer than any retry, heartbeat or note to the coordinator is apart on a healthy cluster.
 QUIET_SECONDS = 4
+PATIENCE_SECONDS = 40
 
 
 class Idler:
     """A session that idles on a folder, and never asks for anything."""
 
-    def __init__(self, node, folder="INBOX"):
-        self.imap = node.imap(USER, timeout=40)
-        self.imap.ok(f"EXAMINE {folder}")
+    def __init__(self, imap, folder="INBOX"):
+        self.imap = imap
+        self.imap.socket.settimeout(PATIENCE_SECONDS)
+        self.imap.ok(f"SELECT {folder}")
         self.imap.socket.sendall(b"i IDLE\r\n")
         assert self.imap.line().startswith(b"+ ")
 
@@ -58,7 +62,7 @@ class ThreeNodes(IdleCase):
         super().setUp()
         self.start(databases=1, users=1).wait_healthy()
         self.nodes = self.cluster.nodes
-        self.idlers = {node: Idler(node) for node in self.nodes}
+        self.idlers = {node: Idler(node.imap(USER)) for node in self.nodes}
         self.assert_pushed(self.nodes[0], self.idlers.values())
 
     def test_every_node_pushes_each_kind_of_news_and_otherwise_makes_no_call(self):
@@ -81,6 +85,12 @@ class ThreeNodes(IdleCase):
             other.ok(command)
             for idler in self.idlers.values():
                 idler.hears(news)
+        other.ok("CREATE doomed")
+        doomed = Idler(self.nodes[2].imap(USER), "doomed")
+        other.ok("COPY 1 doomed")
+        doomed.hears(r"\* 1 EXISTS")
+        other.ok("DELETE doomed")
+        doomed.hears(r"\* BYE")
         self.idlers.pop(self.nodes[0]).finish()
         self.nodes[0].admin("DELETE", f"/v1/users/{USER}")
         for idler in self.idlers.values():
@@ -126,6 +136,25 @@ class ThreeNodes(IdleCase):
         self.assert_pushed(survivor, [self.idlers[survivor]])
 
 
+class OverTls(IdleCase):
+    def test_done_in_several_records_with_news_between_and_a_command_behind(self):
+        self.start(databases=1, users=1, tls=True)
+        trust = ssl.create_default_context(cafile=self.cluster.description["ca_file"])
+
+        def secure(*where):
+            return trust.wrap_socket(connect(*where), server_hostname="localhost")
+
+        for node in self.cluster.nodes:
+            imap = Imap(node.entry["imaps"], connect=secure)
+            imap.ok(f"LOGIN {USER} {PASSWORD}")
+            idler = Idler(imap)
+            imap.socket.sendall(b"DO")
+            self.assert_pushed(self.cluster.nodes[0], [idler])
+            imap.socket.sendall(b"NE\r\nn NOOP\r\n")
+            idler.hears("i OK")
+            idler.hears("n OK")
+
+
 class Partitions(IdleCase):
     """The session is on a node that has no copy, and so hears only what it is told."""
 
@@ -138,7 +167,7 @@ class Partitions(IdleCase):
         holders = [copy["node"] for copy in self.cluster.databases()[0]["copies"]]
         self.passives = [node for node in self.cluster.others(self.leader) if node.id in holders]
         [self.outsider] = [node for node in self.cluster.nodes if node.id not in holders]
-        self.idlers = [Idler(self.outsider)]
+        self.idlers = [Idler(self.outsider.imap(USER))]
         self.assert_pushed(self.leader, self.idlers)
 
     def test_a_link_that_drops_and_relays_that_fail_in_turn(self):

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use candor_mail::{Operation, Query, Refusal, Reply, Request};
 use tokio::time::{Instant, timeout};
 
@@ -45,7 +46,7 @@ pub async fn idle(
 async fn push_until_line(
     mut selection: Selection<'_, impl Stream, impl Push>,
     deadline: Instant,
-) -> Result<bytes::Bytes, Failure> {
+) -> Result<Bytes, Failure> {
     let mut lookout = selection.user.service.lookout(&selection.user.account);
     // Not cut short by DONE, so that even the briefest IDLE tells all that a NOOP would.
     let mut reply = Box::pin(lookout.call(request(&selection))).await;
@@ -88,6 +89,8 @@ async fn tell(
     if selection.view.is_folder_gone() {
         return Err(Failure::FOLDER_GONE);
     }
+    // Word of new mail does not wait for the commit that claims it as recent.
+    selection.connection.send().await?;
     selection.catch_up().await?;
     selection.tell_expunges().await
 }
