@@ -73,10 +73,9 @@ impl Admin {
     pub fn new(address: SocketAddr, token: &str, ca: Option<&Path>) -> anyhow::Result<Self> {
         let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE);
         // reqwest has no cryptography of its own here, and wants some even for plain HTTP.
-        let client = client.tls_backend_preconfigured(candor_tls::verifying_client(None)?);
+        let client = client.tls_backend_preconfigured(candor_tls::verifying_client(ca)?);
         Ok(Self {
-            client: (client.tls_backend_preconfigured(candor_tls::verifying_client(ca)?))
-                .build()?,
+            client: client.build()?,
             url: format!("{}://{address}", ca.map_or("http", |_| "https")),
             token: token.into(),
         })

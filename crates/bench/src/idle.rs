@@ -181,13 +181,9 @@ fn user(number: usize) -> String {
     format!("user{number}@example.test")
 }
 
-async fn start_idling(
-    node: &Node,
-    tls: Option<&TlsConnector>,
-    user: String,
-) -> anyhow::Result<Idler> {
-    let mut imap = match tls.zip(node.imaps) {
-        Some((tls, address)) => {
+async fn start_idling(node: &Node, tls: &TlsConnector, user: String) -> anyhow::Result<Idler> {
+    let mut imap = match node.imaps {
+        Some(address) => {
             let stream = tls.connect(address.ip().into(), connect(address).await?);
             Imap::log_in(stream.await?, &user, PASSWORD).await?
         }
@@ -200,12 +196,10 @@ async fn start_idling(
 
 impl Crowd {
     async fn gather(cluster: &Cluster, count: usize) -> anyhow::Result<Self> {
-        let trust = (cluster.ca_file.as_deref()).map(|ca| candor_tls::verifying_client(Some(ca)));
-        let tls = trust
-            .transpose()?
-            .map(|it| TlsConnector::from(Arc::new(it)));
+        let trust = candor_tls::verifying_client(cluster.ca_file.as_deref())?;
+        let tls = TlsConnector::from(Arc::new(trust));
         let holder = cluster.node(HOLDER);
-        let logins = (0..count).map(|number| start_idling(holder, tls.as_ref(), user(number)));
+        let logins = (0..count).map(|number| start_idling(holder, &tls, user(number)));
         let logins = stream::iter(logins).buffered(LOGINS_AT_ONCE).try_collect();
         Ok(Self {
             idlers: timeout(10 * PATIENCE, logins).await??,

@@ -13,8 +13,10 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::PASSWORD;
 
-const WRITERS: u32 = 16;
+const WRITERS: u32 = 64;
 const UIDS_A_COMMAND: usize = 5000;
+/// How many UIDs a sparse folder has used for each message that it holds.
+const SPARSE_SPREAD: usize = 10;
 const FLAGS_SINCE: usize = 5;
 const EXPUNGES_SINCE: usize = 3;
 const ARRIVALS_SINCE: u32 = 2;
@@ -27,8 +29,11 @@ pub enum Kind {
     /// Half of its mail was expunged at random, which leaves UIDs that cannot be compressed.
     /// Flags are mixed at random too.
     Fragmented,
+    /// The same, with nine in ten expunged. To save time its messages are copies.
+    Sparse,
 }
 
+#[derive(Clone)]
 pub struct Message {
     /// It is in the subject.
     pub number: u32,
@@ -79,10 +84,13 @@ impl Folder {
             expunged_since: BTreeSet::new(),
         };
         let mut random = ChaCha8Rng::seed_from_u64(count.into());
-        let mut uids: Vec<_> = folder.messages.keys().copied().collect();
-        uids.shuffle(&mut random);
         folder.imap.run("ENABLE QRESYNC").await?;
         folder.imap.run("SELECT INBOX").await?;
+        if kind == Kind::Sparse {
+            folder.spread_out(&mut random).await?;
+        }
+        let mut uids: Vec<_> = folder.messages.keys().copied().collect();
+        uids.shuffle(&mut random);
         folder.expunge(&uids[kept as usize..]).await?;
         folder.change_a_little(kind, total, &mut random).await?;
         ensure!(
@@ -90,6 +98,28 @@ impl Folder {
             "a UID was given twice"
         );
         Ok(folder)
+    }
+
+    /// Copies the messages again and again, and keeps as many as there were.
+    async fn spread_out(&mut self, random: &mut ChaCha8Rng) -> anyhow::Result<()> {
+        let originals: Vec<_> = self.messages.clone().into_iter().collect();
+        let mut uid_next = originals.len() as u32 + 1;
+        for _ in 0..SPARSE_SPREAD {
+            self.imap
+                .run(&format!("UID COPY 1:{} INBOX", originals.len()))
+                .await?;
+            let mut copies = Vec::new();
+            for (_, message) in &originals {
+                self.messages.insert(uid_next, message.clone());
+                copies.push(uid_next);
+                uid_next += 1;
+            }
+            copies.shuffle(random);
+            self.expunge(&copies[copies.len().div_ceil(SPARSE_SPREAD)..])
+                .await?;
+        }
+        let originals: Vec<_> = originals.iter().map(|it| it.0).collect();
+        self.expunge(&originals).await
     }
 
     async fn change_a_little(
@@ -126,6 +156,8 @@ impl Folder {
     }
 
     async fn expunge(&mut self, uids: &[u32]) -> anyhow::Result<()> {
+        let mut uids = uids.to_vec();
+        uids.sort_unstable();
         for some in uids.chunks(UIDS_A_COMMAND) {
             self.add_flag(some, "\\Deleted").await?;
             self.imap.run("EXPUNGE").await?;
@@ -140,7 +172,7 @@ async fn append(imap: &mut Imap, kind: Kind, number: u32) -> anyhow::Result<(u32
     let mut random = ChaCha8Rng::seed_from_u64(number.into());
     let chances: &[_] = match kind {
         Kind::Unbroken => &[(SEEN, 1.0)],
-        Kind::Fragmented => &[
+        Kind::Fragmented | Kind::Sparse => &[
             (SEEN, 0.7),
             ("\\Answered", 0.2),
             ("\\Flagged", 0.05),

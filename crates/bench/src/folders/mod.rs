@@ -30,7 +30,7 @@ const PAUSE: Duration = Duration::from_millis(5);
 #[derive(clap::Args)]
 pub struct Options {
     /// How many the large folders hold
-    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(100..=500_000))]
+    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(100..=300_000))]
     messages: u32,
     #[command(flatten)]
     site: Site,
@@ -52,12 +52,16 @@ struct Cost {
 
 /// Prints the report, and returns whether every limit was met.
 pub async fn run(options: Options) -> anyhow::Result<bool> {
-    let dev = "--faulty-disks --databases 1 --users 4";
+    let dev = "--faulty-disks --databases 1 --users 6";
     let cluster = Cluster::start(&options.site, dev).await?;
     cluster.place_actives(|_| ACTIVE).await?;
     let (door, large) = (cluster.node(DOOR).imap, options.messages);
     let mut pairs = Vec::new();
-    for (kind, user) in [(Kind::Unbroken, 0), (Kind::Fragmented, 2)] {
+    for (kind, user) in [
+        (Kind::Unbroken, 0),
+        (Kind::Fragmented, 2),
+        (Kind::Sparse, 4),
+    ] {
         eprintln!("filling the folders: {kind:?}");
         let small = Folder::fill(door, user, kind, SMALL).await?;
         pairs.push((

@@ -186,3 +186,23 @@ fn sets_of_every_shape_survive_their_pages_and_the_wire() {
         );
     }
 }
+
+#[test]
+fn scattered_uids_are_read_rightly_across_chunks_and_containers() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, 10 * 8192);
+    let is_kept = |uid: &u32| match uid / 8192 {
+        // Exactly 4,096 in two adjacent chunks.
+        1 | 2 => uid.is_multiple_of(4),
+        0 | 4 => false,
+        3 | 6 => true,
+        _ => uid.is_multiple_of(3),
+    };
+    let kept: UidSet = (1..=10 * 8192).filter(is_kept).collect();
+    lone.expunge(ANN, inbox, set(1..=10 * 8192) - &kept);
+    for left in [kept.clone(), &kept & set(0..=3 * 8192 - 1)] {
+        lone.expunge(ANN, inbox, &kept - &left);
+        let sent = postcard::to_stdvec(&lone.open(ANN, INBOX).uids).unwrap();
+        assert_eq!(postcard::from_bytes::<UidSet>(&sent).unwrap(), left);
+    }
+}
