@@ -110,6 +110,7 @@ def switch_over(stage, dice):
     database, node = dice.choice(stage.shifts.databases), dice.choice(stage.cluster.nodes)
     with contextlib.suppress(subprocess.TimeoutExpired):
         cluster = ("--admin", node.entry["admin"], "--token", node.token)
+        cluster += ("--ca", stage.cluster.dir / "ca.pem")
         result = candor("switchover", database, *cluster, seconds=20)
         stage.note(f"  switchover of {database}: {(result.stdout + result.stderr).strip()}")
         return result.returncode == 0
