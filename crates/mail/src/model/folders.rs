@@ -142,17 +142,20 @@ impl Mailbox<'_> {
 
     pub fn open_folder(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Opened> {
         let folder = self.folder_named(pages, name)?;
+        // All three are tried before any may interrupt the job, so their pages are loaded together.
         let keywords = match self.tree {
-            Some(tree) => records::get(pages, tree, &keys::keywords(folder.id))?,
-            None => None,
+            Some(tree) => records::get(pages, tree, &keys::keywords(folder.id)),
+            None => Ok(None),
         };
+        let first_unseen = self.first_marked(pages, &folder, Mark::Unseen);
+        let uids = self.marked(pages, &folder, Mark::Present, marks::ALL);
         Ok(Opened {
             folder: folder.describe(canonical_name(name)),
-            uids: self.marked(pages, &folder, Mark::Present, marks::ALL)?,
-            first_unseen: self.first_marked(pages, &folder, Mark::Unseen)?,
+            uids: uids?,
+            first_unseen: first_unseen?,
             first_recent: folder.first_recent,
             last_expunge: folder.last_expunge,
-            keywords: keywords.unwrap_or_default(),
+            keywords: keywords?.unwrap_or_default(),
             watch: folder.watch(),
         })
     }

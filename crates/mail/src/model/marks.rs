@@ -97,6 +97,9 @@ impl Mailbox<'_> {
         }
         let [start, end] = [first, last].map(|uid| keys::marks(folder.id, mark, uid / CHUNK_UIDS));
         let mut cursor = self.tree()?.forward(KeyRange::new(&start[..]..=&end[..]));
+        if max_chunks == usize::MAX {
+            cursor = cursor.exhaustive();
+        }
         let mut span = Span::default();
         for _ in 0..max_chunks {
             let Some((key, stored)) = cursor.next(pages)? else {

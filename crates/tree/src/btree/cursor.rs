@@ -53,6 +53,12 @@ impl Cursor {
         }
     }
 
+    /// For a scan that will go to the end of its range. It reads ahead from the first leaf on.
+    pub fn exhaustive(mut self) -> Self {
+        self.leaves_entered = MAX_READ_AHEAD;
+        self
+    }
+
     pub fn next<'p>(
         &mut self,
         pages: &'p mut (impl ReadPages + ?Sized),

@@ -127,6 +127,18 @@ fn a_listing_reads_no_bodies_and_a_fetch_loads_them_all_at_once() {
 }
 
 #[test]
+fn opening_a_fragmented_folder_loads_all_its_uids_at_once() {
+    let (mut lone, folder) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(folder, 400_000);
+    lone.expunge(ANN, folder, (1..=400_000).step_by(15).collect());
+    lone.restart(CACHE_BYTES);
+    let name = INBOX.to_owned();
+    lone.ask(ANN, Query::Folder { name: name.clone() }).unwrap();
+    let open = cost(&mut lone, Operation::Query(Query::Open { name }), None);
+    assert!(open.touched > 8 && open.attempts == 2, "{open:?}");
+}
+
+#[test]
 fn only_the_first_delivery_writes_the_directory() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let mut written = || cost(&mut lone, Operation::Change(mail(100)), None).written;
