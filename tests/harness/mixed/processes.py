@@ -109,8 +109,7 @@ def until_done(seconds, attempt):
 def switch_over(stage, dice):
     database, node = dice.choice(stage.shifts.databases), dice.choice(stage.cluster.nodes)
     with contextlib.suppress(subprocess.TimeoutExpired):
-        cluster = ("--admin", node.entry["admin"], "--token", node.token)
-        cluster += ("--ca", stage.cluster.dir / "ca.pem")
+        cluster = ("--admin", "http://" + node.entry["admin"], "--token", node.token)
         result = candor("switchover", database, *cluster, seconds=20)
         stage.note(f"  switchover of {database}: {(result.stdout + result.stderr).strip()}")
         return result.returncode == 0
