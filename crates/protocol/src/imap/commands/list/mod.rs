@@ -46,12 +46,8 @@ pub async fn list(
     let mut pace = Pace::new(&settings.searches, &user.account);
     let names = names(out, user, view, &command, &mut pace).await?;
     let mut memory = pace.memory();
-    memory.claim(
-        names
-            .iter()
-            .map(|it| size_of::<Row>() + it.name.len())
-            .sum(),
-    )?;
+    let bytes = names.iter().map(|it| size_of::<Row>() + it.name.len());
+    memory.claim(bytes.sum())?;
     let patterns = compile(&command, out.enabled)?;
     let mut rows = Vec::with_capacity(names.len());
     for listed in names.into_iter().rev() {
