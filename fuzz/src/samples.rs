@@ -93,6 +93,24 @@ pub fn append(text: &[u8], system_flags: u8) -> Change {
     }
 }
 
+fn batch() -> Change {
+    let new = new_message(b"To: a\r\n", Flags::SEEN);
+    let message = candor_mail::BatchMessage {
+        uploaded: None,
+        structure_bytes: new.structure.len() as u32,
+        last_piece_bytes: new.last_piece.len() as u32,
+        flags: new.flags,
+        date: new.date,
+    };
+    let batch = candor_mail::NewBatch {
+        messages: vec![message; 2],
+        spool: (UploadId([2; 16]), 0),
+        end_of_spool: [new.structure, new.last_piece].concat().repeat(2).into(),
+    };
+    let folder = INBOX.into();
+    Change::AppendBatch { folder, batch }
+}
+
 /// Makes the accounts, and gives Ann a folder and some mail.
 pub fn first_changes() -> Vec<Change> {
     let mut changes = vec![
@@ -202,6 +220,7 @@ pub fn every_request() -> Vec<Request> {
             piece: "short".into(),
         },
         Change::AbandonUpload { upload: UPLOAD },
+        batch(),
         Change::Store {
             folder,
             uids: uids(),

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from .system import connect
 
 LITERAL = re.compile(rb"\{(\d+)\}\r\n$")
-TOKEN = re.compile(rb'[()]|"(?:[^"\\]|\\.)*"|\{\d+\}\r\n|(?:[^ ()\[\r\n]|\[[^\]]*\])+')
+TOKEN = re.compile(rb'[()]|"(?:[^"\\]|\\.)*"|~?\{\d+\}\r\n|(?:[^ ()\[\r\n]|\[[^\]]*\])+')
 
 
 def parse(line):
@@ -21,8 +21,8 @@ def parse(line):
             stack[-1].append(inner)
         elif token.startswith(b'"'):
             stack[-1].append(re.sub(rb"\\(.)", rb"\1", token[1:-1]))
-        elif token.startswith(b"{"):
-            end = position + int(token[1:-3])
+        elif token.startswith((b"{", b"~{")):
+            end = position + int(token.strip(b"~{}\r\n"))
             stack[-1].append(line[position:end])
             position = end
         else:

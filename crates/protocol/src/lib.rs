@@ -4,6 +4,7 @@
 pub mod imap;
 pub mod intake;
 pub mod lmtp;
+mod pace;
 mod service;
 mod transport;
 

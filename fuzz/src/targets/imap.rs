@@ -160,6 +160,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "ENABLE QRESYNC\r\nUID MOVE 1 INBOX\r\nUID FETCH 1:* MODSEQ (CHANGEDSINCE 1 VANISHED)",
         "SELECT INBOX (CONDSTORE)\r\nSTORE 1:3 (UNCHANGEDSINCE 3) +FLAGS.SILENT \\Seen",
         "IDLE\r\nDONE\r\nIDLE\r\nNOOP\r\nUNSELECT\r\nIDLE\r\ndone",
+        "FETCH 1:* (BINARY[] BINARY.PEEK[1]<2.9> BINARY.SIZE[2.1] BINARY.SIZE[])",
+        "APPEND a {2+}\r\na\n (\\Seen) ~{37}\r\nContent-Transfer-Encoding: binary\n\n\0\n {1+}\r\nb",
         "FETCH 2 FULL\r\nFETCH 3 RFC822\r\nCHECK\r\nUNSELECT",
         "SEARCH CHARSET UTF-8 OR (TEXT hello SINCE 1-Jan-2020) NOT HEADER Cc {1}\r\nc",
         "SEARCH RETURN (MIN MAX ALL COUNT SAVE) CHARSET KOI8-R OR OR $ 1 MODSEQ \"/flags/a\" all 1",

@@ -1,7 +1,7 @@
 //! The MIME scanner. The first four bytes are the lengths of the pieces that it is fed, and the next
 //! two say how often one stretch is repeated, so that short inputs reach the limits on size and depth.
 
-use candor_mime::{Inside, MAX_ENCODED_BYTES, Scanner, Structure, fields};
+use candor_mime::{Encoder, Inside, MAX_ENCODED_BYTES, Scanner, Structure, fields};
 
 use crate::samples::{MESSAGES, scan};
 
@@ -39,8 +39,27 @@ pub fn run(input: &[u8]) {
 
     assert_eq!(structure.size(), message.len() as u64);
     check_parts(&structure, &message);
+    check_encoding(&message);
     assert!(structure.with_prefix(u64::MAX / 2).encode().len() <= MAX_ENCODED_BYTES);
     assert!(Structure::decode(&structure.encode()) == Ok(structure));
+}
+
+/// The stretches of an encoded message cover it, and can be decoded.
+fn check_encoding(message: &[u8]) {
+    let (mut encoder, mut encoded, mut done) = (Encoder::default(), Vec::new(), 0);
+    encoder.feed(message, &mut encoded);
+    encoder.finish(&mut encoded);
+    let Ok(stretches) = scan(&encoded).stretches(&[]) else {
+        return;
+    };
+    for mut stretch in stretches {
+        assert_eq!(stretch.range.start, done as u64);
+        let (end, mut decoded) = (stretch.range.end as usize, Vec::new());
+        stretch.decoder.feed(&encoded[done..end], &mut decoded);
+        stretch.decoder.finish(&mut decoded);
+        done = end;
+    }
+    assert_eq!(done, encoded.len());
 }
 
 fn check_parts(structure: &Structure, message: &[u8]) {

@@ -1,12 +1,14 @@
 //! Requests and replies. They travel between nodes, and each is bounded in size.
 
 mod address;
+mod batch;
 mod names;
 mod reply;
 mod request;
 mod values;
 
 pub use address::*;
+pub use batch::*;
 pub use names::*;
 pub use reply::*;
 pub use request::*;

@@ -114,6 +114,8 @@ pub enum Change {
     AbandonUpload { upload: UploadId },
     /// `Appended`.
     Append { folder: String, message: NewMessage },
+    /// `Appended`, for the first message. The others have the UIDs that follow.
+    AppendBatch { folder: String, batch: NewBatch },
     /// `Stored`. UIDs that do not exist are passed over.
     Store {
         folder: FolderId,

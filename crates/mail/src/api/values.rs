@@ -67,6 +67,11 @@ impl Flags {
     pub const DELETED: u8 = 8;
     pub const DRAFT: u8 = 16;
 
+    /// As a list of them is spelled.
+    pub fn keyword_bytes(&self) -> usize {
+        self.keywords.iter().map(|keyword| keyword.len() + 1).sum()
+    }
+
     pub fn has(&self, bit: u8) -> bool {
         self.system & bit != 0
     }

@@ -433,6 +433,9 @@ fn may_make_news(operation: &Operation) -> bool {
 fn change_bytes(change: &Change) -> usize {
     match change {
         Change::Upload { piece, .. } => piece.len(),
+        Change::AppendBatch { batch, .. } => {
+            batch.end_of_spool.len() + size_of_val(&batch.messages[..])
+        }
         Change::Append { message, .. } => message.last_piece.len() + message.structure.len(),
         _ => 0,
     }

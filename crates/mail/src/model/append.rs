@@ -6,7 +6,9 @@ use super::folder_edit::FolderEdit;
 use super::mailbox::{Entry, Mailbox};
 use super::stop::increase;
 use super::{Result, Stop, flags, folders, stored};
-use crate::{Answer, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, NewMessage, PIECE_BYTES, Refusal};
+use crate::{
+    Answer, Flags, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage, PIECE_BYTES, Refusal,
+};
 
 impl Mailbox<'_> {
     pub fn append(
@@ -22,22 +24,33 @@ impl Mailbox<'_> {
             return Err(Refusal::OverQuota.into());
         }
         let tree = self.ensure_tree(pages)?;
-        self.header.last_stored.0 = increase(self.header.last_stored.0, 1)?;
-        let entry = Entry {
-            modseq: folder.next_modseq()?,
-            flags,
-            date: message.date,
-            bytes,
-            structure_bytes: message.structure.len() as u32,
-            stored: self.header.last_stored,
-        };
-        stored::create(pages, tree, entry.stored, message)?;
+        let entry = self.store(pages, message, flags, folder.next_modseq()?)?;
         let mut edit = FolderEdit::new(tree, folder, entry.modseq);
         let uid = edit.add(pages, entry)?;
         edit.finish(pages, &mut self.header)?;
         self.save(pages)?;
         let uid_validity = folders::validity(folder.id);
         Ok(Answer::Appended { uid_validity, uid })
+    }
+
+    /// Writes the message's bytes. The caller puts the entry in a folder, and saves the mailbox.
+    pub fn store(
+        &mut self,
+        pages: &mut dyn WritePages,
+        message: &NewMessage,
+        flags: Flags,
+        modseq: ModSeq,
+    ) -> Result<Entry> {
+        self.header.last_stored.0 = increase(self.header.last_stored.0, 1)?;
+        stored::create(pages, self.tree()?, self.header.last_stored, message)?;
+        Ok(Entry {
+            modseq,
+            flags,
+            date: message.date,
+            bytes: checked_bytes(message)?,
+            structure_bytes: message.structure.len() as u32,
+            stored: self.header.last_stored,
+        })
     }
 }
 

@@ -66,7 +66,7 @@ pub(super) fn checked(flags: &Flags) -> Result<Flags> {
 }
 
 pub(super) fn check_size(flags: &Flags) -> Result<()> {
-    if flags.keywords.iter().map(|it| it.len() + 1).sum::<usize>() > MAX_KEYWORDS_BYTES {
+    if flags.keyword_bytes() > MAX_KEYWORDS_BYTES {
         let why = format!("a message has at most {MAX_KEYWORDS_BYTES} bytes of keywords");
         return Err(Stop::over_limit(why));
     }

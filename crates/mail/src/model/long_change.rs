@@ -8,6 +8,7 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 use serde::{Deserialize, Serialize};
 
+use super::batch::Batch;
 use super::bulk::{Advance, Plan};
 use super::mailbox::Mailbox;
 use super::meter::{Meter, Stride, WriteMeter};
@@ -23,6 +24,7 @@ pub(super) enum Task {
     EmptyInbox(Plan),
     Rename(Renaming),
     Remove(FolderId),
+    Append(Batch),
 }
 
 impl Task {
@@ -36,6 +38,7 @@ impl Task {
             Self::Messages(plan) | Self::EmptyInbox(plan) => plan.step(pages, mailbox, advance),
             Self::Rename(renaming) => renaming.step(pages, mailbox.tree()?),
             Self::Remove(folder) => removal::step(pages, mailbox.tree()?, *folder),
+            Self::Append(batch) => batch.step(pages, mailbox),
         }
     }
 
@@ -49,6 +52,7 @@ impl Task {
             Self::Messages(plan) => plan.answer(pages, mailbox, advance),
             Self::EmptyInbox(_) | Self::Rename(_) => Ok(Answer::Done),
             Self::Remove(folder) => Ok(Answer::FolderDeleted(folder)),
+            Self::Append(batch) => Ok(batch.answer()),
         }
     }
 }
@@ -66,12 +70,22 @@ pub(super) fn begin(
     if task.step(meter, &mut mailbox, &mut advance)? == Progress::Done {
         return task.answer(pages, &mailbox, advance).map(Some);
     }
+    put_off(pages, mailbox, id, task, advance).map(|()| None)
+}
+
+/// Closes the mailbox, and leaves the task's steps to later transactions.
+pub(super) fn put_off(
+    pages: &mut dyn WritePages,
+    mut mailbox: Mailbox,
+    id: CallId,
+    task: Task,
+    advance: Advance,
+) -> Result<()> {
     let tree = mailbox.tree()?;
     records::put(pages, tree, keys::INTENT, &(id, task))?;
     records::put(pages, tree, keys::ADVANCE, &advance)?;
     mailbox.header.has_long_change = true;
-    mailbox.save(pages)?;
-    Ok(None)
+    mailbox.save(pages)
 }
 
 pub(super) fn resume(

@@ -6,6 +6,7 @@
 
 mod accounts;
 mod append;
+mod batch;
 mod bulk;
 mod directory;
 mod expunges;
@@ -245,6 +246,18 @@ fn apply(
         Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
         Change::Append { folder, message } => {
             return open(pages)?.append(pages, folder, message).map(Some);
+        }
+        Change::AppendBatch { folder, batch } => {
+            let mut mailbox = open(pages)?;
+            let batch = batch::Batch::claim(pages, &mut mailbox, folder, batch, now)?;
+            long_change::put_off(
+                pages,
+                mailbox,
+                call.id,
+                Task::Append(batch),
+                Default::default(),
+            )?;
+            return Ok(None);
         }
         Change::Store {
             folder,

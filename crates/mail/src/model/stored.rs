@@ -121,7 +121,7 @@ fn write_value(pages: &mut dyn WritePages, value: Value, bytes: &[u8]) -> Result
     Ok(())
 }
 
-fn read_value(
+pub(super) fn read_value(
     pages: &mut dyn ReadPages,
     value: Value,
     mut range: Range<u64>,

@@ -32,7 +32,19 @@ pub(super) fn add_piece(
     if !mailbox.could_hold(offset.saturating_add(piece.len() as u64)) {
         return Err(Refusal::OverQuota.into());
     }
-    let (tree, key) = (mailbox.ensure_tree(pages)?, keys::upload(upload));
+    let tree = mailbox.ensure_tree(pages)?;
+    extend(pages, tree, upload, offset, piece, now)
+}
+
+pub(super) fn extend(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    upload: UploadId,
+    offset: u64,
+    piece: &[u8],
+    now: Time,
+) -> Result<()> {
+    let key = keys::upload(upload);
     write_chunks(pages, Value::new(tree, &key), offset, piece, now.stamp()).map_err(explain)
 }
 

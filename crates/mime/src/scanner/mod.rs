@@ -57,6 +57,20 @@ impl Scanner {
         self.outline.finish(self.position)
     }
 
+    pub(crate) fn is_in_header(&self) -> bool {
+        self.outline.is_in_header()
+    }
+
+    /// Whether it is in a part that holds no others, and whose encoding is `binary`.
+    pub(crate) fn is_in_binary_body(&self) -> bool {
+        self.outline.is_in_binary_body()
+    }
+
+    /// Whether the line would end a part, if it came next.
+    pub(crate) fn is_boundary(&self, line: &[u8]) -> bool {
+        self.outline.find_boundary(line).is_some()
+    }
+
     fn skip_body(&mut self, bytes: &[u8]) -> usize {
         let awaits_boundary = self.outline.awaits_boundary();
         let found = awaits_boundary.then(|| DASH_AT_LINE_START.find(bytes));

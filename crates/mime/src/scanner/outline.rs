@@ -72,6 +72,13 @@ impl Outline {
         self.header.is_some()
     }
 
+    pub fn is_in_binary_body(&self) -> bool {
+        let part = &self.open.last().expect("a part is open").part;
+        !self.is_in_header()
+            && part.inside == Inside::Nothing
+            && part.content.encoding.eq_ignore_ascii_case(b"binary")
+    }
+
     pub fn awaits_boundary(&self) -> bool {
         !self.boundaries.is_empty()
     }
@@ -109,7 +116,7 @@ impl Outline {
 
     /// The longest boundary that starts the line, and whether this is its last use. An exact match
     /// ends the search, so that an inner `b` can be closed although an outer one is called `b--`.
-    fn find_boundary(&self, line: &[u8]) -> Option<(usize, bool)> {
+    pub fn find_boundary(&self, line: &[u8]) -> Option<(usize, bool)> {
         let line = line.strip_prefix(b"--")?;
         let mut best: Option<(usize, &[u8])> = None;
         for (index, boundary) in self.boundaries.iter().enumerate().rev() {

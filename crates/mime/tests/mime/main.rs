@@ -2,6 +2,7 @@ mod dovecot;
 mod limits;
 mod properties;
 mod text;
+mod transfer;
 
 use candor_mime::{Scanner, Structure};
 

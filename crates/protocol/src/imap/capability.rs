@@ -1,11 +1,13 @@
 //! What the server advertises.
 
+use super::Settings;
 use super::connection::{Connection, Stream};
 use crate::Tls;
 
 #[rustfmt::skip]
 const ALWAYS: &[&str] = &[
     "IMAP4rev1",
+    "BINARY",
     "CHILDREN",
     "CONDSTORE",
     "CREATE-SPECIAL-USE",
@@ -18,6 +20,7 @@ const ALWAYS: &[&str] = &[
     "LIST-STATUS",
     "LITERAL+",
     "MOVE",
+    "MULTIAPPEND",
     "NAMESPACE",
     "QRESYNC",
     "QUOTA",
@@ -34,18 +37,20 @@ const ALWAYS: &[&str] = &[
 ];
 
 /// The text of a CAPABILITY response, which is also that of the response code.
-pub fn text() -> String {
+pub fn text(settings: &Settings) -> String {
     let mut text = String::with_capacity(512);
     text.push_str("CAPABILITY");
     for name in ALWAYS {
         text.extend([" ", name]);
     }
+    let limit = settings.max_message_bytes;
+    text.extend([" APPENDLIMIT=", itoa::Buffer::new().format(limit)]);
     text
 }
 
 /// As [`text`], with the ways to log in that this connection has now.
 pub fn before_login(connection: &Connection<impl Stream>) -> String {
-    let mut text = text();
+    let mut text = text(&connection.settings);
     if connection.tls() == Tls::Offered {
         text.push_str(" STARTTLS");
     }

@@ -1,5 +1,6 @@
 //! The client's end: whole commands in, responses out, and the limits on both.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,11 +10,17 @@ use tokio::time::{Instant, timeout};
 use super::Settings;
 use super::input::{Input, Line};
 use super::outcome::Failure;
+use super::outflow::Reader;
 use super::output::Output;
 use super::syntax::{self, Literal};
 use crate::Tls;
 
 pub use crate::Transport as Stream;
+
+const FULL_BYTES: usize = 128 * 1024;
+const FULL_BYTES_WHEN_TIGHT: usize = 16 * 1024;
+/// Of the flags and date between two messages of an APPEND.
+const MAX_ANNOUNCEMENT_BYTES: usize = 40 * 1024;
 
 /// What a command may cost before it has been looked at.
 #[derive(Clone, Copy)]
@@ -49,6 +56,9 @@ pub struct Connection<T> {
     /// A literal that was announced, and of which this much has not been read.
     unread: Option<Literal>,
     pub out: Output,
+    /// What the command holds besides its output.
+    held_bytes: usize,
+    reader: Option<Arc<Reader>>,
     pub settings: Arc<Settings>,
 }
 
@@ -59,6 +69,8 @@ impl<T: Stream> Connection<T> {
             input: Input::default(),
             unread: None,
             out: Output::default(),
+            held_bytes: 0,
+            reader: None,
             settings,
         }
     }
@@ -83,6 +95,7 @@ impl<T: Stream> Connection<T> {
     pub async fn read_command(&mut self, limits: Limits) -> Result<Frame, Failure> {
         self.input.shrink();
         self.out.shrink();
+        self.hold_nothing();
         self.skip_rest_of_command(limits).await?;
         let mut lines = 0;
         loop {
@@ -180,27 +193,49 @@ impl<T: Stream> Connection<T> {
         Ok(piece)
     }
 
-    /// Reads the rest of the command's line, after the whole of its message.
-    pub async fn read_end_of_message(&mut self) -> Result<(), Failure> {
-        let limits = Limits::of_a_short_line(Instant::now() + self.settings.transfer_timeout);
+    /// Reads the rest of the line, after the whole of a message.
+    pub async fn read_end_of_message(&mut self) -> Result<Bytes, Failure> {
+        let limits = Limits {
+            command_bytes: MAX_ANNOUNCEMENT_BYTES,
+            ..Limits::of_a_short_line(Instant::now() + self.settings.transfer_timeout)
+        };
         let line = self.read_line(limits).await?;
         self.unread = line.literal;
-        match self.input.take_command(&line).is_empty() {
-            true => Ok(()),
-            false => Err(Failure::Bad("Unexpected text after the message")),
-        }
+        Ok(self.input.take_command(&line))
+    }
+
+    /// Tells how much mail the command keeps in memory from now on, and for which account.
+    pub fn hold(&mut self, bytes: usize, reader: &Arc<Reader>) {
+        self.held_bytes = bytes;
+        self.reader.get_or_insert_with(|| reader.clone());
+    }
+
+    pub fn hold_nothing(&mut self) {
+        self.held_bytes = 0;
     }
 
     pub async fn send(&mut self) -> Result<(), Failure> {
-        let patience = self.settings.transfer_timeout;
-        (self.out.send(&mut self.stream, patience).await).map_err(|_| Failure::Broken)
+        self.send_holding(0).await
+    }
+
+    async fn send_holding(&mut self, more_bytes: usize) -> Result<(), Failure> {
+        let bytes = self.out.held_bytes() + self.held_bytes + more_bytes;
+        let write = pin!((self.out).send(&mut self.stream, self.settings.transfer_timeout));
+        let sent = (self.settings.outflow).watch(write, self.reader.as_ref(), bytes);
+        sent.await.and_then(Result::ok).ok_or(Failure::Broken)
     }
 
     /// Long responses call this as they go, which is how a slow reader slows them down.
-    pub async fn make_room(&mut self) -> Result<(), Failure> {
-        match self.out.is_full() {
-            true => self.send().await,
-            false => Ok(()),
+    pub fn make_room(&mut self) -> impl Future<Output = Result<(), Failure>> {
+        self.make_room_holding(0)
+    }
+
+    /// For a caller that keeps `more_bytes` of mail meanwhile, beyond what [`Self::hold`] was told.
+    pub async fn make_room_holding(&mut self, more_bytes: usize) -> Result<(), Failure> {
+        match self.out.unsent_bytes() {
+            ..FULL_BYTES_WHEN_TIGHT => Ok(()),
+            ..FULL_BYTES if !self.settings.outflow.is_tight() => Ok(()),
+            _ => self.send_holding(more_bytes).await,
         }
     }
 

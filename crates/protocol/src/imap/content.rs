@@ -43,6 +43,14 @@ impl<'a, S: MailService> Content<'a, S> {
         }
     }
 
+    pub fn uid(&self) -> Uid {
+        self.uid
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held.len()
+    }
+
     /// Takes at most `limit` bytes off the front of `range`. None once it is empty.
     pub async fn next(
         &mut self,

@@ -9,11 +9,13 @@ mod capability;
 mod commands;
 mod connection;
 mod content;
+mod decoded;
 mod enabled;
 mod header;
 mod input;
 mod names;
 mod outcome;
+mod outflow;
 mod output;
 mod pace;
 mod progress;
@@ -33,6 +35,7 @@ use crate::intake::Budget;
 use crate::{Login, Push, Transport};
 use connection::Connection;
 pub use pace::SearchBudget;
+pub use outflow::Outflow;
 use session::Session;
 
 #[derive(Clone, Debug)]
@@ -47,6 +50,7 @@ pub struct Settings {
     /// For any progress in sending a response, or in receiving a message.
     pub transfer_timeout: Duration,
     pub searches: SearchBudget,
+    pub outflow: Outflow,
 }
 
 impl Default for Settings {
@@ -59,6 +63,7 @@ impl Default for Settings {
             idle_timeout: Duration::from_secs(31 * 60),
             transfer_timeout: Duration::from_secs(120),
             searches: SearchBudget::default(),
+            outflow: Outflow::default(),
         }
     }
 }

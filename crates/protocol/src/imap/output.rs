@@ -13,7 +13,6 @@ use super::syntax::{flags, is_atom_byte};
 
 /// All that an idle connection keeps.
 const IDLE_BYTES: usize = 2048;
-const FULL_BYTES: usize = 128 * 1024;
 /// Below this, copying costs less than another slice in the write.
 const SHARE_FROM_BYTES: usize = 2048;
 const MAX_QUOTED_BYTES: usize = 1024;
@@ -182,8 +181,12 @@ impl Output {
         true
     }
 
-    pub fn is_full(&self) -> bool {
-        self.text.len() + self.shared_bytes >= FULL_BYTES
+    pub fn unsent_bytes(&self) -> usize {
+        self.text.len() + self.shared_bytes
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.text.capacity() + self.shared_bytes
     }
 
     /// Fails if the client takes nothing for as long as `patience`.

@@ -103,7 +103,7 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
     fn put_capabilities(&mut self) {
         let text = match self.user {
             None => capability::before_login(&self.connection),
-            Some(_) => capability::text(),
+            Some(_) => capability::text(&self.connection.settings),
         };
         self.connection.out.put(text);
     }
@@ -227,7 +227,7 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
                 Box::pin(folders::change(out, user, selected, command)).await
             }
             (Command::Status(name, items), Some(user)) => {
-                status::status(out, user, selected.as_mut(), name, &items).await
+                status::status(connection, user, selected.as_mut(), name, &items).await
             }
             (Command::Select(command), Some(user)) => {
                 select::select(connection, user, selected, command).await
@@ -271,12 +271,10 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
         let claim = login::read_claim(&mut self.connection, limits, credentials).await?;
         match login::check(&mut self.login, self.peer, claim).await {
             Ok((account, incarnation)) => {
-                self.user = Some(User {
-                    service: self.service.clone(),
-                    account,
-                    incarnation,
-                });
-                Ok(Done::With(capability::text()))
+                let (service, settings) = (self.service.clone(), &self.connection.settings);
+                let outflow = settings.outflow.clone();
+                self.user = Some(User::new(service, account, incarnation, outflow));
+                Ok(Done::With(capability::text(settings)))
             }
             Err(denial) => {
                 self.failed_logins += u32::from(denial != Denial::Unavailable);

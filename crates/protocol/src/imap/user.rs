@@ -1,5 +1,8 @@
-use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Request};
+use std::sync::{Arc, OnceLock};
 
+use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
+
+use super::outflow::{Outflow, Reader};
 use super::output::Output;
 use super::view::View;
 use crate::MailService;
@@ -9,11 +12,27 @@ pub struct User<S> {
     pub service: S,
     pub account: Address,
     pub incarnation: Incarnation,
+    outflow: Outflow,
+    reader: OnceLock<Arc<Reader>>,
 }
 
 impl<S: MailService> User<S> {
+    pub fn new(service: S, account: Address, incarnation: Incarnation, outflow: Outflow) -> Self {
+        Self {
+            service,
+            account,
+            incarnation,
+            outflow,
+            reader: OnceLock::new(),
+        }
+    }
+
+    pub fn reader(&self) -> &Arc<Reader> {
+        (self.reader).get_or_init(|| self.outflow.reader(&self.account))
+    }
+
     pub async fn ask(&self, operation: Operation) -> Result<Answer, Refusal> {
-        let reply = self.service.call(self.request(operation, None)).await?;
+        let reply = self.call(self.request(operation, None)).await?;
         Ok(reply.answer)
     }
 
@@ -25,7 +44,7 @@ impl<S: MailService> User<S> {
         out: &mut Output,
     ) -> Result<Answer, Refusal> {
         let request = self.request(operation, view.as_deref());
-        let reply = self.service.call(request).await?;
+        let reply = self.call(request).await?;
         if let (Some(view), Some(news)) = (view, reply.news) {
             view.absorb(news, out);
         }
@@ -39,5 +58,15 @@ impl<S: MailService> User<S> {
             operation,
             watch: view.map(View::watch),
         }
+    }
+
+    async fn call(&self, mut request: Request) -> Result<Reply, Refusal> {
+        let _turn = match &mut request.operation {
+            Operation::Query(query) if Reader::must_admit(query) => {
+                Some(self.reader().admit(query).await?)
+            }
+            _ => None,
+        };
+        self.service.call(request).await
     }
 }

@@ -8,6 +8,7 @@ use std::mem::take;
 
 use candor_mail::{Expunged, Flags, FolderId, Message, ModSeq, News, Opened, Uid, UidSet, Watch};
 
+use super::decoded::Bookmarks;
 use super::enabled::Enabled;
 use super::outcome::{Done, Outcome};
 use super::output::Output;
@@ -36,6 +37,8 @@ pub struct View {
     pub is_opening: bool,
     /// What `$` stands for, as far as the messages still exist.
     pub saved: UidSet,
+    /// Of the long part that was decoded last.
+    pub bookmarks: Option<Box<Bookmarks>>,
     /// Every message that has a sequence number.
     numbered: UidSet,
     /// Those of them that are gone, but keep their numbers until the client may be told.
@@ -62,6 +65,7 @@ impl View {
             is_read_only,
             is_opening: true,
             saved: UidSet::new(),
+            bookmarks: None,
             numbered: uids,
             expunged: UidSet::new(),
             untold_flags: BTreeMap::new(),

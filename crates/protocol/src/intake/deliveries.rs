@@ -1,6 +1,7 @@
 use bytes::Bytes;
 use candor_mail::{
-    Answer, Change, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request, UploadId, Watch,
+    Answer, Change, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request,
+    UploadId, Watch,
 };
 use candor_mime::Structure;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -70,6 +71,38 @@ impl<S: MailService> Deliveries<S> {
         outcomes
             .map(|outcome| outcome.expect("appending settles every delivery"))
             .collect()
+    }
+}
+
+/// For a batch, whose messages have one target.
+impl<S: MailService> Deliveries<S> {
+    /// What has been uploaded, unless the target has refused it.
+    pub fn sole_upload(&self) -> Result<Option<(UploadId, u64)>, Refusal> {
+        match &self.list[0].outcome {
+            Some(Err(refusal)) => Err(refusal.clone()),
+            _ => Ok(self.list[0].upload.map(|id| (id, self.uploaded_bytes))),
+        }
+    }
+
+    /// The same, with an id even if nothing has been uploaded.
+    pub fn sole_upload_or_new(&self) -> Result<(UploadId, u64), Refusal> {
+        self.sole_upload()?
+            .map_or_else(|| Ok((new_upload_id()?, 0)), Ok)
+    }
+
+    pub async fn append_batch(self, batch: NewBatch) -> Result<Saved, Refusal> {
+        let delivery = &self.list[0];
+        let folder = delivery.target.folder.clone();
+        let request =
+            delivery.request(Change::AppendBatch { folder, batch }, delivery.target.watch);
+        let saved = saved(self.service.call(request).await?)?;
+        self.keep();
+        Ok(saved)
+    }
+
+    /// The upload now belongs to a message.
+    pub fn keep(mut self) {
+        self.list.clear();
     }
 }
 
@@ -155,9 +188,11 @@ fn saved(reply: Reply) -> Result<Saved, Refusal> {
     })
 }
 
+/// The time comes first, so that the uploads of a batch lie on the same few pages.
 fn new_upload_id() -> Result<UploadId, Refusal> {
     let mut id = [0; 16];
-    getrandom::fill(&mut id).map_err(|error| {
+    id[..4].copy_from_slice(&(jiff::Timestamp::now().as_second() as u32).to_be_bytes());
+    getrandom::fill(&mut id[4..]).map_err(|error| {
         tracing::error!(%error, "the system gives no random numbers, so long messages are put off");
         Refusal::Unavailable
     })?;

@@ -1,6 +1,7 @@
 //! IMAP dialogues with a real store.
 
 mod accounts;
+mod binary;
 mod changes;
 mod costs;
 mod failures;
@@ -10,6 +11,8 @@ mod hierarchy;
 mod idle;
 mod limits;
 mod list;
+mod multiappend;
+mod outflow;
 mod recent;
 mod resync;
 mod search;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use candor_mail::Uses;
 use candor_mail::{Address, Answer, Change, FolderId, InternalDate, Message, ModSeq, NewMessage};
+use candor_mail::{BatchMessage, NewBatch};
 use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UidValidity, UploadId};
 
 use super::history::Entry;
@@ -81,6 +82,7 @@ impl Account {
                 even_if_many: false,
             }),
             Deed::Append { mail, marks } => Operation::Change(append(place, mail, marks, uploaded)),
+            Deed::AppendBatch { ref mails, marks } => Operation::Change(batch(place, mails, marks)),
             Deed::Store {
                 ref uids,
                 edit,
@@ -222,14 +224,39 @@ fn append(place: Place, mail: Mail, marks: Marks, uploaded: u64) -> Change {
         last_piece: piece,
         structure: mail.structure(),
         flags: marks.flags(),
-        date: InternalDate {
-            unix_seconds: mail.number as i64,
-            zone_minutes: 0,
-        },
+        date: date_of(mail),
     };
     Change::Append {
         folder: place.name(),
         message,
+    }
+}
+
+/// Of messages that fit in one piece together.
+fn batch(place: Place, mails: &[Mail], marks: Marks) -> Change {
+    let describe = |&mail: &Mail| BatchMessage {
+        uploaded: None,
+        structure_bytes: mail.structure().len() as u32,
+        last_piece_bytes: mail.bytes as u32,
+        flags: marks.flags(),
+        date: date_of(mail),
+    };
+    let spooled = mails
+        .iter()
+        .flat_map(|it| [it.structure(), it.content(0, it.bytes)]);
+    let batch = NewBatch {
+        messages: mails.iter().map(describe).collect(),
+        spool: (UploadId(u128::from(mails[0].number).to_le_bytes()), 0),
+        end_of_spool: Vec::from_iter(spooled).concat().into(),
+    };
+    let folder = place.name();
+    Change::AppendBatch { folder, batch }
+}
+
+fn date_of(mail: Mail) -> InternalDate {
+    InternalDate {
+        unix_seconds: mail.number as i64,
+        zone_minutes: 0,
     }
 }
 

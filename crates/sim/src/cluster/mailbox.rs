@@ -21,6 +21,10 @@ pub(super) enum Deed {
         mail: Mail,
         marks: Marks,
     },
+    AppendBatch {
+        mails: Vec<Mail>,
+        marks: Marks,
+    },
     Store {
         uids: Vec<u32>,
         edit: FlagEdit,
@@ -148,6 +152,13 @@ impl Mailbox {
                 unreachable!("done above")
             }
             &Deed::Append { mail, marks } => Told::Appended(folder.add((mail, marks))),
+            Deed::AppendBatch { mails, marks } => {
+                let first = folder.last_uid + 1;
+                mails
+                    .iter()
+                    .for_each(|&mail| _ = folder.add((mail, *marks)));
+                Told::Appended(first)
+            }
             Deed::Store { uids, edit, marks } => {
                 for (_, (_, Marks(old))) in
                     messages.iter_mut().filter(|(uid, _)| uids.contains(uid))

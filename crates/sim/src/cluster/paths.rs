@@ -2,6 +2,7 @@ crate::totals::paths! {
     ChangeAcknowledged,
     ReadAnswered,
     AppendInPieces,
+    BatchAppended,
     MessageMoved,
     ExpungeAcknowledged,
     FolderDeleted,

@@ -199,6 +199,12 @@ impl Cluster {
             _ => spread(random, HEAD_BYTES as u32, longest),
         };
         let marks = Marks(random.random::<u8>() & random.random::<u8>());
+        if bytes.is_multiple_of(8) && bytes < PIECE_BYTES as u32 / 2 {
+            let mails = [bytes.into(), HEAD_BYTES, 3 * HEAD_BYTES]
+                .map(|it| self.new_mail(it))
+                .into();
+            return Deed::AppendBatch { mails, marks };
+        }
         Deed::Append {
             mail: self.new_mail(bytes.into()),
             marks,
@@ -266,6 +272,7 @@ impl Cluster {
             (Deed::Rename { .. }, _) => &[Path::ChangeAcknowledged, Path::FolderRenamed],
             (_, _) if errand.uploaded > 0 => &[Path::ChangeAcknowledged, Path::AppendInPieces],
             (Deed::Copy { remove: true, .. }, _) => &[Path::ChangeAcknowledged, Path::MessageMoved],
+            (Deed::AppendBatch { .. }, _) => &[Path::ChangeAcknowledged, Path::BatchAppended],
             (Deed::Expunge, _) => &[Path::ChangeAcknowledged, Path::ExpungeAcknowledged],
             _ => &[Path::ChangeAcknowledged],
         };

@@ -180,12 +180,35 @@ impl<'r> World<'r> {
         (Change::Append { folder, message }, uploaded)
     }
 
+    /// Also returns what it has uploaded.
+    fn batch(&mut self, person: usize, folder: &str) -> (Change, Vec<u8>) {
+        let limit =
+            [3000, 300_000][self.below(1 + usize::from(self.accounts[person].quota.is_none()))];
+        let messages = Vec::from_iter((0..2 + self.below(12)).map(|_| NewMessage {
+            structure: text(3, 1 + self.below(300)),
+            flags: self.flags(),
+            last_piece: text(self.random.random(), self.below(limit)),
+            ..message(0)
+        }));
+        let spooled = messages
+            .iter()
+            .flat_map(|it| [&it.structure[..], &it.last_piece]);
+        let mut uploaded = Vec::from_iter(spooled).concat();
+        uploaded.truncate((uploaded.len() - 1) / PIECE_BYTES * PIECE_BYTES);
+        (self.lone.spool(PEOPLE[person], folder, &messages), uploaded)
+    }
+
     fn change(&mut self, person: usize, name: &str) {
         let plain = self.accounts[person].folders[name].clone();
         let (folder, uids, mut uploaded) = (plain.id, self.uids(&plain), Vec::new());
         let to = [INBOX, "Other", INBOX, "Other", "Missing"][self.below(5)];
         let change = match self.below(100) {
-            0..15 => {
+            0..4 => {
+                let change;
+                (change, uploaded) = self.batch(person, to);
+                change
+            }
+            4..15 => {
                 let change;
                 (change, uploaded) = self.append(person, to);
                 change

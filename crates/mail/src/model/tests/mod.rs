@@ -1,4 +1,5 @@
 mod accounts;
+mod batches;
 mod comparison;
 mod costs;
 mod exactly_once;

@@ -97,6 +97,25 @@ impl PlainAccount {
                 });
                 return Ok(Answer::Appended { uid_validity, uid });
             }
+            Change::AppendBatch { folder, batch } => {
+                let bytes = batch.messages.iter().map(BatchMessage::bytes).sum();
+                let folder = self.admit(folder, Some(bytes))?;
+                let (uid_validity, uid) = (UidValidity(folder.id.0), Uid(folder.uid_next));
+                let mut spool = Bytes::from([uploaded, &batch.end_of_spool].concat());
+                folder.modseq += 1;
+                for message in &batch.messages {
+                    folder.add(Message {
+                        uid,
+                        modseq: ModSeq(0),
+                        flags: message.flags.clone(),
+                        date: message.date,
+                        bytes: message.bytes(),
+                        structure: spool.split_to(message.structure_bytes as usize),
+                        content: spool.split_to(message.last_piece_bytes as usize),
+                    });
+                }
+                return Ok(Answer::Appended { uid_validity, uid });
+            }
             Change::Store {
                 folder,
                 uids,

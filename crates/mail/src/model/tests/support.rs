@@ -243,6 +243,41 @@ impl Lone {
         }
     }
 
+    /// Uploads all but the end of the messages' spool, and gives the change that saves them.
+    pub fn spool(&mut self, who: &str, folder: &str, messages: &[NewMessage]) -> Change {
+        let upload = UploadId(u128::from(self.next_id().number).to_be_bytes());
+        let spooled = messages
+            .iter()
+            .flat_map(|it| [&it.structure[..], &it.last_piece]);
+        let (mut rest, mut offset) = (Bytes::from(Vec::from_iter(spooled).concat()), 0);
+        while rest.len() > PIECE_BYTES {
+            let piece = rest.split_to(PIECE_BYTES);
+            self.must(
+                who,
+                Change::Upload {
+                    upload,
+                    offset,
+                    piece,
+                },
+            );
+            offset += PIECE_BYTES as u64;
+        }
+        let describe = |message: &NewMessage| BatchMessage {
+            uploaded: message.uploaded,
+            structure_bytes: message.structure.len() as u32,
+            last_piece_bytes: message.last_piece.len() as u32,
+            flags: message.flags.clone(),
+            date: message.date,
+        };
+        let batch = NewBatch {
+            messages: messages.iter().map(describe).collect(),
+            spool: (upload, offset),
+            end_of_spool: rest,
+        };
+        let folder = folder.into();
+        Change::AppendBatch { folder, batch }
+    }
+
     /// Fills Ann's empty INBOX with copies of one message of ten bytes.
     pub fn fill(&mut self, inbox: FolderId, count: u32) {
         self.must(ANN, append(message(10)));

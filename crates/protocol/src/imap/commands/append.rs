@@ -1,14 +1,17 @@
+//! APPEND, of one message or of several at once (RFC 3502).
+
 use bytes::Bytes;
 use candor_mail::InternalDate;
+use candor_mime::Encoder;
 
-use crate::MailService;
 use crate::imap::connection::{Connection, Stream};
 use crate::imap::names::stored_name;
 use crate::imap::outcome::{Done, Failure, Outcome};
-use crate::imap::syntax::Append;
+use crate::imap::syntax::{Announced, Append};
 use crate::imap::user::User;
 use crate::imap::view::View;
-use crate::intake::{Budget, Intake, Target};
+use crate::intake::{Batch, Budget, Intake, Target};
+use crate::{MailService, pace};
 
 pub async fn append(
     connection: &mut Connection<impl Stream>,
@@ -17,34 +20,98 @@ pub async fn append(
     budget: Budget,
     command: Append,
 ) -> Outcome {
-    if command.message.bytes > connection.settings.max_message_bytes {
-        return Err(Failure::No("TOOBIG", "The message is too large"));
-    }
-    if command.message.bytes == 0 {
-        return Err(Failure::No("CANNOT", "The message is empty"));
-    }
+    let mut message = command.first;
+    let now = InternalDate {
+        unix_seconds: jiff::Timestamp::now().as_second(),
+        zone_minutes: 0,
+    };
     let target = Target {
         account: user.account.clone(),
         incarnation: Some(user.incarnation),
         folder: stored_name(&command.folder, connection.out.enabled)?,
         prefix: Bytes::new(),
-        flags: command.flags,
-        date: command.date.unwrap_or_else(|| InternalDate {
-            unix_seconds: jiff::Timestamp::now().as_second(),
-            zone_minutes: 0,
-        }),
+        flags: message.flags.clone(),
+        date: message.date.unwrap_or(now),
         watch: view.as_deref().map(View::watch),
     };
-    let mut intake = Intake::new(user.service.clone(), budget, vec![target]);
-    while let Some(piece) = connection.read_message().await? {
-        intake.write(&piece).await;
-    }
-    connection.read_end_of_message().await?;
-    let result = intake.finish().await.pop().expect("there is one target");
+    let new_intake = || Intake::new(user.service.clone(), budget.clone(), vec![target.clone()]);
+    let mut intake = new_intake();
+    let mut next = receive(connection, &message, &mut intake).await?;
+    let (result, count) = if next.is_none() {
+        (intake.finish().await.pop().expect("there is one target"), 1)
+    } else {
+        let mut batch = Batch::new(user.service.clone(), budget.clone(), target.clone());
+        loop {
+            let date = message.date.unwrap_or(now);
+            batch.add(intake, message.flags, date).await?;
+            let Some(announced) = next else { break };
+            (message, intake) = (announced, new_intake());
+            batch.check_room(message.literal.bytes, &message.flags)?;
+            next = receive(connection, &message, &mut intake).await?;
+        }
+        let count = batch.count() as u32;
+        (batch.finish().await, count)
+    };
     let saved = result.map_err(|refusal| Failure::from(refusal).or_try_create())?;
     if let (Some(view), Some(news)) = (view, saved.news) {
         view.absorb(news, &mut connection.out);
     }
-    let (validity, uid) = (saved.uid_validity.0, saved.uid.0);
-    Ok(Done::With(format!("APPENDUID {validity} {uid}")))
+    let (validity, first) = (saved.uid_validity.0, saved.uid.0);
+    Ok(Done::With(match first.saturating_add(count - 1) {
+        last if last == first => format!("APPENDUID {validity} {first}"),
+        last => format!("APPENDUID {validity} {first}:{last}"),
+    }))
+}
+
+/// Reads the message and the rest of its line, which may announce another.
+async fn receive(
+    connection: &mut Connection<impl Stream>,
+    message: &Announced,
+    intake: &mut Intake<impl MailService>,
+) -> Result<Option<Announced>, Failure> {
+    if message.literal.bytes > connection.settings.max_message_bytes {
+        return Err(Failure::No("TOOBIG", "The message is too large"));
+    }
+    // This is also how a client cancels the messages that it has sent so far.
+    if message.literal.bytes == 0 {
+        return Err(Failure::No("CANNOT", "The message is empty"));
+    }
+    if message.is_binary {
+        let (mut encoder, mut encoded) = (Box::<Encoder>::default(), Vec::new());
+        while let Some(piece) = connection.read_message().await? {
+            pace::spend(piece.len()).await;
+            encoder.feed(&piece, &mut encoded);
+            intake.write(&encoded).await;
+            encoded.clear();
+        }
+        encoder.finish(&mut encoded);
+        intake.write(&encoded).await;
+    } else {
+        let mut last_byte = 0;
+        while let Some(piece) = connection.read_message().await? {
+            intake
+                .write(&with_whole_line_breaks(piece, &mut last_byte))
+                .await;
+        }
+    }
+    Ok(Announced::after_message(
+        &connection.read_end_of_message().await?,
+    )?)
+}
+
+/// IMAP's lines end in CRLF. Tools that upload files often send a bare LF.
+fn with_whole_line_breaks(piece: Bytes, last_byte: &mut u8) -> Bytes {
+    let before = std::mem::replace(last_byte, piece.last().copied().unwrap_or_default());
+    let is_bare = |&at: &usize| at.checked_sub(1).map_or(before, |at| piece[at]) != b'\r';
+    let (mut mended, mut done) = (Vec::new(), 0);
+    for line_feed in memchr::memchr_iter(b'\n', &piece).filter(is_bare) {
+        mended.extend_from_slice(&piece[done..line_feed]);
+        mended.push(b'\r');
+        done = line_feed;
+    }
+    if mended.is_empty() {
+        return piece;
+    }
+    mended.extend_from_slice(&piece[done..]);
+    mended.into()
 }

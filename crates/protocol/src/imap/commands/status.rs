@@ -3,6 +3,8 @@
 use candor_mail::{Answer, Folder, Operation, Query};
 
 use crate::MailService;
+use crate::imap::Settings;
+use crate::imap::connection::{Connection, Stream};
 use crate::imap::names::{put_name, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
@@ -11,27 +13,29 @@ use crate::imap::user::User;
 use crate::imap::view::View;
 
 pub async fn status(
-    out: &mut Output,
+    connection: &mut Connection<impl Stream>,
     user: &User<impl MailService>,
     view: Option<&mut View>,
     name: Name,
     items: &[StatusItem],
 ) -> Outcome {
+    let out = &mut connection.out;
     let name = stored_name(&name, out.enabled)?;
     let query = Operation::Query(Query::Folder { name });
     let folder = match user.ask_watching(query, view, out).await? {
         Answer::Folder(folder) => folder,
         other => return Err(Failure::unexpected(other)),
     };
-    put_status(out, &folder, items);
+    put_status(out, &connection.settings, &folder, items);
     Ok(Done::Plainly)
 }
 
-pub fn put_status(out: &mut Output, folder: &Folder, items: &[StatusItem]) {
+pub fn put_status(out: &mut Output, settings: &Settings, folder: &Folder, items: &[StatusItem]) {
     put_name(out.put("* STATUS "), &folder.name);
     let mut gap = " (";
     for item in items {
         let (label, value) = match item {
+            StatusItem::AppendLimit => ("APPENDLIMIT ", settings.max_message_bytes),
             StatusItem::Messages => ("MESSAGES ", folder.messages.into()),
             StatusItem::Recent => ("RECENT ", folder.recent.into()),
             StatusItem::UidNext => ("UIDNEXT ", folder.uid_next.0.into()),

@@ -1,10 +1,10 @@
-use candor_mail::{FlagEdit, Flags, InternalDate, ModSeq};
+use candor_mail::{FlagEdit, Flags, ModSeq};
 
 use super::account::{self, Credentials, QuotaCommand};
 use super::cursor::{Cursor, is_atom_byte};
 use super::list::{Create, List};
-use super::{Fetch, Literal, Malformed, Numbering, Parsed, Search, Select, SequenceSet, Target};
-use super::{date, flags, resync};
+use super::{Announced, Append, flags, resync};
+use super::{Fetch, Malformed, Numbering, Parsed, Search, Select, SequenceSet, Target};
 use crate::imap::enabled::Enabled;
 
 const MAX_TAG_BYTES: usize = 128;
@@ -53,6 +53,7 @@ pub enum FolderChange {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StatusItem {
+    AppendLimit,
     Messages,
     Recent,
     UidNext,
@@ -61,15 +62,6 @@ pub enum StatusItem {
     HighestModSeq,
     Deleted,
     Size,
-}
-
-/// APPEND, as far as the announcement of the message. The message itself is streamed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Append {
-    pub folder: Name,
-    pub flags: Flags,
-    pub date: Option<InternalDate>,
-    pub message: Literal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -153,7 +145,10 @@ fn command(cursor: &mut Cursor) -> Parsed<Command> {
             Command::Select(resync::select(name(cursor)?, word == b"EXAMINE", cursor)?)
         }
         b"STATUS" => Command::Status(name(cursor)?, status_items(cursor)?),
-        b"APPEND" => Command::Append(append(cursor)?),
+        b"APPEND" => Command::Append(Append {
+            folder: name(cursor)?,
+            first: Announced::parse(cursor)?,
+        }),
         word => message_command(word, cursor, Numbering::Sequence)?,
     })
 }
@@ -200,6 +195,7 @@ pub(super) fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
     let mut items = Vec::new();
     cursor.each_in_list(|cursor| {
         let item = match cursor.keyword().as_bytes() {
+            b"APPENDLIMIT" => StatusItem::AppendLimit,
             b"MESSAGES" => StatusItem::Messages,
             b"RECENT" => StatusItem::Recent,
             b"UIDNEXT" => StatusItem::UidNext,
@@ -216,26 +212,6 @@ pub(super) fn status_items(cursor: &mut Cursor) -> Parsed<Vec<StatusItem>> {
         Ok(())
     })?;
     Ok(items)
-}
-
-fn append(cursor: &mut Cursor) -> Parsed<Append> {
-    let folder = name(cursor)?;
-    cursor.space()?;
-    let (mut flags, mut date) = (Flags::default(), None);
-    if cursor.peek() == Some(b'(') {
-        flags = flags::parse(cursor)?;
-        cursor.space()?;
-    }
-    if cursor.peek() == Some(b'"') {
-        date = Some(date::date_time(cursor)?);
-        cursor.space()?;
-    }
-    Ok(Append {
-        folder,
-        flags,
-        date,
-        message: cursor.announcement()?,
-    })
 }
 
 fn store(target: Target, cursor: &mut Cursor) -> Parsed<Store> {

@@ -4,7 +4,9 @@ use super::{Malformed, Numbering, Parsed, Target};
 
 const MAX_EXCERPTS: usize = 256;
 const MAX_FIELD_NAMES: usize = 256;
+const MAX_FIELD_NAMES_IN_ALL: usize = 1024;
 const MAX_PART_DEPTH: usize = 100;
+const TOO_MANY_FIELDS: Malformed = Malformed("[LIMIT] Too many header fields");
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fetch {
@@ -42,6 +44,14 @@ pub struct Excerpt {
 pub enum Label {
     Body,
     Fixed(&'static str),
+    Binary,
+    BinarySize,
+}
+
+impl Label {
+    pub fn is_binary(self) -> bool {
+        matches!(self, Self::Binary | Self::BinarySize)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,15 +128,25 @@ impl Fetch {
             b"RFC822" => fixed("RFC822", SectionText::Whole, true),
             b"RFC822.HEADER" => fixed("RFC822.HEADER", SectionText::Header, false),
             b"RFC822.TEXT" => fixed("RFC822.TEXT", SectionText::Text, true),
-            b"BODY" if cursor.peek() == Some(b'[') => excerpt(cursor, true)?,
-            b"BODY.PEEK" => excerpt(cursor, false)?,
+            b"BODY" if cursor.peek() == Some(b'[') => excerpt(cursor, Label::Body, true)?,
+            b"BODY.PEEK" => excerpt(cursor, Label::Body, false)?,
+            b"BINARY" => excerpt(cursor, Label::Binary, true)?,
+            b"BINARY.PEEK" => excerpt(cursor, Label::Binary, false)?,
+            b"BINARY.SIZE" => excerpt(cursor, Label::BinarySize, false)?,
             word => return attribute(word).map(|attribute| self.add(&[attribute])),
         };
         if self.excerpts.len() == MAX_EXCERPTS {
-            return Err(Malformed("Too many sections"));
+            return Err(Malformed("[LIMIT] Too many sections"));
         }
         self.excerpts.push(excerpt);
-        Ok(())
+        let names = self.excerpts.iter().map(|it| match &it.section.text {
+            SectionText::Fields { names, .. } => names.len(),
+            _ => 0,
+        });
+        match names.sum() {
+            ..=MAX_FIELD_NAMES_IN_ALL => Ok(()),
+            _ => Err(TOO_MANY_FIELDS),
+        }
     }
 }
 
@@ -144,13 +164,17 @@ fn attribute(word: &[u8]) -> Parsed<Attribute> {
     })
 }
 
-fn excerpt(cursor: &mut Cursor, marks_seen: bool) -> Parsed<Excerpt> {
+fn excerpt(cursor: &mut Cursor, label: Label, marks_seen: bool) -> Parsed<Excerpt> {
     cursor.expect(b'[', "Expected a section in brackets")?;
     let section = section(cursor)?;
     cursor.expect(b']', "Expected a closing bracket")?;
-    let partial = cursor.eat(b'<').then(|| partial(cursor)).transpose()?;
+    if label.is_binary() && section.text != SectionText::Whole {
+        return Err(Malformed("BINARY takes only the numbers of a part"));
+    }
+    let has_partial = label != Label::BinarySize && cursor.eat(b'<');
+    let partial = has_partial.then(|| partial(cursor)).transpose()?;
     Ok(Excerpt {
-        label: Label::Body,
+        label,
         section,
         partial,
         marks_seen,
@@ -195,7 +219,7 @@ fn fields(cursor: &mut Cursor, negated: bool) -> Parsed<SectionText> {
     let mut names = Vec::new();
     cursor.each_in_list(|cursor| {
         if names.len() == MAX_FIELD_NAMES {
-            return Err(Malformed("Too many header fields"));
+            return Err(TOO_MANY_FIELDS);
         }
         names.push(cursor.string()?.into_owned());
         Ok(())

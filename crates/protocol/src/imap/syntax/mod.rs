@@ -1,6 +1,7 @@
 //! The grammar of commands. It knows nothing of sessions, sockets or stored mail.
 
 mod account;
+mod append;
 mod command;
 mod cursor;
 pub mod date;
@@ -17,9 +18,8 @@ mod tests;
 pub mod utf7;
 
 pub use account::{Credentials, QuotaCommand};
-pub use command::{
-    Append, Command, FolderChange, Name, StatusItem, Store, awaits_message, parse, tag,
-};
+pub use append::{Announced, Append};
+pub use command::{Command, FolderChange, Name, StatusItem, Store, awaits_message, parse, tag};
 pub use cursor::is_atom_byte;
 pub use fetch::{Attribute, Excerpt, Fetch, Label, Partial, Section, SectionText};
 pub use list::{Create, List, ListCriteria, ListForm, USES};

@@ -74,14 +74,17 @@ fn append_stops_at_its_message() {
     };
     let expected = Append {
         folder: Name(b"INBOX".to_vec()),
-        flags: Flags {
-            system: Flags::SEEN,
-            keywords: vec!["$Work".to_owned()],
-        },
-        date: Some(date),
-        message: Literal {
-            bytes: 310,
-            waits: false,
+        first: Announced {
+            flags: Flags {
+                system: Flags::SEEN,
+                keywords: vec!["$Work".to_owned()],
+            },
+            date: Some(date),
+            is_binary: false,
+            literal: Literal {
+                bytes: 310,
+                waits: false,
+            },
         },
     };
     assert_eq!(parsed(text), Command::Append(expected));

@@ -6,32 +6,42 @@ use bytes::Bytes;
 use candor_mail::PIECE_BYTES;
 use candor_mime::Structure;
 
-use crate::MailService;
+use super::binary;
 use crate::imap::connection::{Connection, Stream};
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES};
+use crate::imap::decoded::Bookmarks;
 use crate::imap::header::{Block, Blocks};
 use crate::imap::outcome::Failure;
 use crate::imap::output::Output;
 use crate::imap::syntax::{Excerpt, Label, Partial, Section, SectionText};
+use crate::{MailService, pace};
 
 /// Where a part lies is not known before the structure is. This much holds most messages' text.
 const LIKELY_PART_REACH: u64 = 64 * 1024;
 /// If the chosen fields are longer than this, they are read twice: to count, and to send.
 const MAX_HELD_FIELD_BYTES: usize = 128 * 1024;
+const FIELDS_PER_CHARGE: usize = 64;
 
 pub fn needs_structure(excerpt: &Excerpt) -> bool {
-    !excerpt.section.path.is_empty() || excerpt.section.text != SectionText::Whole
+    excerpt.label.is_binary()
+        || !excerpt.section.path.is_empty()
+        || excerpt.section.text != SectionText::Whole
 }
 
 /// How much of the start of the message to ask for along with its row.
 pub fn likely_reach(excerpt: &Excerpt) -> u64 {
     let piece = PIECE_BYTES as u64;
     let partial_end = |start: u64| match excerpt.partial {
-        Some(partial) if partial.offset >= LIKELY_PART_REACH => 0,
         Some(partial) => piece.min((start + partial.offset).saturating_add(partial.length)),
         None => piece,
     };
     match excerpt.section.text {
+        _ if excerpt
+            .partial
+            .is_some_and(|it| it.offset >= LIKELY_PART_REACH) =>
+        {
+            0
+        }
         _ if !excerpt.section.path.is_empty() => LIKELY_PART_REACH,
         SectionText::Whole => partial_end(0),
         SectionText::Text => partial_end(LIKELY_HEADER_BYTES),
@@ -40,7 +50,7 @@ pub fn likely_reach(excerpt: &Excerpt) -> u64 {
 }
 
 /// A section that does not exist is empty.
-pub fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Range<u64> {
+fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Range<u64> {
     let Some(structure) = structure.filter(|_| needs_structure(excerpt)) else {
         return 0..size;
     };
@@ -56,10 +66,19 @@ pub fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Ra
 pub async fn put(
     connection: &mut Connection<impl Stream>,
     content: &mut Content<'_, impl MailService>,
+    bookmarks: &mut Option<Box<Bookmarks>>,
     excerpt: &Excerpt,
-    place: Range<u64>,
+    structure: Option<&Structure>,
+    size: u64,
 ) -> Result<(), Failure> {
     put_label(&mut connection.out, excerpt);
+    if let Some(structure) = structure.filter(|_| excerpt.label.is_binary()) {
+        return Box::pin(binary::put(
+            connection, content, bookmarks, excerpt, structure,
+        ))
+        .await;
+    }
+    let place = locate(excerpt, structure, size);
     if let SectionText::Fields { names, negated } = &excerpt.section.text {
         let fields = || ChosenFields {
             blocks: Blocks::new(place.clone()),
@@ -72,10 +91,23 @@ pub async fn put(
     let mut range = narrow(place, excerpt.partial);
     connection.out.announce_literal(range.end - range.start);
     while let Some(piece) = content.next(&mut range, PIECE_BYTES).await? {
-        connection.make_room().await?;
-        connection.out.share(piece);
+        connection.make_room_holding(content.held_bytes()).await?;
+        // A short slice must not keep a long piece in memory.
+        match without_nul(piece) {
+            piece if piece.len() < content.held_bytes() / 2 => _ = connection.out.put(piece),
+            piece => connection.out.share(piece),
+        }
     }
     Ok(())
+}
+
+/// Only BINARY may send NUL. One byte stands in for it, so that all sizes and offsets hold.
+fn without_nul(bytes: Bytes) -> Bytes {
+    let replace = |&byte: &u8| if byte == 0 { 0x80 } else { byte };
+    match memchr::memchr(0, &bytes) {
+        Some(_) => Vec::from_iter(bytes.iter().map(replace)).into(),
+        None => bytes,
+    }
 }
 
 fn narrow(range: Range<u64>, partial: Option<Partial>) -> Range<u64> {
@@ -102,9 +134,11 @@ async fn put_fields<'a>(
     let wanted = narrow(0..dropped + held.len() as u64, partial);
     connection.out.announce_literal(wanted.end - wanted.start);
     if dropped == 0 {
-        connection.make_room().await?;
+        connection
+            .make_room_holding(content.held_bytes() + held.capacity())
+            .await?;
         let bytes = Bytes::from(held).slice(wanted.start as usize..wanted.end as usize);
-        connection.out.share(bytes);
+        connection.out.put(without_nul(bytes));
         return Ok(());
     }
     let (mut sending, mut offset) = (fields(), 0);
@@ -112,10 +146,12 @@ async fn put_fields<'a>(
     while offset < wanted.end && sending.append_next(content, &mut held).await? {
         let within = |place: u64| place.saturating_sub(offset).min(held.len() as u64) as usize;
         let share = within(wanted.start)..within(wanted.end);
-        connection.make_room().await?;
-        connection.out.put(&held[share]);
+        connection
+            .make_room_holding(content.held_bytes() + held.capacity())
+            .await?;
         offset += held.len() as u64;
-        held.clear();
+        let block = Bytes::from(std::mem::take(&mut held));
+        connection.out.put(without_nul(block.slice(share)));
     }
     Ok(())
 }
@@ -140,7 +176,10 @@ impl ChosenFields<'_> {
             Some(Block::Rest(_)) => {}
             Some(Block::Fields(bytes)) => {
                 let mut passed = 0;
-                for field in candor_mime::fields(&bytes) {
+                for (index, field) in candor_mime::fields(&bytes).enumerate() {
+                    if index % FIELDS_PER_CHARGE == 0 {
+                        pace::spend(FIELDS_PER_CHARGE * self.names.len()).await;
+                    }
                     let is_named = self.names.iter().any(|name| field.is(name));
                     self.is_last_chosen = is_named != self.negated;
                     if self.is_last_chosen {
@@ -160,6 +199,8 @@ fn put_label(out: &mut Output, excerpt: &Excerpt) {
     match excerpt.label {
         Label::Fixed(label) => out.put(label),
         Label::Body => put_section(out.put("BODY["), &excerpt.section).put("]"),
+        Label::Binary => put_section(out.put("BINARY["), &excerpt.section).put("]"),
+        Label::BinarySize => put_section(out.put("BINARY.SIZE["), &excerpt.section).put("]"),
     };
     if let Some(partial) = excerpt.partial {
         out.put("<").number(partial.offset).put(">");

@@ -1,3 +1,4 @@
+mod binary;
 mod excerpt;
 mod structure;
 
@@ -5,7 +6,6 @@ use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refus
 use candor_mime::Structure;
 
 use super::resync;
-use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::content::{Content, structure_of};
 use crate::imap::enabled::Enabled;
@@ -15,6 +15,10 @@ use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::{OUT_OF_RANGE, Selection};
 use crate::imap::syntax::{Attribute, Fetch, Numbering, date};
 use crate::imap::view::View;
+use crate::{MailService, pace};
+
+/// About how many times larger a structure is in memory than it is stored.
+const DECODED_GROWTH: usize = 10;
 
 pub async fn fetch(
     selection: &mut Selection<'_, impl Stream, impl MailService>,
@@ -62,22 +66,40 @@ pub async fn fetch(
     }
     let marks_seen =
         !selection.view.is_read_only && command.excerpts.iter().any(|excerpt| excerpt.marks_seen);
-    while let Some(messages) = rows.next(selection).await? {
+    let mut has_undecodable = false;
+    while let Some(mut messages) = rows.next(selection).await? {
+        if command.excerpts.iter().any(|it| it.label.is_binary()) {
+            let dropped = binary::drop_undecodable(&mut messages, &command.excerpts);
+            has_undecodable |= Box::pin(dropped).await?;
+        }
+        let mut queued_bytes: usize = messages.iter().map(held_bytes).sum();
         let newly_seen = match marks_seen {
             true => mark_seen(selection, &messages).await?,
             false => UidSet::new(),
         };
         for message in messages {
+            if extras.structure || !command.excerpts.is_empty() {
+                queued_bytes -= held_bytes(&message);
+                let bytes = queued_bytes + DECODED_GROWTH * message.structure.len();
+                selection.connection.hold(bytes, selection.user.reader());
+                pace::spend(message.structure.len()).await;
+            }
             let is_newly_seen = newly_seen.contains(message.uid.0);
             if respond(selection, command, extras, message, is_newly_seen).await? {
                 missing = missing.saturating_sub(1);
             }
         }
+        selection.connection.hold_nothing();
     }
     match missing {
+        _ if has_undecodable => Err(binary::UNKNOWN_ENCODING),
         0 => Ok(Done::Plainly),
         _ => Err(Failure::EXPUNGED),
     }
+}
+
+fn held_bytes(message: &Message) -> usize {
+    size_of_val(message) + message.structure.len() + message.content.len()
 }
 
 fn extras(command: &Fetch) -> Extras {
@@ -137,7 +159,7 @@ async fn respond(
         user,
         view,
     } = selection;
-    connection.make_room().await?;
+    connection.make_room_holding(message.content.len()).await?;
     let structure = (extras.structure.then(|| structure_of(&message))).transpose()?;
     let has_flags = is_newly_seen || command.attributes.contains(&Attribute::Flags);
     // This response then stands in for an unsolicited one, and needs the items of one.
@@ -170,8 +192,16 @@ async fn respond(
     for excerpt in &command.excerpts {
         connection.out.put(gap);
         gap = " ";
-        let place = excerpt::locate(excerpt, structure.as_ref(), message.bytes);
-        if let Err(failure) = excerpt::put(connection, &mut content, excerpt, place).await {
+        let (bookmarks, structure) = (&mut view.bookmarks, structure.as_ref());
+        let put = excerpt::put(
+            connection,
+            &mut content,
+            bookmarks,
+            excerpt,
+            structure,
+            message.bytes,
+        );
+        if let Err(failure) = put.await {
             // Once part of a literal has gone, only closing the connection can say that it failed.
             return match failure {
                 _ if !connection.out.retract(start) => Err(Failure::Broken),

@@ -60,8 +60,9 @@ fn put_single_part(out: &mut Output, part: &Part, extended: bool) {
     out.put(" ").string_or_nil(content.description.as_ref());
     out.put(" ").string(&content.encoding);
     out.put(" ").number(part.body_bytes());
+    // In IMAP4rev1's grammar, `message/global` is a plain part.
     if let Inside::Message(message) = &part.inside
-        && content.is("message", "rfc822")
+        && (out.enabled.rev2 || content.is("message", "rfc822"))
     {
         put_envelope(out.put(" "), &message.envelope);
         put_part(out.put(" "), &message.root, extended);

@@ -142,7 +142,7 @@ async fn respond(
         }
         // A folder that has gone since it was listed has no STATUS, as RFC 5819 allows.
         if let Some(folder) = described.next_if(|folder| folder.name == row.listed.name) {
-            put_status(out, &folder, &command.status);
+            put_status(out, &connection.settings, &folder, &command.status);
         }
         pace.wait_for(connection.make_room()).await?;
     }

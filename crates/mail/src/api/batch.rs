@@ -1,0 +1,63 @@
+//! Several new messages that are saved as one change.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Flags, InternalDate, Refusal, UploadId};
+
+/// With the limit on keywords, the list of a batch's messages fits in one record.
+pub const MAX_BATCH_MESSAGES: usize = 5000;
+const MAX_BATCH_KEYWORD_BYTES: usize = 100_000;
+/// It bounds how long a batch closes its mailbox, and how many uploads it claims at once.
+pub const MAX_BATCH_BYTES: u64 = 256 << 20;
+
+/// The *spool* is an upload that holds, of each message in turn, its structure and its last piece.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewBatch {
+    pub messages: Vec<BatchMessage>,
+    /// With the number of bytes uploaded, which may be none.
+    pub spool: (UploadId, u64),
+    /// At most one piece.
+    pub end_of_spool: Bytes,
+}
+
+/// A [`crate::NewMessage`] with no prefix, whose bytes are elsewhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchMessage {
+    pub uploaded: Option<(UploadId, u64)>,
+    pub structure_bytes: u32,
+    pub last_piece_bytes: u32,
+    pub flags: Flags,
+    pub date: InternalDate,
+}
+
+impl BatchMessage {
+    pub fn bytes(&self) -> u64 {
+        let uploaded = self.uploaded.map_or(0, |(_, bytes)| bytes);
+        uploaded.saturating_add(self.last_piece_bytes.into())
+    }
+
+    /// With its structure.
+    pub fn stored_bytes(&self) -> u64 {
+        self.bytes().saturating_add(self.structure_bytes.into())
+    }
+}
+
+pub fn check_batch_size(
+    messages: usize,
+    stored_bytes: u64,
+    keyword_bytes: usize,
+) -> Result<(), Refusal> {
+    let limit = if messages > MAX_BATCH_MESSAGES {
+        format!("{MAX_BATCH_MESSAGES} messages")
+    } else if stored_bytes > MAX_BATCH_BYTES {
+        format!("{} MiB", MAX_BATCH_BYTES >> 20)
+    } else if keyword_bytes > MAX_BATCH_KEYWORD_BYTES {
+        format!("{MAX_BATCH_KEYWORD_BYTES} bytes of keywords")
+    } else {
+        return Ok(());
+    };
+    Err(Refusal::OverLimit(format!(
+        "at most {limit} can be added at once"
+    )))
+}

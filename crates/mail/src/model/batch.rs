@@ -1,0 +1,156 @@
+//! Adding several messages as one long change.
+//!
+//! The first transaction makes every check and claims every upload, so that nothing can refuse the
+//! batch or be reclaimed under it. Each later step copies some messages out of the spool. That
+//! writes short messages twice, but leaves each with pages of its own, which go when it does.
+
+use bytes::Bytes;
+use candor_store::WritePages;
+use candor_tree::value::Value;
+use candor_tree::{Progress, Tree};
+use serde::{Deserialize, Serialize};
+
+use super::folder_edit::FolderEdit;
+use super::mailbox::Mailbox;
+use super::meter::{CHANGE_WORK, WriteMeter};
+use super::{Result, Stop, Time, flags, folders, keys, stored, uploads};
+use crate::{
+    Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewBatch,
+    NewMessage, PIECE_BYTES, Refusal, Uid, UploadId, check_batch_size,
+};
+
+const MAX_UPLOADS: usize = MAX_BATCH_BYTES as usize / PIECE_BYTES;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Batch {
+    folder: FolderId,
+    modseq: ModSeq,
+    /// The mailbox is closed meanwhile, so the folder's next UID tells how far the batch has got.
+    first: Uid,
+    spool: UploadId,
+    messages: Vec<BatchMessage>,
+}
+
+impl Batch {
+    pub fn claim(
+        pages: &mut dyn WritePages,
+        mailbox: &mut Mailbox,
+        folder: &str,
+        new: &NewBatch,
+        now: Time,
+    ) -> Result<Self> {
+        let messages = checked(new)?;
+        let count = messages.len() as u64;
+        let folder = mailbox.folder_named(pages, folder)?;
+        folder.check_room(count, count)?;
+        if !mailbox.has_room_for(messages.iter().map(BatchMessage::bytes).sum()) {
+            return Err(Refusal::OverQuota.into());
+        }
+        let tree = mailbox.ensure_tree(pages)?;
+        let (spool, uploaded) = new.spool;
+        uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
+        uploads::claim(pages, tree, spool, spooled_bytes(&messages))?;
+        for (upload, bytes) in messages.iter().filter_map(|message| message.uploaded) {
+            uploads::claim(pages, tree, upload, bytes)?;
+        }
+        Ok(Self {
+            folder: folder.id,
+            modseq: folder.next_modseq()?,
+            first: folder.uid_next,
+            spool,
+            messages,
+        })
+    }
+
+    pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
+        let (tree, folder) = (mailbox.tree()?, mailbox.folder(pages, self.folder)?);
+        let added = folder.uid_next.0.checked_sub(self.first.0);
+        let (done, left) = (added.and_then(|it| self.messages.split_at_checked(it as usize)))
+            .ok_or_else(|| Stop::broken("a folder has changed under a batch"))?;
+        folder.check_room(left.len() as u64, 0)?;
+        let mut edit = FolderEdit::new(tree, folder, self.modseq);
+        let (mut offset, mut progress) = (spooled_bytes(done), Progress::Done);
+        let step_end = offset + PIECE_BYTES as u64;
+        for (index, message) in left.iter().enumerate() {
+            let is_too_long = offset + u64::from(message.last_piece_bytes) > step_end;
+            if index > 0 && (pages.is_spent() || is_too_long) {
+                progress = Progress::More;
+                break;
+            }
+            pages.charge(2 * CHANGE_WORK + message.flags.keywords.len());
+            let new = self.unspool(pages, tree, message, &mut offset)?;
+            let entry = mailbox.store(pages, &new, message.flags.clone(), self.modseq)?;
+            edit.add(pages, entry)?;
+            if let Some((upload, _)) = message.uploaded {
+                uploads::release(pages, tree, upload)?;
+            }
+        }
+        if progress == Progress::Done {
+            uploads::release(pages, tree, self.spool)?;
+        }
+        edit.finish(pages, &mut mailbox.header)?;
+        mailbox.save(pages)?;
+        Ok(progress)
+    }
+
+    pub fn answer(&self) -> Answer {
+        Answer::Appended {
+            uid_validity: folders::validity(self.folder),
+            uid: self.first,
+        }
+    }
+
+    fn unspool(
+        &self,
+        pages: &mut dyn WritePages,
+        tree: Tree,
+        message: &BatchMessage,
+        offset: &mut u64,
+    ) -> Result<NewMessage> {
+        let (start, key, mut bytes) = (*offset, keys::upload(self.spool), Vec::new());
+        *offset += spooled_bytes(std::slice::from_ref(message));
+        stored::read_value(pages, Value::new(tree, &key), start..*offset, &mut bytes)?;
+        let mut last_piece = Bytes::from(bytes);
+        Ok(NewMessage {
+            prefix: Bytes::new(),
+            uploaded: message.uploaded,
+            structure: last_piece.split_to(message.structure_bytes as usize),
+            last_piece,
+            flags: Default::default(),
+            date: message.date,
+        })
+    }
+}
+
+fn spooled_bytes(messages: &[BatchMessage]) -> u64 {
+    let bytes = |it: &BatchMessage| u64::from(it.structure_bytes) + u64::from(it.last_piece_bytes);
+    messages.iter().map(bytes).sum()
+}
+
+fn checked(new: &NewBatch) -> Result<Vec<BatchMessage>> {
+    let messages = new.messages.iter();
+    check_batch_size(
+        messages.len(),
+        (messages.clone().map(BatchMessage::stored_bytes)).fold(0, u64::saturating_add),
+        messages.clone().map(|it| it.flags.keyword_bytes()).sum(),
+    )?;
+    let is_too_long = |message: &BatchMessage| {
+        message.structure_bytes as usize > MAX_STRUCTURE_BYTES
+            || message.last_piece_bytes as usize > PIECE_BYTES
+    };
+    let spooled = new.spool.1.saturating_add(new.end_of_spool.len() as u64);
+    if !(1..=PIECE_BYTES).contains(&new.end_of_spool.len())
+        || spooled != spooled_bytes(&new.messages)
+        || messages.clone().any(is_too_long)
+        || messages.clone().filter_map(|it| it.uploaded).count() > MAX_UPLOADS
+    {
+        return Err(Stop::invalid("the pieces of a batch do not fit together"));
+    }
+    let check = |message: &BatchMessage| {
+        Ok(BatchMessage {
+            flags: flags::checked(&message.flags)?,
+            ..*message
+        })
+    };
+    messages.map(check).collect()
+}

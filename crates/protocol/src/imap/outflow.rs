@@ -1,0 +1,282 @@
+//! Bounds the mail that a node holds for clients that are slow to read it.
+//!
+//! A session is counted only while its socket is full, so one that keeps up costs nothing here.
+//! Past half of the limit, all sessions read ahead in small steps, which leaves room for thousands
+//! more. Past the limit, waiting sessions are dropped: first those of an account that holds more
+//! than its share, and otherwise whichever has taken nothing for longest.
+
+use std::collections::{BTreeMap, HashMap};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::task::Poll;
+use std::time::Duration;
+
+use candor_mail::{Address, Query, Refusal};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+
+/// An account's further reads wait here, and not in front of other accounts' at the database.
+const READS_PER_ACCOUNT: usize = 8;
+const TURN_PATIENCE: Duration = Duration::from_secs(20);
+/// With more reads under way than this, the next ones are small.
+const MAX_LARGE_READS: usize = 256;
+const SMALL_READ_BYTES: u64 = 32 * 1024;
+/// Less is no more than any open connection may cost.
+const LEAST_COUNTED_BYTES: usize = 16 * 1024;
+/// An account's share is the limit divided by this.
+const SHARES: usize = 16;
+
+/// Clones share the one bound.
+#[derive(Clone, Debug)]
+pub struct Outflow(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    limit_bytes: usize,
+    held_bytes: AtomicUsize,
+    reads: AtomicUsize,
+    waiting: Mutex<Waiting>,
+    readers: Mutex<HashMap<Address, Weak<Reader>>>,
+}
+
+#[derive(Debug, Default)]
+struct Waiting {
+    last_number: u64,
+    /// Oldest first.
+    waiters: BTreeMap<u64, Waiter>,
+}
+
+#[derive(Debug)]
+struct Waiter {
+    bytes: usize,
+    reader: Option<Arc<Reader>>,
+    /// Dropping it ends the wait.
+    _permission: oneshot::Sender<()>,
+}
+
+/// What all of one account's sessions on this node have in common.
+#[derive(Debug)]
+pub(super) struct Reader {
+    outflow: Outflow,
+    account: Address,
+    turns: Semaphore,
+    held_bytes: AtomicUsize,
+}
+
+/// A read that is under way.
+pub(super) struct Turn<'a> {
+    reads: &'a AtomicUsize,
+    _permit: SemaphorePermit<'a>,
+}
+
+/// A session's place among those that wait for their clients.
+struct Wait<'a> {
+    shared: &'a Shared,
+    number: u64,
+    permission: oneshot::Receiver<()>,
+}
+
+impl Outflow {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self(Arc::new(Shared {
+            limit_bytes,
+            held_bytes: AtomicUsize::new(0),
+            reads: AtomicUsize::new(0),
+            waiting: Mutex::default(),
+            readers: Mutex::default(),
+        }))
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.0.held_bytes.load(Relaxed)
+    }
+
+    pub(super) fn is_tight(&self) -> bool {
+        self.held_bytes() > self.0.limit_bytes / 2
+    }
+
+    pub(super) fn reader(&self, account: &Address) -> Arc<Reader> {
+        let mut readers = self.0.readers.lock();
+        if let Some(reader) = readers.get(account).and_then(Weak::upgrade) {
+            return reader;
+        }
+        let reader = Arc::new(Reader {
+            outflow: self.clone(),
+            account: account.clone(),
+            turns: Semaphore::new(READS_PER_ACCOUNT),
+            held_bytes: AtomicUsize::new(0),
+        });
+        readers.insert(account.clone(), Arc::downgrade(&reader));
+        reader
+    }
+
+    /// Runs a write, during which the session holds `bytes`. None if it must give them up.
+    pub(super) async fn watch<T>(
+        &self,
+        mut write: Pin<&mut impl Future<Output = T>>,
+        reader: Option<&Arc<Reader>>,
+        bytes: usize,
+    ) -> Option<T> {
+        let mut wait: Option<Wait> = None;
+        poll_fn(|context| {
+            if wait.take().is_some_and(Wait::was_ended) {
+                return Poll::Ready(None);
+            }
+            let written = write.as_mut().poll(context);
+            if written.is_ready() || bytes < LEAST_COUNTED_BYTES {
+                return written.map(Some);
+            }
+            // The write is woken when the client takes something, so it starts a new wait.
+            let wait = wait.insert(self.wait(reader.cloned(), bytes));
+            Pin::new(&mut wait.permission).poll(context).map(|_| None)
+        })
+        .await
+    }
+
+    fn wait(&self, reader: Option<Arc<Reader>>, bytes: usize) -> Wait<'_> {
+        let (shared, (sender, permission)) = (&*self.0, oneshot::channel());
+        let mut waiting = shared.waiting.lock();
+        shared.held_bytes.fetch_add(bytes, Relaxed);
+        if let Some(reader) = &reader {
+            reader.held_bytes.fetch_add(bytes, Relaxed);
+        }
+        waiting.last_number += 1;
+        let number = waiting.last_number;
+        let waiter = Waiter {
+            bytes,
+            reader,
+            _permission: sender,
+        };
+        waiting.waiters.insert(number, waiter);
+        while self.held_bytes() > shared.limit_bytes {
+            let victim = shared.choose_victim(&waiting);
+            shared.remove(&mut waiting, victim);
+        }
+        Wait {
+            shared,
+            number,
+            permission,
+        }
+    }
+}
+
+impl Default for Outflow {
+    fn default() -> Self {
+        Self::new(256 << 20)
+    }
+}
+
+impl Shared {
+    fn choose_victim(&self, waiting: &Waiting) -> u64 {
+        let share = self.limit_bytes / SHARES;
+        let is_greedy = |reader: &Reader| reader.held_bytes.load(Relaxed) > share;
+        let mut waiters = waiting.waiters.iter();
+        let greedy = waiters.find(|(_, waiter)| waiter.reader.as_deref().is_some_and(is_greedy));
+        let victim = greedy.or(waiting.waiters.first_key_value());
+        *victim.expect("only waiters hold bytes").0
+    }
+
+    fn remove(&self, waiting: &mut Waiting, number: u64) {
+        if let Some(waiter) = waiting.waiters.remove(&number) {
+            self.held_bytes.fetch_sub(waiter.bytes, Relaxed);
+            if let Some(reader) = &waiter.reader {
+                reader.held_bytes.fetch_sub(waiter.bytes, Relaxed);
+            }
+        }
+    }
+}
+
+impl Reader {
+    /// Whether the query may bring much of a message.
+    pub fn must_admit(query: &Query) -> bool {
+        matches!(
+            query,
+            Query::Content { .. }
+                | Query::Messages {
+                    content_bytes: 1..,
+                    ..
+                }
+                | Query::Messages {
+                    with_structure: true,
+                    ..
+                }
+        )
+    }
+
+    /// Waits for the account's turn, and makes the query a small one if memory is short.
+    pub async fn admit(&self, query: &mut Query) -> Result<Turn<'_>, Refusal> {
+        let permit = match self.turns.try_acquire() {
+            Ok(permit) => permit,
+            // Boxed, because an idle session is as large as its largest future.
+            Err(_) => (Box::pin(tokio::time::timeout(TURN_PATIENCE, self.turns.acquire())).await)
+                .map_err(|_| Refusal::Unavailable)?
+                .expect("it is never closed"),
+        };
+        let reads = &self.outflow.0.reads;
+        if reads.fetch_add(1, Relaxed) >= MAX_LARGE_READS || self.outflow.is_tight() {
+            match query {
+                Query::Content { length, .. } => *length = SMALL_READ_BYTES.min(*length),
+                Query::Messages {
+                    uids,
+                    content_bytes,
+                    ..
+                } => *content_bytes = (SMALL_READ_BYTES / uids.len().max(1)).min(*content_bytes),
+                _ => {}
+            }
+        }
+        Ok(Turn {
+            reads,
+            _permit: permit,
+        })
+    }
+}
+
+impl Wait<'_> {
+    fn was_ended(mut self) -> bool {
+        self.permission.try_recv() == Err(oneshot::error::TryRecvError::Closed)
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        let mut readers = self.outflow.0.readers.lock();
+        // Another session may have put a new one in its place.
+        if (readers.get(&self.account)).is_some_and(|it| it.strong_count() == 0) {
+            readers.remove(&self.account);
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.reads.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        (self.shared).remove(&mut self.shared.waiting.lock(), self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_account_over_its_share_is_dropped_before_one_that_has_waited_longer() {
+        let outflow = Outflow::new(1600);
+        let [slow, greedy] =
+            ["a@x.test", "b@x.test"].map(|it| outflow.reader(&it.parse().unwrap()));
+        let oldest = outflow.wait(Some(slow), 100);
+        let waits = Vec::from_iter((0..40).map(|_| outflow.wait(Some(greedy.clone()), 100)));
+        assert!(!oldest.was_ended());
+        let ended = Vec::from_iter(waits.into_iter().map(Wait::was_ended));
+        assert_eq!(ended, [&[true; 25][..], &[false; 15]].concat());
+        drop(greedy);
+        assert!(outflow.0.readers.lock().is_empty());
+    }
+}

@@ -1,0 +1,104 @@
+use std::collections::BTreeSet;
+
+use candor_mail::{Change, MAX_BATCH_MESSAGES, Operation, PIECE_BYTES, Refusal};
+
+use crate::support::*;
+
+fn literal(message: &str) -> String {
+    format!(" {{{}+}}\r\n{message}", message.len())
+}
+
+/// The uploads that were begun, and those that were abandoned.
+async fn uploads(world: &World) -> [BTreeSet<[u8; 16]>; 2] {
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let [mut begun, mut abandoned] = [BTreeSet::new(), BTreeSet::new()];
+    for call in world.take_calls() {
+        match call {
+            Operation::Change(Change::Upload { upload, .. }) => _ = begun.insert(upload.0),
+            Operation::Change(Change::AbandonUpload { upload }) => _ = abandoned.insert(upload.0),
+            _ => {}
+        }
+    }
+    [begun, abandoned]
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_message_keeps_its_own_bytes_flags_and_date() {
+    let (world, mut client) = World::with_messages(1).await;
+    let messages = [
+        filler(3 * PIECE_BYTES),
+        message(3),
+        filler(PIECE_BYTES),
+        filler(900_000),
+    ];
+    let [a, b, c, d] = messages.each_ref().map(|it| literal(it));
+    let date = "\"02-Jan-2020 03:04:05 +0100\"";
+    let text = client
+        .run(&format!("APPEND INBOX{a} (\\Draft) {date}{b}{c}{d}"))
+        .await;
+    assert!(
+        text.contains("* 5 EXISTS") && text.ends_with(" 2:5] Done\r\n"),
+        "{text}"
+    );
+    for (number, message) in (2..).zip(&messages) {
+        assert!(client.section(number, "[]").await == *message);
+    }
+    client.check("SEARCH DRAFT", &["* SEARCH 3", "a OK"]).await;
+    client
+        .check("SEARCH ON 2-Jan-2020", &["* SEARCH 3", "a OK"])
+        .await;
+    assert_eq!(client.section(3, "[TEXT]").await, "body 3\r\n");
+    assert_eq!(uploads(&world).await.map(|it| it.len()), [2, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_fails_saves_nothing_and_abandons_every_upload() {
+    let (world, mut client) = World::with_messages(0).await;
+    let start = literal(&filler(PIECE_BYTES + 800_000)).repeat(2);
+    let many = literal("a").repeat(MAX_BATCH_MESSAGES - 1);
+    for (folder, end, reply) in [
+        ("INBOX", " {0+}\r\n", "a NO [CANNOT]"),
+        ("INBOX", " {99999999}", "a NO [TOOBIG]"),
+        ("INBOX", " (\\Bad) {1+}\r\na", "a BAD"),
+        ("INBOX", " junk", "a BAD"),
+        ("INBOX", &many, "a NO [LIMIT] at most 5000 messages"),
+        ("Missing", "", "a NO [TRYCREATE]"),
+    ] {
+        client
+            .check(&format!("APPEND {folder}{start}{end}"), &[reply])
+            .await;
+        client.check("SEARCH ALL", &["* SEARCH", "a OK"]).await;
+        let [begun, abandoned] = uploads(&world).await;
+        assert!(begun.len() == 3 && begun == abandoned, "{reply}");
+    }
+    client
+        .send(format!("a APPEND INBOX{start} {{5+}}\r\nab"))
+        .await;
+    drop(client);
+    let [begun, abandoned] = uploads(&world).await;
+    assert!(begun.len() == 3 && begun == abandoned);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_refused_piece_refuses_the_batch() {
+    let (world, mut client) = World::with_messages(0).await;
+    let command = format!(
+        "APPEND INBOX{}",
+        literal(&filler(PIECE_BYTES + 800_000)).repeat(3)
+    );
+    for refused in 0..6 {
+        let mut changes = 0;
+        world.meddle(move |mail, request| {
+            changes += usize::from(matches!(
+                request.operation,
+                Operation::Change(Change::Upload { .. } | Change::AppendBatch { .. })
+            ));
+            match changes == refused + 1 && matches!(request.operation, Operation::Change(_)) {
+                true => Err(Refusal::Unavailable),
+                false => mail.call(request),
+            }
+        });
+        client.check(&command, &["a NO [UNAVAILABLE]"]).await;
+        client.check("SEARCH ALL", &["* SEARCH", "a OK"]).await;
+    }
+}
