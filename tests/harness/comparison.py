@@ -32,7 +32,7 @@ def questions(body):
     plain += [f"BODY.PEEK[{section}]{partial}" for section in sections for partial in PARTIALS]
     groups = [plain[at : at + ITEMS_AT_ONCE] for at in range(0, len(plain), ITEMS_AT_ONCE)]
     # Each on its own, since one part that can't be decoded fails its whole command.
-    for number in numbers:
+    for number in reversed(numbers):
         groups.append([f"BINARY.SIZE[{number}]", *(f"BINARY.PEEK[{number}]{it}" for it in PARTIALS)])
     return groups
 
@@ -53,5 +53,9 @@ def differences(ours, theirs, number):
     [fetched] = ours.ok(f"FETCH {number} BODY").fetched()
     groups = questions(fetched["BODY"])
     mine, other = answers(ours, number, groups), answers(theirs, number, groups)
+    # Once it has decoded a whole message, Dovecot miscounts its parts, though it sends them right.
+    for item in other:
+        if item.startswith("BINARY.SIZE") and item.replace(".SIZE", "") in other:
+            other[item] = str(len(other[item.replace(".SIZE", "")]))
     pairs = {item: (mine.get(item), other.get(item)) for item in {**mine, **other}}
     return {item: pair for item, pair in pairs.items() if pair[0] != pair[1]}

@@ -70,12 +70,13 @@ pub(crate) fn parse_list(value: &[u8]) -> Vec<Address> {
             }
             Some(b'<') => list.push(bracketed(&mut lexer, first.phrase)),
             Some(b'@') => {
+                let comment = lexer.skip_blanks().or(first.comment);
                 let host = host(&mut lexer);
                 list.push(if lexer.eat(b'<') {
                     // An address used as a name, and not quoted.
                     bracketed(&mut lexer, [first.phrase, host.phrase].join(&b'@'))
                 } else {
-                    let name = host.comment.unwrap_or_default();
+                    let name = host.comment.or(comment).unwrap_or_default();
                     Address::new(name, Vec::new(), first.dotted, host.dotted)
                 });
             }

@@ -33,6 +33,7 @@ pub struct Disposition {
 /// The values that a [`Content`] is made from.
 #[derive(Default)]
 pub(crate) struct ContentFields {
+    version: Option<Vec<u8>>,
     content_type: Option<Vec<u8>>,
     id: Option<Vec<u8>>,
     description: Option<Vec<u8>>,
@@ -47,6 +48,7 @@ impl ContentFields {
     /// Where the value goes of the field that has this name in lower case.
     pub fn slot(&mut self, name: &[u8]) -> Option<&mut Option<Vec<u8>>> {
         Some(match name {
+            b"mime-version" => &mut self.version,
             b"content-type" => &mut self.content_type,
             b"content-id" => &mut self.id,
             b"content-description" => &mut self.description,
@@ -57,6 +59,17 @@ impl ContentFields {
             b"content-location" => &mut self.location,
             _ => return None,
         })
+    }
+
+    /// A message that does not claim to be MIME has no content fields, but must still be readable.
+    pub fn of_whole_message(self) -> Self {
+        match (&self.version, &self.content_type) {
+            (None, None) => Self {
+                encoding: self.encoding,
+                ..Self::default()
+            },
+            _ => self,
+        }
     }
 
     pub fn parse(self, is_in_digest: bool) -> Content {

@@ -20,6 +20,16 @@ struct Segment<'a> {
     value: Vec<u8>,
 }
 
+impl Segment<'_> {
+    fn as_it_came(&self) -> Parameter {
+        let suffix = format!("*{}{}", self.number, if self.is_encoded { "*" } else { "" });
+        Parameter {
+            name: [self.name, suffix.as_bytes()].concat().into(),
+            value: self.value.clone().into(),
+        }
+    }
+}
+
 /// Reads `; name=value` to the end, and passes over whatever is not that.
 pub(crate) fn parse(mut lexer: Lexer) -> Vec<Parameter> {
     let mut parameters = Vec::new();
@@ -53,13 +63,22 @@ pub(crate) fn parse(mut lexer: Lexer) -> Vec<Parameter> {
     }
     segments.sort_by_cached_key(|segment| (segment.name.to_ascii_lowercase(), segment.number));
     let values = segments.chunk_by(|a, b| a.name.eq_ignore_ascii_case(b.name));
-    parameters.extend(values.map(join));
+    for segments in values {
+        match segments.iter().map(|it| it.number).eq(0..segments.len()) {
+            true => parameters.push(join(segments)),
+            // With one missing or repeated, the mail app can make of them what it likes.
+            false => parameters.extend(segments.iter().map(Segment::as_it_came)),
+        }
+    }
     parameters
 }
 
 fn split_segment_name(name: &[u8]) -> Option<(&[u8], usize, bool)> {
     let (name, suffix) = name.split_at(memchr::memchr(b'*', name)?);
     let suffix = str::from_utf8(&suffix[1..]).ok()?;
+    if suffix.is_empty() {
+        return Some((name, 0, true));
+    }
     let number = suffix.strip_suffix('*').unwrap_or(suffix).parse().ok()?;
     Some((name, number, suffix.ends_with('*')))
 }

@@ -37,19 +37,19 @@ impl Fields {
             (Some(slot), _) | (_, Some(slot @ None)) => *slot = Some(Vec::new()),
             _ => return self.name.clear(),
         }
-        self.extend(value);
+        self.extend(match value.trim_ascii_start() {
+            [] => value.get(1..).unwrap_or_default(),
+            text => text,
+        });
     }
 
     pub fn finish(self) -> (ContentFields, EnvelopeFields) {
         (self.content, self.envelope)
     }
 
-    fn extend(&mut self, mut text: &[u8]) {
+    fn extend(&mut self, text: &[u8]) {
         let slot = (self.envelope.slot(&self.name)).or_else(|| self.content.slot(&self.name));
         if let Some(Some(value)) = slot {
-            if value.is_empty() {
-                text = text.trim_ascii_start();
-            }
             value.extend_from_slice(&text[..text.len().min(MAX_FIELD_BYTES - value.len())]);
         }
     }

@@ -143,10 +143,13 @@ impl Outline {
     }
 
     fn end_header(&mut self, end: Position) {
-        let Some((content, envelope)) = self.header.take().map(Fields::finish) else {
+        let Some((mut content, envelope)) = self.header.take().map(Fields::finish) else {
             return;
         };
         let mut open = self.open.pop().expect("a header belongs to a part");
+        if open.envelope.is_some() {
+            content = content.of_whole_message();
+        }
         let parent = self.open.last().map(|parent| &parent.part.content);
         let mut content = content.parse(parent.is_some_and(|it| it.is("multipart", "digest")));
         let mut boundary = (content.parameter("boundary"))

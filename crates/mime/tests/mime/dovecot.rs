@@ -139,18 +139,13 @@ fn we_differ_from_dovecot_where_it_is_wrong_or_tells_less() {
     let content = scan("Content-Type: a/b; f*0*=utf-8''a; f*1=\" b\"; g*=''x")
         .root
         .content;
-    let expected = r#"("g*" "''x" "f*" "utf-8''a%20b")"#;
+    let expected = r#"("f*" "utf-8''a%20b" "g*" "''x")"#;
     assert_eq!(parameters(&content.parameters), expected);
     // RFC 2046: the line ending before a boundary is the boundary's. Here Dovecot counts it.
     let cut = "Content-Type: multipart/mixed; boundary=b\n\n--b\n\
                Content-Type: message/rfc822\n\nSubject: cut\n--b--\n";
     assert_eq!(scan(cut).part(&[1]).unwrap().body_bytes(), 12);
-    // With neither `MIME-Version` nor `Content-Type`, Dovecot ignores the other content fields.
-    assert!(
-        scan("Content-Disposition: inline")
-            .root
-            .content
-            .disposition
-            .is_some()
-    );
+    // With neither `MIME-Version` nor `Content-Type`, Dovecot says 7bit, and yet decodes the body.
+    let content = scan("Content-Transfer-Encoding: base64").root.content;
+    assert_eq!(content.encoding, "base64");
 }

@@ -45,7 +45,7 @@ fn encoded_words_are_decoded_and_joined() {
 fn bodies_are_decoded_even_around_flaws_and_cuts() {
     for (charset, encoding, body, text) in [
         ("latin1", "Quoted-Printable", "gr=FC=\r\nn", "grün"),
-        ("latin1", "quoted-printable", "a=ZZ\n=FC", "a=ZZ\nü"),
+        ("latin1", "quoted-printable", "a=ZZ\n=FC", "a=ZZ\r\nü"),
         ("shift_jis", "base64", "k/qW\r\new==", "日本"),
         ("utf-8", "base64", "YWI=\r\n!Yw==\r\n-- ", "abc"),
         ("utf-8", "quoted-printable", "a= \t\r\nb==41=4", "ab=A=4"),

@@ -72,11 +72,9 @@ impl Output {
         if text.len() > MAX_QUOTED_BYTES
             || !(text.iter().all(is_quotable) || self.enabled.rev2 && is_quotable_utf8())
         {
-            self.announce_literal(text.len() as u64);
             // No string may hold NUL.
-            let cleaned = text.iter().map(|&byte| if byte == 0 { b' ' } else { byte });
-            self.text.extend(cleaned);
-            return self;
+            let text = Vec::from_iter(text.split(|&byte| byte == 0)).join("\u{fffd}".as_bytes());
+            return self.announce_literal(text.len() as u64).put(text);
         }
         self.text.push(b'"');
         for &byte in text {

@@ -27,7 +27,10 @@ async fn a_refused_literal_is_not_taken_for_commands() {
     for (command, expected) in [
         (format!("APPEND INBOX {long}"), "a NO [TOOBIG]"),
         (format!("APPEND INBOX (\\Odd) {short}"), "a BAD"),
-        (format!("APPEND INBOX {short} {short} {short}"), "a BAD"),
+        (
+            format!("APPEND INBOX {short} junk {short} {short}"),
+            "a BAD",
+        ),
         (format!("APPEND & {short}"), "a NO"),
         (format!("NONSENSE {short}"), "a BAD"),
         (format!("CREATE {}", smuggled(10_000)), "a BAD [TOOBIG]"),

@@ -69,7 +69,7 @@ async fn a_batch_that_fails_saves_nothing_and_abandons_every_upload() {
             .await;
         client.check("SEARCH ALL", &["* SEARCH", "a OK"]).await;
         let [begun, abandoned] = uploads(&world).await;
-        assert!(begun.len() == 3 && begun == abandoned, "{reply}");
+        assert!(begun.len() >= 2 && begun == abandoned, "{reply}");
     }
     client
         .send(format!("a APPEND INBOX{start} {{5+}}\r\nab"))

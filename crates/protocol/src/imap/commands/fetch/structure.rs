@@ -1,12 +1,15 @@
 //! ENVELOPE, BODY and BODYSTRUCTURE.
 
+use std::borrow::Cow;
+
 use candor_mime::{Address, Content, Envelope, Inside, Parameter, Part};
 
 use crate::imap::output::Output;
 
 pub fn put_envelope(out: &mut Output, envelope: &Envelope) {
     out.put("(").string_or_nil(envelope.date.as_ref());
-    out.put(" ").string_or_nil(envelope.subject.as_ref());
+    out.put(" ")
+        .string_or_nil(envelope.subject.as_deref().map(tidied));
     for addresses in [
         &envelope.from,
         envelope.sender_or_from(),
@@ -23,11 +26,23 @@ pub fn put_envelope(out: &mut Output, envelope: &Envelope) {
 }
 
 fn put_address(out: &mut Output, address: &Address) {
-    out.put("(").string_or_nil(address.name.as_ref());
+    out.put("(")
+        .string_or_nil(address.name.as_deref().map(tidied));
     for piece in [&address.route, &address.mailbox, &address.host] {
         out.put(" ").string_or_nil(piece.as_ref());
     }
     out.put(")");
+}
+
+/// Words for people, with one space between them however they were folded.
+fn tidied(text: &[u8]) -> Cow<'_, [u8]> {
+    let words = text.split(|byte| b" \t\r".contains(byte));
+    match words.clone().any(<[u8]>::is_empty) || memchr::memchr2(b'\t', b'\r', text).is_some() {
+        true => Vec::from_iter(words.filter(|it| !it.is_empty()))
+            .join(&b' ')
+            .into(),
+        false => text.into(),
+    }
 }
 
 /// BODYSTRUCTURE is the `extended` form of BODY.
