@@ -22,6 +22,8 @@ DOVECOT_IS_WRONG = {
     "empty list members": ("ENVELOPE", "RFC 5322 4.4: an empty member of a list is no address"),
     "host without a mailbox": ("ENVELOPE", INVENTED),
     "type without a subtype": (("BODY ", "BODYSTRUCTURE"), "RFC 2045 5.2: it means text/plain"),
+    "RFC 2231 of both kinds": (("BODY ", "BODYSTRUCTURE"), "RFC 2231 4: `o*` has no number"),
+    "enclosed header cut by a boundary": (("BODY", "BINARY"), "RFC 2046 5.1.1: the CRLF is the boundary's"),
     "CR before a line break": ("", "RFC 3501 6.3.11: it is the message's, and Dovecot drops it"),
     "base64 padded midway": ("BINARY", "RFC 2045 6.8: padding is no error, at most the end"),
     "base64 with junk": ("BINARY", "RFC 2045 6.8: other characters must be ignored"),
@@ -164,7 +166,7 @@ class Multiappend(ClusterCase):
 
     def test_batches_that_are_cancelled_cut_off_or_over_quota_leave_nothing(self):
         node = self.start(users=1, databases=1).nodes[0]
-        node.admin("PUT", f"/v1/users/{USER}/quota", {"bytes": 15_000_000})
+        node.admin("PUT", f"/v1/users/{USER}/quota", {"quota_bytes": 15_000_000})
         session = node.imap(USER)
         self.assertIn(b" APPENDLIMIT=%d" % (64 << 20), session.greeting)
         self.assertEqual(session.status("INBOX", "APPENDLIMIT"), {"APPENDLIMIT": 64 << 20})

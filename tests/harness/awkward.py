@@ -69,6 +69,7 @@ MESSAGES = {
     "comments": headed("From: a@b (Ada)", "To: (x) C (y) <c@d> (z), e(x)@(y)f"),
     "quoted mailboxes": headed('To: "a b"@c, D <"e@f"@g>'),
     "address literal": headed("To: a@[127.0.0.1], B <b@[IPv6:::1]>"),
+    "words run together": headed('To: a"b"c <d@e>'),
     "no domain": headed("From: root", "To: Name <local>, other (Comment)"),
     "no mailbox": headed("From: <>", "Cc: Only A Name"),
     "host without a mailbox": headed("To: Name <@host>"),
@@ -119,6 +120,7 @@ MESSAGES = {
     "RFC 2231 continuations": typed('a/b; name*1="two"; name*0="one "; x=y'),
     "RFC 2231 charset": typed("a/b", "Content-Disposition: inline; filename*=utf-8'de'Gr%C3%BC"),
     "RFC 2231 encoded continuations": typed("a/b; n*0*=utf-8''%C3; n*1*=%BC; n*2=z"),
+    "RFC 2231 of both kinds": typed("a/b; n*0=a; n*1=b; o*=''c"),
     "RFC 2231 with a gap": typed("a/b; n*0=a; n*2=c"),
     # Parts.
     "alternative inside mixed": multipart(multipart(TEXT, HTML, subtype="alternative", boundary="c"), BASE64),
@@ -150,6 +152,7 @@ MESSAGES = {
     "message at the top": enclosing(LETTER),
     "multipart message at the top": enclosing(multipart(TEXT, HTML)),
     "message in a message": multipart(enclosing(enclosing(LETTER))),
+    "enclosed header cut by a boundary": multipart(enclosing(b"Subject: cut")),
     "empty enclosed message": enclosing(b""),
     "message/global": multipart(TEXT, enclosing(headed("Subject: Grüße"), "global")),
     "delivery report": multipart(TEXT, enclosing(crlf("Status: 5.1.1\n"), "delivery-status"), subtype="report"),
@@ -158,11 +161,12 @@ MESSAGES = {
     # Transfer encodings.
     "base64": BASE64,
     "long base64": encoded("BASE64", base64.encodebytes(NOISE * 2000).decode()),
+    "empty base64": encoded("base64", ""),
     "base64 with blanks": encoded("base64", " aGVs\tbG8g\n\nd29y bGQ=\n"),
     "base64 padded midway": encoded("base64", "YQ==\nYg==\n"),
     "base64 with junk": encoded("base64", "aGVs!bG8=\n"),
     "quoted-printable": QUOTED,
     "quoted-printable ending softly": multipart(encoded("quoted-printable", "one=\n")),
     "quoted-printable with flaws": encoded("quoted-printable", "a=zz b=4\n"),
-    "unknown encoding": multipart(TEXT, encoded("x-uuencode", "begin\n")),
+    "unknown encoding": multipart(encoded("x-uuencode", "begin\n"), TEXT),
 }

@@ -43,6 +43,7 @@ def answers(session, number, groups):
         reply = session.run(f"FETCH {number} ({' '.join(items)})")
         if reply.status != "OK":
             found[items[0]] = f"{reply.status} {reply.text.split()[0]}"
+            continue
         for fetched in reply.fetched():
             found.update(fetched)
     return found

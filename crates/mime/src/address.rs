@@ -46,7 +46,7 @@ impl Address {
 /// A run of atoms and quoted strings. Only what follows tells whether it is a name or a mailbox.
 #[derive(Default)]
 struct Words {
-    /// With one space wherever there were blanks.
+    /// With one space between words.
     phrase: Vec<u8>,
     /// Without the blanks next to dots.
     dotted: Vec<u8>,
@@ -181,11 +181,11 @@ fn words_while(lexer: &mut Lexer, goes_on: impl Fn(&[u8], u8) -> bool) -> Words 
         else {
             return words;
         };
-        if is_spaced {
+        if !words.phrase.is_empty() {
             words.phrase.push(b' ');
-            if next != b'.' && !words.dotted.ends_with(b".") {
-                words.dotted.push(b' ');
-            }
+        }
+        if is_spaced && next != b'.' && !words.dotted.ends_with(b".") {
+            words.dotted.push(b' ');
         }
         let quoted = lexer.quoted();
         words.is_quoted |= quoted.is_some();

@@ -65,6 +65,11 @@ impl Structure {
             Some(part) => add_body(part, &mut stretches)?,
             None => {}
         }
+        // If only empty bodies claim an encoding, no header needs to change.
+        let is_undecoded = |it: &Stretch| matches!(it.decoder.0, State::Plain | State::Header(_));
+        if stretches.iter().all(is_undecoded) {
+            (stretches.iter_mut()).for_each(|it| it.decoder = Decoder::default());
+        }
         Ok(stretches)
     }
 }

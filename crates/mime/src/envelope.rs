@@ -70,7 +70,9 @@ impl EnvelopeFields {
         let list = |value: Option<Vec<u8>>| address::parse_list(&value.unwrap_or_default());
         Envelope {
             date: self.date.map(Bytes::from),
-            subject: self.subject.map(Bytes::from),
+            subject: self
+                .subject
+                .map(|it| Bytes::copy_from_slice(it.trim_ascii_start())),
             from: list(self.from),
             sender: list(self.sender),
             reply_to: list(self.reply_to),
