@@ -13,6 +13,9 @@ use crate::files::PREDECESSOR_PATIENCE;
 
 /// After a node's death, all its clients arrive at once. The kernel lowers this to its own cap.
 const BACKLOG: u32 = 16_384;
+/// Or the kernel would keep megabytes for each client that does not read.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 128 * 1024;
 const PAUSE: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -61,6 +64,13 @@ impl Door {
     where
         Session: Future + Send + 'static,
     {
+        // Accepted sockets inherit it.
+        #[cfg(target_os = "linux")]
+        if let Err(error) =
+            socket2::SockRef::from(&self.listener).set_tcp_notsent_lowat(UNSENT_BYTES)
+        {
+            tracing::warn!(%error, "cannot limit what the kernel keeps for slow clients");
+        }
         let mut next_warning = Instant::now();
         loop {
             let (stream, client) = match self.listener.accept().await {
