@@ -26,6 +26,7 @@ DOVECOT_IS_WRONG = {
     "enclosed header cut by a boundary": (("BODY", "BINARY"), "RFC 2046 5.1.1: the CRLF is the boundary's"),
     "CR before a line break": ("", "RFC 3501 6.3.11: it is the message's, and Dovecot drops it"),
     "base64 padded midway": ("BINARY", "RFC 2045 6.8: padding is no error, at most the end"),
+    "unknown encoding": (("BINARY[2", "BINARY.SIZE[2"), "RFC 3516 4.3: only that part is refused"),
     "base64 with junk": ("BINARY", "RFC 2045 6.8: other characters must be ignored"),
     "quoted-printable with flaws": ("BINARY", "RFC 2045 6.7: a flawed escape should be kept"),
 }

@@ -210,6 +210,10 @@ impl<T: Stream> Connection<T> {
         self.reader.get_or_insert_with(|| reader.clone());
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.out.held_bytes() + self.held_bytes
+    }
+
     pub fn hold_nothing(&mut self) {
         self.held_bytes = 0;
     }
@@ -219,7 +223,7 @@ impl<T: Stream> Connection<T> {
     }
 
     async fn send_holding(&mut self, more_bytes: usize) -> Result<(), Failure> {
-        let bytes = self.out.held_bytes() + self.held_bytes + more_bytes;
+        let bytes = self.held_bytes() + more_bytes;
         let write = pin!((self.out).send(&mut self.stream, self.settings.transfer_timeout));
         let sent = (self.settings.outflow).watch(write, self.reader.as_ref(), bytes);
         sent.await.and_then(Result::ok).ok_or(Failure::Broken)

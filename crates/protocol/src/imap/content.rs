@@ -30,6 +30,8 @@ pub struct Content<'a, S> {
     uid: Uid,
     held: Bytes,
     held_from: u64,
+    /// What else the session keeps in memory while it waits for a piece.
+    pub besides_bytes: usize,
 }
 
 impl<'a, S: MailService> Content<'a, S> {
@@ -40,6 +42,7 @@ impl<'a, S: MailService> Content<'a, S> {
             uid: message.uid,
             held: std::mem::take(&mut message.content),
             held_from: 0,
+            besides_bytes: 0,
         }
     }
 
@@ -49,6 +52,10 @@ impl<'a, S: MailService> Content<'a, S> {
 
     pub fn held_bytes(&self) -> usize {
         self.held.len()
+    }
+
+    pub fn let_go(&mut self) {
+        self.held = Bytes::new();
     }
 
     /// Takes at most `limit` bytes off the front of `range`. None once it is empty.
@@ -62,7 +69,7 @@ impl<'a, S: MailService> Content<'a, S> {
         }
         let wanted = range.end - range.start;
         if !(self.held_from..self.held_from + self.held.len() as u64).contains(&range.start) {
-            self.held = Bytes::new();
+            self.let_go();
             self.held = self.read(range.start, wanted).await?;
             self.held_from = range.start;
         }
@@ -81,7 +88,11 @@ impl<'a, S: MailService> Content<'a, S> {
             offset,
             length: wanted.max(LEAST_READ_BYTES).min(to_boundary),
         };
-        match self.user.ask(Operation::Query(query)).await {
+        match self
+            .user
+            .ask_holding(Operation::Query(query), self.besides_bytes)
+            .await
+        {
             Ok(Answer::Content(bytes)) if !bytes.is_empty() => Ok(bytes),
             Ok(other) => Err(Failure::unexpected(other)),
             Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),

@@ -34,8 +34,8 @@ use std::time::Duration;
 use crate::intake::Budget;
 use crate::{Login, Push, Transport};
 use connection::Connection;
-pub use pace::SearchBudget;
 pub use outflow::Outflow;
+pub use pace::SearchBudget;
 use session::Session;
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,6 @@
 //! Bounds the mail that a node holds for clients that are slow to read it.
 //!
-//! A session is counted only while its socket is full, so one that keeps up costs nothing here.
+//! A session is counted only while it waits, for its socket or for its account's turn to read.
 //! Past half of the limit, all sessions read ahead in small steps, which leaves room for thousands
 //! more. Past the limit, waiting sessions are dropped: first those of an account that holds more
 //! than its share, and otherwise whichever has taken nothing for longest.
@@ -17,6 +17,7 @@ use std::time::Duration;
 use candor_mail::{Address, Query, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::time::timeout;
 
 /// An account's further reads wait here, and not in front of other accounts' at the database.
 const READS_PER_ACCOUNT: usize = 8;
@@ -113,10 +114,10 @@ impl Outflow {
         reader
     }
 
-    /// Runs a write, during which the session holds `bytes`. None if it must give them up.
+    /// Waits for an event, during which the session holds `bytes`. None if it must give them up.
     pub(super) async fn watch<T>(
         &self,
-        mut write: Pin<&mut impl Future<Output = T>>,
+        mut event: Pin<&mut impl Future<Output = T>>,
         reader: Option<&Arc<Reader>>,
         bytes: usize,
     ) -> Option<T> {
@@ -125,11 +126,11 @@ impl Outflow {
             if wait.take().is_some_and(Wait::was_ended) {
                 return Poll::Ready(None);
             }
-            let written = write.as_mut().poll(context);
-            if written.is_ready() || bytes < LEAST_COUNTED_BYTES {
-                return written.map(Some);
+            let outcome = event.as_mut().poll(context);
+            if outcome.is_ready() || bytes < LEAST_COUNTED_BYTES {
+                return outcome.map(Some);
             }
-            // The write is woken when the client takes something, so it starts a new wait.
+            // A write is woken when the client takes something, so it starts a new wait.
             let wait = wait.insert(self.wait(reader.cloned(), bytes));
             Pin::new(&mut wait.permission).poll(context).map(|_| None)
         })
@@ -207,13 +208,25 @@ impl Reader {
     }
 
     /// Waits for the account's turn, and makes the query a small one if memory is short.
-    pub async fn admit(&self, query: &mut Query) -> Result<Turn<'_>, Refusal> {
+    pub async fn admit(
+        self: &Arc<Self>,
+        query: &mut Query,
+        held_bytes: usize,
+    ) -> Result<Turn<'_>, Refusal> {
         let permit = match self.turns.try_acquire() {
             Ok(permit) => permit,
-            // Boxed, because an idle session is as large as its largest future.
-            Err(_) => (Box::pin(tokio::time::timeout(TURN_PATIENCE, self.turns.acquire())).await)
-                .map_err(|_| Refusal::Unavailable)?
-                .expect("it is never closed"),
+            Err(_) => {
+                // Boxed, because an idle session is as large as its largest future.
+                let mut turn = Box::pin(timeout(TURN_PATIENCE, self.turns.acquire()));
+                match self
+                    .outflow
+                    .watch(turn.as_mut(), Some(self), held_bytes)
+                    .await
+                {
+                    Some(Ok(Ok(permit))) => permit,
+                    _ => return Err(Refusal::Unavailable),
+                }
+            }
         };
         let reads = &self.outflow.0.reads;
         if reads.fetch_add(1, Relaxed) >= MAX_LARGE_READS || self.outflow.is_tight() {

@@ -31,8 +31,17 @@ impl<S: MailService> User<S> {
         (self.reader).get_or_init(|| self.outflow.reader(&self.account))
     }
 
-    pub async fn ask(&self, operation: Operation) -> Result<Answer, Refusal> {
-        let reply = self.call(self.request(operation, None)).await?;
+    pub fn ask(&self, operation: Operation) -> impl Future<Output = Result<Answer, Refusal>> {
+        self.ask_holding(operation, 0)
+    }
+
+    /// For a session that keeps `held_bytes` of mail in memory meanwhile.
+    pub async fn ask_holding(
+        &self,
+        operation: Operation,
+        held_bytes: usize,
+    ) -> Result<Answer, Refusal> {
+        let reply = self.call(self.request(operation, None), held_bytes).await?;
         Ok(reply.answer)
     }
 
@@ -44,7 +53,7 @@ impl<S: MailService> User<S> {
         out: &mut Output,
     ) -> Result<Answer, Refusal> {
         let request = self.request(operation, view.as_deref());
-        let reply = self.call(request).await?;
+        let reply = self.call(request, out.held_bytes()).await?;
         if let (Some(view), Some(news)) = (view, reply.news) {
             view.absorb(news, out);
         }
@@ -60,10 +69,10 @@ impl<S: MailService> User<S> {
         }
     }
 
-    async fn call(&self, mut request: Request) -> Result<Reply, Refusal> {
+    async fn call(&self, mut request: Request, held_bytes: usize) -> Result<Reply, Refusal> {
         let _turn = match &mut request.operation {
             Operation::Query(query) if Reader::must_admit(query) => {
-                Some(self.reader().admit(query).await?)
+                Some(self.reader().admit(query, held_bytes).await?)
             }
             _ => None,
         };

@@ -46,6 +46,7 @@ pub async fn put(
     let path = &excerpt.section.path;
     let stretches = structure.stretches(path).map_err(|_| UNKNOWN_ENCODING)?;
     pace::spend(size_of_val(&stretches[..])).await;
+    content.besides_bytes += size_of_val(&stretches[..]) + 2 * MAX_HELD_BYTES as usize;
     let mut part = Decoded::new(content, path, stretches, bookmarks);
     match (excerpt.label, excerpt.partial) {
         (Label::BinarySize, _) => _ = connection.out.number(part.reach(u64::MAX).await?),

@@ -72,6 +72,7 @@ pub async fn put(
     size: u64,
 ) -> Result<(), Failure> {
     put_label(&mut connection.out, excerpt);
+    content.besides_bytes = connection.held_bytes();
     if let Some(structure) = structure.filter(|_| excerpt.label.is_binary()) {
         return Box::pin(binary::put(
             connection, content, bookmarks, excerpt, structure,
@@ -96,6 +97,12 @@ pub async fn put(
         match without_nul(piece) {
             piece if piece.len() < content.held_bytes() / 2 => _ = connection.out.put(piece),
             piece => connection.out.share(piece),
+        }
+        if !range.is_empty() {
+            // Sent before the next is read, so that a slow client is never owed two pieces.
+            content.let_go();
+            connection.make_room().await?;
+            content.besides_bytes = connection.held_bytes();
         }
     }
     Ok(())
