@@ -54,10 +54,6 @@ impl<'a, S: MailService> Content<'a, S> {
         self.held.len()
     }
 
-    pub fn let_go(&mut self) {
-        self.held = Bytes::new();
-    }
-
     /// Takes at most `limit` bytes off the front of `range`. None once it is empty.
     pub async fn next(
         &mut self,
@@ -69,7 +65,7 @@ impl<'a, S: MailService> Content<'a, S> {
         }
         let wanted = range.end - range.start;
         if !(self.held_from..self.held_from + self.held.len() as u64).contains(&range.start) {
-            self.let_go();
+            self.held = Bytes::new();
             self.held = self.read(range.start, wanted).await?;
             self.held_from = range.start;
         }

@@ -98,12 +98,7 @@ pub async fn put(
             piece if piece.len() < content.held_bytes() / 2 => _ = connection.out.put(piece),
             piece => connection.out.share(piece),
         }
-        if !range.is_empty() {
-            // Sent before the next is read, so that a slow client is never owed two pieces.
-            content.let_go();
-            connection.make_room().await?;
-            content.besides_bytes = connection.held_bytes();
-        }
+        content.besides_bytes = connection.held_bytes();
     }
     Ok(())
 }
