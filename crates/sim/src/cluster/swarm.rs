@@ -27,7 +27,7 @@ pub(super) struct Swarm {
     pub attempt_patience: Duration,
     pub message_bytes: u32,
     pub has_pieces: bool,
-    /// The clients also rename and delete folders, and have more of them.
+    /// The clients also rename and delete folders, have more of them, and append in batches.
     pub reshapes: bool,
     pub stride: Stride,
     pub noise: Noise,

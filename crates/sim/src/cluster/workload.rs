@@ -199,7 +199,7 @@ impl Cluster {
             _ => spread(random, HEAD_BYTES as u32, longest),
         };
         let marks = Marks(random.random::<u8>() & random.random::<u8>());
-        if bytes.is_multiple_of(8) && bytes < PIECE_BYTES as u32 / 2 {
+        if self.swarm.reshapes && bytes.is_multiple_of(4) && bytes < PIECE_BYTES as u32 / 2 {
             let mails = [bytes.into(), HEAD_BYTES, 3 * HEAD_BYTES]
                 .map(|it| self.new_mail(it))
                 .into();
