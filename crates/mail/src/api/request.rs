@@ -104,7 +104,7 @@ pub enum Change {
     Subscribe { name: String },
     /// `Done`, even if it was not subscribed.
     Unsubscribe { name: String },
-    /// `Done`. One whole piece of a long message. Pieces go in order.
+    /// `Done`. At most one piece of a long or slow message. Pieces go in order.
     Upload {
         upload: UploadId,
         offset: u64,

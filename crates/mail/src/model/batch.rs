@@ -19,7 +19,8 @@ use crate::{
     NewMessage, PIECE_BYTES, Refusal, Uid, UploadId, check_batch_size,
 };
 
-const MAX_UPLOADS: usize = MAX_BATCH_BYTES as usize / PIECE_BYTES;
+/// The first message may have one however short it is, if it came slowly.
+const MAX_UPLOADS: usize = 1 + MAX_BATCH_BYTES as usize / PIECE_BYTES;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Batch {

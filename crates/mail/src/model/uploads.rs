@@ -24,8 +24,8 @@ pub(super) fn add_piece(
     piece: &[u8],
     now: Time,
 ) -> Result<()> {
-    if !(1..=PIECE_BYTES).contains(&piece.len()) || !offset.is_multiple_of(PIECE_BYTES as u64) {
-        return Err(Stop::invalid("an upload is made of whole pieces"));
+    if !(1..=PIECE_BYTES).contains(&piece.len()) {
+        return Err(Stop::invalid("a piece of an upload is empty or too long"));
     }
     let mut mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
     // Not against what is left of the quota, which a long change may have half changed.

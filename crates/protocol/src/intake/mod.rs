@@ -74,6 +74,11 @@ impl<S: MailService> Intake<S> {
         }
     }
 
+    /// Waits for more from the client, and gives back the message's memory if that takes long.
+    pub fn wait_for<T>(&mut self, client: impl Future<Output = T>) -> impl Future<Output = T> {
+        self.pieces.wait_for(client)
+    }
+
     /// Saves the message. There is one result for each target, in their order.
     pub async fn finish(self) -> Vec<Result<Saved, Refusal>> {
         match self.pieces.finish().await {

@@ -23,6 +23,10 @@ impl Piece {
         }
     }
 
+    pub fn filled_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.bytes.len() == PIECE_BYTES
     }

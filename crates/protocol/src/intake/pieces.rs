@@ -1,10 +1,13 @@
 //! Sends a stream of bytes to its targets a piece at a time.
 
 use std::mem;
+use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use candor_mail::Refusal;
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout_at};
 
 use super::budget::Claim;
 use super::deliveries::Deliveries;
@@ -12,9 +15,14 @@ use super::piece::Piece;
 use super::{Budget, Target};
 use crate::MailService;
 
+/// A piece that has had this much for this long goes as it is, so slow clients hold little memory.
+const EARLY_BYTES: usize = 32 * 1024;
+const EARLY_AFTER: Duration = Duration::from_secs(1);
+
 /// Holds two pieces at most: one that fills, and one on its way to the targets.
 pub(super) struct Pieces<S: MailService> {
     piece: Piece,
+    due: Option<Instant>,
     stage: Stage<S>,
 }
 
@@ -37,6 +45,7 @@ impl<S: MailService> Pieces<S> {
     pub fn new(service: S, budget: Budget, targets: Vec<Target>) -> Self {
         Self {
             piece: Piece::new(budget),
+            due: None,
             stage: Stage::Ready(Deliveries::new(service, targets)),
         }
     }
@@ -56,6 +65,18 @@ impl<S: MailService> Pieces<S> {
                 }
             }
         }
+    }
+
+    pub async fn wait_for<T>(&mut self, client: impl Future<Output = T>) -> T {
+        let mut client = pin!(client);
+        if self.piece.filled_bytes() >= EARLY_BYTES {
+            let due = *self.due.get_or_insert_with(|| Instant::now() + EARLY_AFTER);
+            if let Ok(sent) = timeout_at(due, &mut client).await {
+                return sent;
+            }
+            self.upload_piece().await;
+        }
+        client.await
     }
 
     pub async fn finish(mut self) -> Result<Rest<S>, Refusal> {
@@ -78,6 +99,7 @@ impl<S: MailService> Pieces<S> {
     }
 
     async fn upload_piece(&mut self) {
+        self.due = None;
         let deliveries = self.take_deliveries().await;
         let (piece, claim) = self.piece.take();
         self.stage = match deliveries {

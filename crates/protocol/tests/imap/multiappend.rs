@@ -102,3 +102,17 @@ async fn one_refused_piece_refuses_the_batch() {
         client.check("SEARCH ALL", &["* SEARCH", "a OK"]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_stalled_client_has_sent_goes_to_the_store_meanwhile() {
+    let (world, mut client) = World::with_messages(0).await;
+    let message = filler(3 * PIECE_BYTES);
+    let command = format!("a APPEND INBOX{}{}\r\n", literal(&message), literal("a"));
+    let (start, rest) = command.split_at(100_001);
+    client.send(start).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(uploads(&world).await.map(|it| it.len()), [1, 0]);
+    client.send(rest).await;
+    assert!(client.responses().await.ends_with(" 1:2] Done\r\n"));
+    assert!(client.section(1, "[]").await == message);
+}
