@@ -110,6 +110,12 @@ impl Admin {
         Ok(u32::deserialize(&user["database"])?)
     }
 
+    /// Creates the accounts of a passwd-file.
+    pub async fn import(&self, text: String) -> anyhow::Result<()> {
+        let body = Some(json!({ "text": text }));
+        self.send(Method::POST, "passwd-file", body).await.map(drop)
+    }
+
     pub async fn fault(&self, order: Value) -> anyhow::Result<()> {
         self.send(Method::POST, "faults", Some(order)).await?;
         Ok(())

@@ -1,7 +1,7 @@
 //! Benchmarks from the outside. They know only LMTP, IMAP and the admin API, and check every answer.
 //!
 //! - [`load`] works against any mail server.
-//! - [`admin`], [`cluster`], [`folders`], [`idle`] and [`storm`] are about Candor.
+//! - [`admin`], [`cluster`], [`folders`], [`idle`], [`logins`] and [`storm`] are about Candor.
 
 pub mod admin;
 pub mod bottleneck;
@@ -9,4 +9,5 @@ pub mod cluster;
 pub mod folders;
 pub mod idle;
 pub mod load;
+pub mod logins;
 pub mod storm;

@@ -1,7 +1,7 @@
 use std::process::ExitCode;
 
 use anyhow::bail;
-use candor_bench::{folders, idle, storm};
+use candor_bench::{folders, idle, logins, storm};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -14,6 +14,8 @@ enum Command {
     Folders(folders::Options),
     /// Hold many idling sessions on one node: their memory, and how soon they hear of mail
     Idle(idle::Options),
+    /// Time deliveries during storms of logins, and right passwords during a flood of wrong ones
+    Logins(logins::Options),
 }
 
 #[tokio::main(worker_threads = 6)]
@@ -23,6 +25,7 @@ async fn main() -> anyhow::Result<ExitCode> {
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
             Command::Idle(options) => idle::run(options).await,
+            Command::Logins(options) => logins::run(options).await,
         }
     };
     // Dropping a benchmark ends its cluster.

@@ -140,7 +140,11 @@ impl Throttle {
                 return Ok(None);
             }
         }
-        let rank = Rank(liable.iter().map(|&it| books.exposure(it, now)).sum());
+        // Within one origin, however crowded, those with no failures of their own must go first.
+        let rank = match books.exposure(pair, now) {
+            0 if is_familiar => Rank::FIRST,
+            own => Rank(own + books.exposure(origin, now).min(ORIGIN.credit)),
+        };
         let price = match !is_familiar && books.exposure(account, now) >= ACCOUNT.credit {
             true => PRICE_UNDER_ATTACK,
             false => 1,

@@ -98,3 +98,12 @@ async fn switched_off_it_refuses_nobody_but_still_ranks() {
     assert_eq!(guesses_at_ann(&throttle, "192.0.2.1").await, 100);
     assert!(begin(&throttle, "192.0.2.1", "bob").await.unwrap().rank > Rank::FIRST);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_goes_before_a_neighbour_who_guesses_at_a_familiar_account() {
+    let throttle = Throttle::new(false);
+    assert!(logs_in(&throttle, "192.0.2.1", "ann").await);
+    guesses_at_ann(&throttle, "192.0.2.1").await;
+    let guesser = begin(&throttle, "192.0.2.1", "ann").await.unwrap();
+    assert!(begin(&throttle, "192.0.2.1", "bob").await.unwrap().rank < guesser.rank);
+}
