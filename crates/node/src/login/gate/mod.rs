@@ -95,9 +95,10 @@ impl<Service: MailService> Gate<Service> {
                 }
                 Ok(incarnation)
             }
-            // The right password would have been let in, so this was a guess all the same.
+            // The right password would have been let in, so this was a guess all the same. It is
+            // not noted as wrong, since the right one may have been remembered only just now.
             (Err(_), Some((stored, _))) if passwords.remembers(&stored) => {
-                attempt.fail(guess);
+                drop(attempt);
                 Err(Denial::Unavailable)
             }
             (Err(_), _) => {
