@@ -6,6 +6,7 @@ from .disruptions import disruptions
 from .history import FAILED, OK, Violation, describe
 from .mailbox import Mailbox
 from .register import check_register
+from .syncing import checks as syncing
 
 KINDS_OF_REQUEST = "Save Copy Move Expunge Store Overwrite Listing Status Fetch Glance".split()
 
@@ -18,6 +19,7 @@ def check(history, outages=()):
     for entries in by_user.values():
         violations += Mailbox(entries).check()
         violations += check_register(entries)
+        violations += syncing.check(entries, outages)
     return violations
 
 

@@ -17,6 +17,8 @@ FLAGS = re.compile(rb"[( ]FLAGS \(([^)]*)\)")
 SUBJECT = re.compile(rb"mail-\d+")
 # Holds one message, whose keywords are the bits of a number.
 SHARED_FOLDER = "Shared"
+# Such keywords belong to one mirror each, which checks them itself.
+PRIVATE_KEYWORD = "$Mirror"
 serial_numbers = itertools.count()
 shared_values = itertools.count(1)
 
@@ -34,7 +36,7 @@ def listed(line):
     return (
         int(UID.search(line).group(1)),
         subject.group().decode() if subject else repr(parse(line)),
-        tuple(flag for flag in flags if flag != "\\Recent"),
+        tuple(flag for flag in flags if flag != "\\Recent" and PRIVATE_KEYWORD not in flag),
     )
 
 

@@ -31,6 +31,7 @@ class Load:
         self.doubtful, self.copied, self.fetched = set(), set(), set()
         self.threads = []
         self.crashes = []
+        self.after_stop = []
         self.longest_rest_seconds = 0.15
         self.sizes = SIZES
         self.stopping = threading.Event()
@@ -75,6 +76,8 @@ class Load:
             thread.join()
         if self.crashes:
             raise self.crashes[0]
+        while self.after_stop:
+            self.after_stop.pop()()
 
     def repeat(self, step, client):
         dice = random.Random(f"{step.__name__} {client.user} {client.node.id}")
