@@ -81,7 +81,7 @@ def check_swaps(peeks, swaps):
             if count > 1:
                 yield Violation(what, f"{sorted(s for s in states if s[index] == number)}")
     modseq_of = {value: modseq for modseq, value in states}
-    modseqs = sorted(modseq_of.values())
+    modseqs = sorted(set(modseq_of.values()))
     previous = dict(zip(modseqs[1:], modseqs))
     rivals = defaultdict(list)
     for swap in swaps:
