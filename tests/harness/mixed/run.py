@@ -10,6 +10,7 @@ from collections import Counter
 
 from ..checker import KINDS_OF_REQUEST
 from ..disk import Pages
+from ..syncing.checks import KINDS_OF_RECORD
 from ..system import wait_until
 from .ground import Ground
 from .plan import Plan, Reach
@@ -251,7 +252,8 @@ class Run:
         for node in self.cluster.nodes:
             if "panicked" in (log := node.logged()):
                 self.failures.append(f"node {node.id}: {log[log.index('panicked') :][:400]}")
-        missing = [kind for kind in KINDS_OF_REQUEST if not self.shifts.succeeded[kind]]
+        kinds = KINDS_OF_REQUEST + KINDS_OF_RECORD
+        missing = [kind for kind in kinds if not self.shifts.succeeded[kind]]
         if missing and not self.failures:
             self.failures.append(f"vacuous: the load has no {missing}")
 

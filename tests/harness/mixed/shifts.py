@@ -16,6 +16,7 @@ from ..client import Interrupted
 from ..cluster import PASSWORD, address
 from ..history import OK, Change, Save
 from ..load import FOLDERS, Load
+from ..syncing.crowd import Crowd
 from ..system import wait_until
 
 SHIFT_SECONDS = 25
@@ -41,6 +42,8 @@ class Shifts:
         self.folder = folder
         self.cluster = cluster
         self.dice = random.Random(seed)
+        # Dice of its own, so that the syncing clients change no other draw.
+        self.crowd_dice = random.Random(f"crowd {seed}")
         self.databases = sorted(cluster.databases())
         # The first few are spare, one for each node.
         self.numbers = itertools.count(len(cluster.nodes) + 1)
@@ -83,6 +86,8 @@ class Shifts:
             del load.users[self.dice.choice(self.databases)]
         load.longest_rest_seconds = 2 * len(self.cluster.nodes) / DELIVERIES_PER_SECOND
         load.start()
+        database = self.crowd_dice.choice(sorted(load.users))
+        Crowd(load, self.new_user, [database], self.crowd_dice.random()).start()
         self.load, self.began = load, time.monotonic()
 
     def change_if_due(self):
