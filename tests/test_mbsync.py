@@ -9,6 +9,7 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
 from harness.dovecot import Dovecot
+from harness.secure import secure_imap
 
 USER = address(0)
 LETTERS = {"D": "\\Draft", "F": "\\Flagged", "P": "$Forwarded", "R": "\\Answered", "S": "\\Seen"}
@@ -82,7 +83,7 @@ class Mbsync(ClusterCase):
         self.nodes = self.start(tls=True, users=1).nodes
         self.home = self.folder / "maildir"
         self.home.mkdir()
-        self.session = self.nodes[0].imap(USER)
+        self.session = secure_imap(self.cluster, self.nodes[0], USER)
 
     def account(self, name, where, security):
         ca_file, port = self.cluster.description["ca_file"], where.split(":")[1]
@@ -161,7 +162,7 @@ class Mbsync(ClusterCase):
         active = self.cluster.node(self.cluster.databases()[self.cluster.database_of(USER)]["active"])
         active.kill()
         self.sync(self.cluster.living(), BOTH_WAYS)
-        self.session = self.cluster.living().imap(USER)
+        self.session = secure_imap(self.cluster, self.cluster.living(), USER)
         self.assert_both_hold(wanted)
         self.assertEqual(sorted(self.home.rglob("*")), before)
 

@@ -11,6 +11,7 @@ import threading
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
+from harness.secure import secure_imap
 
 USER = address(0)
 SETTINGS = """
@@ -42,7 +43,7 @@ class NeoMutt(ClusterCase):
         self.node = self.start(tls=True, users=1).nodes[0]
         for name in ("one", "two", "three", "four", "five"):
             self.node.lmtp().deliver(USER, letter(name))
-        self.session = self.cluster.nodes[1].imap(USER)
+        self.session = secure_imap(self.cluster, self.cluster.nodes[1], USER)
         self.session.ok("CREATE Archive")
 
     def neomutt(self, keys, settings):

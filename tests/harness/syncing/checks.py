@@ -80,8 +80,8 @@ def check_swaps(peeks, swaps):
         for number, count in Counter(state[index] for state in states).items():
             if count > 1:
                 yield Violation(what, f"{sorted(s for s in states if s[index] == number)}")
-    modseq_of = {value: modseq for modseq, value in states}
-    modseqs = sorted(set(modseq_of.values()))
+    modseq_of = {value: modseq for modseq, value in sorted(states)}
+    modseqs = sorted({modseq for modseq, _ in states})
     previous = dict(zip(modseqs[1:], modseqs))
     rivals = defaultdict(list)
     for swap in swaps:
