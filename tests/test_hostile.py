@@ -7,6 +7,7 @@ from pathlib import Path
 
 from harness import mail
 from harness.bystander import ATTACKER, BYSTANDER, BystanderCase, pour
+from harness.clock import Clock
 from harness.lmtp import LmtpError
 from harness.system import in_parallel, wait_until
 
@@ -142,6 +143,42 @@ class Limits(BystanderCase):
                 return [(self.attacker(), self.node.lmtp()) for _ in range(9)]
 
         wait_until(has_room, "the places to be free again", pause=0.2)
+
+    def test_idle_connections_are_told_why_they_are_closed_and_strangers_much_sooner(self):
+        # A passive, so that its leaping clock moves no database.
+        node, clock = self.cluster.others(self.node)[0], Clock(self.folder)
+        node.kill()
+        node.entry["command"] = clock.prefix + node.entry["command"]
+        node.start()
+        self.cluster.wait_healthy()
+        silent, dripping, halfway, chatty = (node.imap(timeout=20) for _ in range(4))
+        halfway.socket.sendall(b"x LOGIN {20+}\r\nhalf")
+        dripping.socket.sendall(b"x LOGIN ")
+        lmtp, member = node.lmtp(timeout=20), self.attacker(node=node)
+
+        def let_pass(seconds):
+            clock.jump_monotonic(seconds)
+            clock.wait_until_monotonic_is_seen()
+
+        answer = b"x OK"
+        for _ in range(30):
+            let_pass(20)
+            with contextlib.suppress(OSError):
+                dripping.socket.sendall(b"a")
+            if answer.startswith(b"x OK"):
+                chatty.socket.sendall(b"x NOOP\r\n")
+                answer = chatty.line()
+        for name, stranger in (("silent", silent), ("halfway", halfway), ("dripping", dripping)):
+            with self.subTest(name):
+                self.assertRegex(stranger.line(), rb"^\* BYE .*\w{3}")
+        with self.subTest("chatty"):
+            self.assertRegex(answer, rb"^\* BYE .*\w{3}")
+        # RFC 9051 grants a user who has logged in 30 minutes.
+        let_pass(19 * 60)
+        member.ok("CAPABILITY")
+        let_pass(90 * 60)
+        self.assertRegex(member.line(), rb"^\* BYE .*\w{3}")
+        self.assertEqual(lmtp.reply()[0], 421)
 
 
 class Attacks(BystanderCase):

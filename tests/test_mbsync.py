@@ -9,7 +9,7 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
 from harness.dovecot import Dovecot
-from harness.secure import secure_imap
+from harness.secure import start_securely
 
 USER = address(0)
 LETTERS = {"D": "\\Draft", "F": "\\Flagged", "P": "$Forwarded", "R": "\\Answered", "S": "\\Seen"}
@@ -80,10 +80,10 @@ def contents(session):
 class Mbsync(ClusterCase):
     def setUp(self):
         super().setUp()
-        self.nodes = self.start(tls=True, users=1).nodes
+        self.nodes = start_securely(self, users=1).nodes
         self.home = self.folder / "maildir"
         self.home.mkdir()
-        self.session = secure_imap(self.cluster, self.nodes[0], USER)
+        self.session = self.nodes[0].imap(USER)
 
     def account(self, name, where, security):
         ca_file, port = self.cluster.description["ca_file"], where.split(":")[1]
@@ -162,7 +162,7 @@ class Mbsync(ClusterCase):
         active = self.cluster.node(self.cluster.databases()[self.cluster.database_of(USER)]["active"])
         active.kill()
         self.sync(self.cluster.living(), BOTH_WAYS)
-        self.session = secure_imap(self.cluster, self.cluster.living(), USER)
+        self.session = self.cluster.living().imap(USER)
         self.assert_both_hold(wanted)
         self.assertEqual(sorted(self.home.rglob("*")), before)
 

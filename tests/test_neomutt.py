@@ -4,6 +4,7 @@ import contextlib
 import mailbox
 import os
 import pty
+import re
 import shutil
 import subprocess
 import threading
@@ -11,7 +12,7 @@ import threading
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
-from harness.secure import secure_imap
+from harness.secure import start_securely
 
 USER = address(0)
 SETTINGS = """
@@ -23,7 +24,9 @@ set ssl_ca_certificates_file = "{ca_file}"
 set sort = mailbox-order
 set mbox_type = Maildir
 set delete = yes
-unset mark_old confirm_append confirm_create resolve wait_key
+unset mark_old confirm_append confirm_create resolve wait_key prompt_after
+# Its own pager draws nothing while keys are queued.
+set pager = cat
 set sleep_time = 0
 """
 CACHING = """
@@ -31,6 +34,8 @@ set header_cache = "{home}/headers"
 set imap_condstore = yes
 set imap_qresync = {qresync}
 """
+# What it quietly falls back to when it doubts its cache.
+ALL_FLAGS = r"UID FETCH 1:\d+ \(UID FLAGS\)"
 
 
 def letter(name):
@@ -40,10 +45,10 @@ def letter(name):
 class NeoMutt(ClusterCase):
     def setUp(self):
         super().setUp()
-        self.node = self.start(tls=True, users=1).nodes[0]
+        self.node = start_securely(self, users=1).nodes[0]
         for name in ("one", "two", "three", "four", "five"):
             self.node.lmtp().deliver(USER, letter(name))
-        self.session = secure_imap(self.cluster, self.cluster.nodes[1], USER)
+        self.session = self.cluster.nodes[1].imap(USER)
         self.session.ok("CREATE Archive")
 
     def neomutt(self, keys, settings):
@@ -60,7 +65,7 @@ class NeoMutt(ClusterCase):
 
         watcher = threading.Thread(target=watch)
         watcher.start()
-        command = ["neomutt", "-n", "-F", config, "-d", "2", "-l", log, "-e", f'push "{keys}<quit>"']
+        command = ["neomutt", "-n", "-F", config, "-d", "5", "-l", log, "-e", f'push "{keys}<quit>"']
         environment = {"HOME": str(self.folder), "TERM": "vt100", "LANG": "C.UTF-8", "LINES": "60"}
         environment |= {"COLUMNS": "100", "PATH": os.environ["PATH"]}
         try:
@@ -71,7 +76,7 @@ class NeoMutt(ClusterCase):
             watcher.join()
             (self.folder / "screen.log").write_bytes(screen)
         self.dialogue = log.with_name(log.name + "0").read_text(errors="replace")
-        self.assertNotRegex(self.dialogue, r"< \w+ (BAD|NO) ")
+        self.assertEqual(set(re.findall(r"< a\d+ (\w+)", self.dialogue)), {"OK"})
         return screen.decode(errors="replace")
 
     def picture(self, settings):
@@ -91,7 +96,7 @@ class NeoMutt(ClusterCase):
         return {i["ENVELOPE"][1].decode(): sorted(set(i["FLAGS"]) - {"\\Recent"}) for i in fetched}
 
     def read_flag_and_catch_up(self, settings):
-        keys = "1<enter><display-message><exit>2<enter><flag-message>3<enter><delete-message>"
+        keys = "1<enter><display-message>2<enter><flag-message>3<enter><delete-message>"
         keys += "4<enter><save-message><kill-line>+Archive<enter><sync-mailbox>"
         self.assertRegex(self.neomutt(keys, settings), "Only in the body of one")
         self.assertEqual(self.flags("Archive"), {"four": []})
@@ -99,24 +104,32 @@ class NeoMutt(ClusterCase):
         self.assertEqual(self.picture(settings), [("five", ""), ("one", "S"), ("two", "F")])
 
         self.node.lmtp().deliver(USER, letter("six"))
-        for command in (r"STORE 1 FLAGS (\Deleted)", r"STORE 2 FLAGS (\Answered \Seen)", "EXPUNGE"):
-            self.session.ok(command)
+        self.session.ok(r"STORE 2 FLAGS (\Answered \Seen)")
         # The cache is kept by address, so the node stays and the database moves.
-        database = self.cluster.database_of(USER)
-        heir = next(node for node in self.cluster.nodes if database not in self.cluster.active_on(node))
         self.cluster.wait_healthy()
-        self.cluster.switch_over(database, heir)
-        self.assertEqual(self.picture(settings), [("five", ""), ("six", ""), ("two", "RS")])
+        database = self.cluster.database_of(USER)
+        passives = (node for node in self.cluster.nodes if database not in self.cluster.active_on(node))
+        self.cluster.switch_over(database, next(passives))
+        wanted = [("five", ""), ("one", "S"), ("six", ""), ("two", "RS")]
+        self.assertEqual(self.picture(settings), wanted)
+        catching_up = self.dialogue
+
+        for command in (r"STORE 1 FLAGS (\Deleted)", "EXPUNGE"):
+            self.session.ok(command)
+        wanted.remove(("one", "S"))
+        self.assertEqual(self.picture(settings), wanted)
+        return catching_up
 
     def test_without_a_cache(self):
         self.read_flag_and_catch_up("")
 
     def test_with_its_header_cache_and_condstore(self):
-        self.read_flag_and_catch_up(CACHING.format(home=self.folder, qresync="no"))
-        self.assertRegex(self.dialogue, r"\(CHANGEDSINCE \d+\)")
+        dialogue = self.read_flag_and_catch_up(CACHING.format(home=self.folder, qresync="no"))
+        self.assertTrue(re.search(r"\(CHANGEDSINCE \d+\)", dialogue))
+        self.assertFalse(re.search(ALL_FLAGS, dialogue))
 
     def test_with_its_header_cache_and_qresync(self):
-        self.read_flag_and_catch_up(CACHING.format(home=self.folder, qresync="yes"))
-        self.assertRegex(self.dialogue, r"< \* VANISHED \(EARLIER\)")
-        # When its cache proves wrong, it quietly fetches everything again.
-        self.assertNotRegex(self.dialogue, "(?i)QRESYNC failed|FETCH 1:3 ")
+        dialogue = self.read_flag_and_catch_up(CACHING.format(home=self.folder, qresync="yes"))
+        self.assertTrue(re.search(r"\(CHANGEDSINCE \d+ VANISHED\)", dialogue))
+        self.assertFalse(re.search(ALL_FLAGS, dialogue))
+        self.assertTrue("< * VANISHED (EARLIER)" in self.dialogue)

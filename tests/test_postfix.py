@@ -12,7 +12,7 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.postfix import Postfix
-from harness.secure import secure_imap
+from harness.secure import start_securely
 from harness.system import wait_until
 
 USERS = [address(number) for number in range(12)]
@@ -37,19 +37,14 @@ class PostfixCase(ClusterCase):
         for recipient in recipients:
             self.sent[re.sub(r"\+.*@", "@", recipient), mail.digest(message)] = id
 
-    def inbox(self, user):
-        node = self.cluster.living()
-        secure = self.cluster.options.get("tls")
-        return (secure_imap(self.cluster, node, user) if secure else node.imap(user)).bodies()
-
     def assert_all_arrived(self):
         """A second copy needs a final dot that got no reply, which is all that LMTP cannot avoid."""
         self.postfix.await_empty_queue()
         self.assertEqual(self.postfix.outcomes("bounced"), [])
-        self.assertEqual(self.inbox(SENDER), {})
+        self.assertEqual(self.cluster.living().imap(SENDER).bodies(), {})
         stored = Counter()
         for user in USERS:
-            for body in self.inbox(user).values():
+            for body in self.cluster.living().imap(user).bodies().values():
                 self.assertTrue(body.startswith(f"Return-Path: <{SENDER}>\r\n".encode()), body[:200])
                 stored[user, mail.digest(mail.without_trace(body))] += 1
         self.assertEqual(stored.keys() - self.sent.keys(), set(), "bytes that were never sent")
@@ -70,7 +65,7 @@ class PostfixCase(ClusterCase):
 
 class Deliveries(PostfixCase):
     def test_mail_arrives_over_verified_tls(self):
-        ca_file = self.start(tls=True).description["ca_file"]
+        ca_file = start_securely(self).description["ca_file"]
         self.postfix = Postfix(self, self.cluster.nodes, ca_file)
         self.send_each_kind()
         self.assert_all_arrived()

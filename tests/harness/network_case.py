@@ -136,7 +136,7 @@ class NetworkCase(FaultCase):
 
         def missing():
             saves = self.load.acknowledged(since, Save)
-            return sorted(wanted - {(database_of[save.user], save.node) for save in saves})
+            return sorted(wanted - {(database_of.get(save.user), save.node) for save in saves})
 
         wait_until(
             lambda: not missing(), lambda: f"mail for (database, node) {missing()}", pause=0.2

@@ -27,6 +27,11 @@ def names_in(reply):
     return sorted(name.decode() if isinstance(name, bytes) else name for name in names)
 
 
+def multiappend(folder, messages):
+    literals = (f" {{{len(message)}+}}\r\n{message.decode()}" for message in messages)
+    return f"APPEND {folder}{''.join(literals)}"
+
+
 def examine(session, folder):
     """Returns UIDVALIDITY and the number of messages, or None if there is no such folder."""
     try:
@@ -95,8 +100,7 @@ class Shuffler(Client):
             messages = [mail.message(subject, dice.choice(SIZES)) for subject in subjects]
             # An empty message calls the whole of a MULTIAPPEND off.
             messages += [b""] * (verb == "CANCEL")
-            literals = (f" {{{len(message)}+}}\r\n{message.decode()}" for message in messages)
-            command = f"APPEND {folder}{''.join(literals)}"
+            command = multiappend(folder, messages)
             state[folder] = state[folder] + subjects * (verb == "APPEND")
         with self.recording(Reshape, family=self.families[-1], verb=verb, result=state) as reshape:
             reply = self.imap.run(command)
