@@ -2,18 +2,21 @@
 
 import contextlib
 import re
+import socket
 import threading
 from pathlib import Path
 
 from harness import mail
 from harness.bystander import ATTACKER, BYSTANDER, BystanderCase, pour
 from harness.clock import Clock
+from harness.imap import ImapError
 from harness.lmtp import LmtpError
 from harness.system import in_parallel, wait_until
 
 # With some words that say why.
 REFUSAL = rb"^(x (NO|BAD)|\* (BAD|BYE)) .*\w{3}"
 FAR_TOO_MUCH = 1 << 30
+CROWD = 800
 
 
 def nested_multiparts(depth):
@@ -225,6 +228,31 @@ class Attacks(BystanderCase):
         self.attacker("SELECT INBOX", r"STORE 1:* +FLAGS (\Seen)")
         for session in sessions[:3]:
             self.assertTrue(message in session.line())
+
+    def as_many_as_allowed(self, *commands):
+        """Up to a small part of the connections that a node takes."""
+        sessions = []
+        with contextlib.suppress(ImapError, ConnectionError):
+            while len(sessions) < CROWD:
+                sessions.append(self.attacker(*commands))
+        print(f"{len(sessions)} sessions of one user")
+        return sessions
+
+    def test_crowd_of_readers_that_never_read(self):
+        self.node.lmtp().deliver(ATTACKER, mail.message("large", 20_000_000))
+        sessions = self.as_many_as_allowed("EXAMINE INBOX")
+        for session in sessions:
+            session.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+            session.socket.sendall(b"x FETCH 1 BODY.PEEK[]\r\n")
+        self.assert_unharmed("a crowd of readers", 4)
+
+    def test_crowd_of_writers_that_never_finish(self):
+        sessions, start = self.as_many_as_allowed(), mail.message("unfinished", 1_000_000)
+        for session in sessions:
+            session.socket.settimeout(0.02)
+            with contextlib.suppress(OSError):
+                session.socket.sendall(b"x APPEND INBOX {9000000+}\r\n" + start)
+        self.assert_unharmed("a crowd of writers")
 
     def test_pathological_searches_and_fetches(self):
         self.node.lmtp().deliver(ATTACKER, b"Subject: a\r\n\r\n" + (b"a" * 900 + b"\r\n") * 10_000)

@@ -78,7 +78,7 @@ class Privacy(ClusterCase):
             session = self.nodes[1].imap(EVE, EVE_PASSWORD)
             for folder in ("INBOX", "Private"):
                 if prefix + folder != "INBOX":
-                    commands = COMMANDS.format(literal(prefix + folder), literal("Subject: x\r\n\r\n"))
+                    commands = COMMANDS.format(literal(prefix + folder), literal("Subject: x\r\n\r\nx"))
                     self.assert_tells_nothing(session, *map(str.strip, commands.split(";")))
             for verb in ("LIST", "LSUB", "LIST (SUBSCRIBED RECURSIVEMATCH)"):
                 patterns = (f"{literal(prefix)} *", f'"" {literal(prefix + "*")}')

@@ -41,10 +41,10 @@ class BystanderCase(ClusterCase):
             session.ok(command)
         return session
 
-    def serve_bystander(self):
+    def serve_bystander(self, size=20_000):
         """Returns how long it took to deliver, log in, list, search, fetch and expunge."""
         began, options = time.monotonic(), {"timeout": ROUND_LIMIT_SECONDS}
-        message = mail.message(f"at {began}", 20_000)
+        message = mail.message(f"at {began}", size)
         with contextlib.closing(self.node.lmtp(**options)) as lmtp:
             lmtp.deliver(BYSTANDER, message)
         with contextlib.closing(self.node.imap(BYSTANDER, **options)) as session:
@@ -60,7 +60,8 @@ class BystanderCase(ClusterCase):
     def assert_unharmed(self, what, seconds=1.5):
         rounds, until = [], time.monotonic() + seconds
         while len(rounds) < LEAST_ROUNDS or time.monotonic() < until:
-            rounds.append(self.serve_bystander())
+            # Large mail may need buffers that small mail does not.
+            rounds.append(self.serve_bystander(20_000 if len(rounds) % 5 else 3_000_000))
             self.assertLess(rounds[-1], ROUND_LIMIT_SECONDS, what)
         peak = max(peak_memory_bytes(node.pid) for node in self.cluster.nodes)
         median, longest = statistics.median(rounds), max(rounds)
