@@ -1,10 +1,8 @@
 """A hostile client meets a limit and a clear reply, and costs another user nothing."""
 
 import contextlib
-import re
 import socket
 import threading
-from pathlib import Path
 
 from harness import mail
 from harness.bystander import ATTACKER, BYSTANDER, BystanderCase, pour
@@ -120,16 +118,6 @@ class Limits(BystanderCase):
         session.ok("NOOP")
         self.assert_unharmed("nesting", 0)
 
-    def restart_with(self, **limits):
-        config = Path(self.node.entry["config"])
-        for name, value in limits.items():
-            text, found = re.subn(rf"(?m)^{name} = .*$", f"{name} = {value}", config.read_text())
-            self.assertEqual(found, 1, name)
-            config.write_text(text)
-        self.node.kill()
-        self.node.start()
-        self.cluster.wait_healthy()
-
     def test_connections_beyond_the_limit_are_told_so_and_get_in_later(self):
         self.restart_with(imap_connections=10, lmtp_connections=10)
         working = self.node.imap(BYSTANDER)
@@ -239,14 +227,18 @@ class Attacks(BystanderCase):
         return sessions
 
     def test_crowd_of_readers_that_never_read(self):
+        # As `candor init` has it. `candor dev` has no such limit.
+        self.restart_with(connections_per_account=100)
         self.node.lmtp().deliver(ATTACKER, mail.message("large", 20_000_000))
         sessions = self.as_many_as_allowed("EXAMINE INBOX")
+        self.assertRaisesRegex(ImapError, r"NO \[LIMIT\]", self.attacker)
         for session in sessions:
             session.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
             session.socket.sendall(b"x FETCH 1 BODY.PEEK[]\r\n")
         self.assert_unharmed("a crowd of readers", 4)
 
     def test_crowd_of_writers_that_never_finish(self):
+        """With no limit for an account, this one stands for several, or for many slow links."""
         sessions, start = self.as_many_as_allowed(), mail.message("unfinished", 1_000_000)
         for session in sessions:
             session.socket.settimeout(0.02)

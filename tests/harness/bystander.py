@@ -3,10 +3,12 @@
 import contextlib
 import os
 import random
+import re
 import socket
 import statistics
 import threading
 import time
+from pathlib import Path
 
 from . import mail
 from .case import ClusterCase
@@ -34,6 +36,19 @@ class BystanderCase(ClusterCase):
         finally:
             os.sched_setaffinity(0, cores)
         self.node = self.cluster.node(self.cluster.databases()[0]["active"])
+
+    def restart_with(self, **limits):
+        config = Path(self.node.entry["config"])
+        for name, value in limits.items():
+            text, found = re.subn(rf"(?m)^{name} = .*$", f"{name} = {value}", config.read_text())
+            self.assertEqual(found, 1, name)
+            config.write_text(text)
+        self.node.kill()
+        self.node.start()
+        self.cluster.wait_healthy()
+        if not self.cluster.active_on(self.node):
+            self.cluster.switch_over(0, self.node)
+            self.cluster.wait_healthy()
 
     def attacker(self, *commands, node=None):
         session = (node or self.node).imap(ATTACKER)
