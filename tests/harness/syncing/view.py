@@ -1,5 +1,6 @@
 """A client's picture of a folder, drawn from untagged responses alone."""
 
+import math
 import re
 from collections import deque
 from dataclasses import dataclass
@@ -86,6 +87,9 @@ class View:
         self.require(empty is not None, f"UID {uid} vanished, but was not there")
         del self.slots[empty]
 
+    def first_uid(self, indexes):
+        return next(filter(None, (self.slots[index].uid for index in indexes)), None)
+
     def update(self, index, line):
         slot = self.slots[index]
         if found := UID.search(line):
@@ -93,8 +97,9 @@ class View:
             self.require(slot.uid in (None, uid), f"message {index + 1} was UID {slot.uid}")
             if not slot.uid:
                 slot.uid = uid
-                uids = [other.uid for other in self.slots if other.uid]
-                self.require(uids == sorted(set(uids)), f"UID {uid} is out of order")
+                below = self.first_uid(range(index - 1, -1, -1)) or 0
+                above = self.first_uid(range(index + 1, len(self.slots))) or math.inf
+                self.require(below < uid < above, f"UID {uid} is out of order")
         if found := MODSEQ.search(line):
             modseq = int(found[1])
             self.require(modseq >= slot.modseq, f"it was {slot.modseq}", "MODSEQ went back")
