@@ -62,7 +62,7 @@ class WholeChanges(ClusterCase):
             self.cluster.network.cut_one_way([active], [front])
             replies = [pool.submit(sender.run, command) for sender, command in zip(senders, commands)]
             wait_until(lambda: states() == done, lambda: f"the changes to commit: {states()}")
-            print(f"{sum(not reply.done() for reply in replies)} replies were lost")
+            self.assertFalse(all(reply.done() for reply in replies), "no reply was lost")
             active.kill()
             replies = [reply.result() for reply in replies]
         self.assertEqual([reply.status for reply in replies], ["OK"] * 5, replies)
@@ -135,5 +135,6 @@ class WholeChanges(ClusterCase):
             self.interrupt(user, "RENAME Tree Bush", tops, [(300, {"Tree"}), (300, {"Bush"})], delay / 5)
             self.interrupt(user, "DELETE Big", status, [MANY, "[NONEXISTENT]"], delay / 5)
         print(f"{self.interrupted} of 9 changes were under way when their active died")
+        self.assertGreater(self.interrupted, 0)
         self.assert_usage_is_right(range(3))
         self.assert_copies_identical()
