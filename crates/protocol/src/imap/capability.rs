@@ -7,6 +7,7 @@ use crate::Tls;
 #[rustfmt::skip]
 const ALWAYS: &[&str] = &[
     "IMAP4rev1",
+    "IMAP4rev2",
     "BINARY",
     "CHILDREN",
     "CONDSTORE",

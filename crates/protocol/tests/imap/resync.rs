@@ -92,6 +92,8 @@ async fn changed_since_gives_only_later_changes_with_their_modseqs() {
     other.append("INBOX", &message(5)).await;
     let expected = ["* 4 EXISTS", "* 4 FETCH (UID 5 MODSEQ (9))", "a OK"];
     (client.check("UID FETCH 3:* UID (CHANGEDSINCE 5)", &expected)).await;
+    client.run("SEARCH RETURN (SAVE) 3:4").await;
+    (client.check("UID FETCH $ UID (CHANGEDSINCE 5)", &expected[1..])).await;
     let none = "UID FETCH 1:* UID (CHANGEDSINCE 9223372036854775807)";
     client.check(none, &["a OK"]).await;
 }
@@ -342,6 +344,7 @@ async fn parameters_that_are_malformed_or_not_enabled_are_refused() {
         "SELECT INBOX ()",
         "SELECT INBOX (OTHER)",
         "SELECT INBOX (QRESYNC (0 1))",
+        "SELECT INBOX (QRESYNC (1 1 $))",
         "SELECT INBOX (QRESYNC (1 1 1 (1:* 1)))",
         "SELECT INBOX (QRESYNC (1 1 1 (1)))",
     ] {

@@ -83,14 +83,14 @@ fn cache(cursor: &mut Cursor) -> Parsed<Cache> {
     let mut has_more = cursor.eat(b' ');
     if has_more && cursor.peek() != Some(b'(') {
         // The grammar has no star here, but clients send one, and its meaning is plain.
-        cache.uids = SequenceSet::parse(cursor)?;
+        cache.uids = remembered_set(cursor)?;
         has_more = cursor.eat(b' ');
     }
     if has_more {
         cursor.expect(b'(', SHAPE)?;
-        let numbers = SequenceSet::parse(cursor)?;
+        let numbers = remembered_set(cursor)?;
         cursor.space()?;
-        let uids = SequenceSet::parse(cursor)?;
+        let uids = remembered_set(cursor)?;
         if numbers.has_star() || uids.has_star() {
             return Err(Malformed("Sequence match data must have no star"));
         }
@@ -99,6 +99,13 @@ fn cache(cursor: &mut Cursor) -> Parsed<Cache> {
     }
     cursor.expect(b')', SHAPE)?;
     Ok(cache)
+}
+
+fn remembered_set(cursor: &mut Cursor) -> Parsed<SequenceSet> {
+    match SequenceSet::parse(cursor)? {
+        set if set.has_saved() => Err(Malformed("No search result outlasts SELECT")),
+        set => Ok(set),
+    }
 }
 
 /// What may follow the items of a FETCH.

@@ -58,8 +58,8 @@ pub async fn fetch(
         let guess = selection.view.lookahead_for(&target.set);
         let choose = |view: &View| match command.changed_since {
             // Ranges stay small, however scattered the folder's UIDs are.
-            Some(_) => target.set.to_bitmap(view.star(Numbering::Uid)),
-            None => view.resolve(target),
+            Some(_) if !target.set.has_saved() => target.set.to_bitmap(view.star(Numbering::Uid)),
+            _ => view.resolve(target),
         };
         rows = Rows::fresh(selection, choose, guess, extras).await?;
         missing = 0;
