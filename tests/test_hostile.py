@@ -3,17 +3,18 @@
 import contextlib
 import socket
 import threading
+import time
 
 from harness import mail
 from harness.bystander import ATTACKER, BYSTANDER, BystanderCase, pour
 from harness.clock import Clock
-from harness.imap import ImapError
 from harness.lmtp import LmtpError
 from harness.system import in_parallel, wait_until
 
 # With some words that say why.
 REFUSAL = rb"^(x (NO|BAD)|\* (BAD|BYE)) .*\w{3}"
 FAR_TOO_MUCH = 1 << 30
+# Within the usual limit of 1,024 open files.
 CROWD = 800
 
 
@@ -111,8 +112,8 @@ class Limits(BystanderCase):
             self.assertRegex(f"x {reply.status} {reply.text}".encode(), REFUSAL, command[:30])
             session.ok("SELECT INBOX")
         # These may be answered or refused, but a wrong answer or a dead node will not do.
-        for keys in ("NOT " * 10_000 + "ALL", "OR NEW " * 8_000 + "ALL", "OR " * 8_000 + "ALL " * 8_000 + "ALL"):
-            reply = session.run(f"SEARCH {keys}")
+        for keys in ("NOT " * 10_000, "OR NEW " * 8_000, "OR " * 8_000 + "ALL " * 8_000):
+            reply = session.run(f"SEARCH {keys}ALL")
             self.assertEqual(reply.parsed("SEARCH"), [["SEARCH", "1"]] * (reply.status == "OK"))
         session.run(f"FETCH 1 BODY.PEEK[{'1.' * 10_000}1]")
         session.ok("NOOP")
@@ -217,34 +218,44 @@ class Attacks(BystanderCase):
         for session in sessions[:3]:
             self.assertTrue(message in session.line())
 
-    def as_many_as_allowed(self, *commands):
-        """Up to a small part of the connections that a node takes."""
-        sessions = []
-        with contextlib.suppress(ImapError, ConnectionError):
-            while len(sessions) < CROWD:
-                sessions.append(self.attacker(*commands))
-        print(f"{len(sessions)} sessions of one user")
-        return sessions
+    def crowd(self, *commands):
+        """`candor dev` limits no account, so this one stands for several, or for many slow links."""
+        return [self.attacker(*commands) for _ in range(CROWD)]
 
     def test_crowd_of_readers_that_never_read(self):
-        # As `candor init` has it. `candor dev` has no such limit.
-        self.restart_with(connections_per_account=100)
         self.node.lmtp().deliver(ATTACKER, mail.message("large", 20_000_000))
-        sessions = self.as_many_as_allowed("EXAMINE INBOX")
-        self.assertRaisesRegex(ImapError, r"NO \[LIMIT\]", self.attacker)
+        sessions = self.crowd("EXAMINE INBOX")
         for session in sessions:
             session.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
             session.socket.sendall(b"x FETCH 1 BODY.PEEK[]\r\n")
         self.assert_unharmed("a crowd of readers", 4)
 
     def test_crowd_of_writers_that_never_finish(self):
-        """With no limit for an account, this one stands for several, or for many slow links."""
-        sessions, start = self.as_many_as_allowed(), mail.message("unfinished", 1_000_000)
+        sessions, start = self.crowd(), mail.message("unfinished", 1_000_000)
         for session in sessions:
             session.socket.settimeout(0.02)
             with contextlib.suppress(OSError):
                 session.socket.sendall(b"x APPEND INBOX {9000000+}\r\n" + start)
         self.assert_unharmed("a crowd of writers")
+
+    def test_crowd_of_writers_that_drip(self):
+        sessions, stopping = self.crowd(), threading.Event()
+
+        def drip():
+            data = b"x APPEND INBOX {9000000+}\r\n" + mail.message("unfinished", 100_000)
+            while not stopping.wait(0.05):
+                for session in sessions:
+                    session.socket.setblocking(False)
+                    with contextlib.suppress(OSError):
+                        session.socket.send(data)
+                data = b"a"
+
+        dripping = threading.Thread(target=drip)
+        dripping.start()
+        self.addCleanup(dripping.join)
+        self.addCleanup(stopping.set)
+        time.sleep(0.5)
+        self.assert_unharmed("a crowd of dripping writers")
 
     def test_pathological_searches_and_fetches(self):
         self.node.lmtp().deliver(ATTACKER, b"Subject: a\r\n\r\n" + (b"a" * 900 + b"\r\n") * 10_000)

@@ -55,7 +55,8 @@ class NeoMutt(ClusterCase):
         """Presses the keys and quits. Returns what the terminal showed, and keeps the dialogue."""
         config, log = self.folder / "neomuttrc", self.folder / "neomutt.log"
         values = {"port": self.node.entry["imaps"].split(":")[1], "user": USER, "password": PASSWORD}
-        config.write_text(SETTINGS.format(ca_file=self.cluster.description["ca_file"], **values) + settings)
+        values["ca_file"] = self.cluster.description["ca_file"]
+        config.write_text(SETTINGS.format(**values) + settings)
         screen, (ours, theirs) = bytearray(), pty.openpty()
 
         def watch():

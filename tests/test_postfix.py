@@ -110,7 +110,8 @@ class Failovers(PostfixCase):
             new = self.postfix.outcomes("sent")[before:]
             return set(USERS) <= {to for _, to, relay in new if relay in relays}
 
-        wait_until(all_served, lambda: f"mail through {relays}: {self.postfix.log()[-2000:]}", pause=0.2)
+        what = lambda: f"mail through {relays}: {self.postfix.log()[-2000:]}"
+        wait_until(all_served, what, pause=0.2)
 
     def fail_over(self, victim, strike, mend):
         """Postfix talks to the first node for as long as that answers."""

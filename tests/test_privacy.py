@@ -16,6 +16,7 @@ PREFIXES = [
     for form in ("{}/", "../{}/", "../../{}/", "/{}/", "~{}/", "user/{}/", "user.{}.", "shared/{}/")
     + ("#user/{}/", "Other Users/{}/", "INBOX/../../{}/", "&AC4ALg-/{}/", "{}:", "\0{}\0")
 ] + ["", "/", "../", "*/", "%/", "\0"]
+LOOKING_AROUND = ('LIST "" *', "SELECT INBOX", "FETCH 1:* BODY[]")
 COMMANDS = """
 SELECT {0}; UID FETCH 1:* BODY[]; EXAMINE {0}; UID FETCH 1:* BODY[]; STATUS {0} (MESSAGES);
 GETQUOTAROOT {0}; GETQUOTA {0}; SETQUOTA {0} (STORAGE 1); SELECT INBOX; COPY 1 {0};
@@ -104,13 +105,13 @@ class Privacy(ClusterCase):
         for number, attempt in enumerate(attempts):
             node = self.nodes[number % 3]
             node.imap(ANN, ANN_PASSWORD)
-            self.assert_tells_nothing(node.imap(), attempt, 'LIST "" *', "SELECT INBOX", "FETCH 1 BODY[]")
+            self.assert_tells_nothing(node.imap(), attempt, *LOOKING_AROUND)
         self.assertEqual(self.nodes[0].imap().run(plain(ANN, EVE, EVE_PASSWORD)).status, "NO")
 
         session = self.nodes[0].imap()
         session.ok(plain(EVE, EVE, EVE_PASSWORD))
         again = (f"LOGIN {ANN} {EVE_PASSWORD}", plain(ANN, EVE, EVE_PASSWORD), "UNAUTHENTICATE")
-        self.assert_tells_nothing(session, *again, 'LIST "" *', "SELECT INBOX", "FETCH 1 BODY[]")
+        self.assert_tells_nothing(session, *again, *LOOKING_AROUND)
 
     def test_old_password_stops_working_on_every_node_at_once(self):
         for node in self.nodes:
@@ -127,7 +128,7 @@ class Privacy(ClusterCase):
         for user in ("new@example.test", EVE):
             self.add_with_secrets(user, "another")
         for session in sessions:
-            commands = ("UID FETCH 1:* BODY[]", "NOOP", 'LIST "" *', "SELECT INBOX", "FETCH 1:* BODY[]")
+            commands = ("UID FETCH 1:* BODY[]", "NOOP", *LOOKING_AROUND)
             self.assert_tells_nothing(session, *commands, "DELETE Private")
         for node in self.nodes:
             self.assertEqual(node.imap().run(f"LOGIN {EVE} {EVE_PASSWORD}").status, "NO")

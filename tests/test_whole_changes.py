@@ -132,7 +132,8 @@ class WholeChanges(ClusterCase):
             reply = self.interrupt(user, append, count("INBOX"), [0, len(batch)], 2 * delay)
             stored = self.session(self.cluster.living(), user).bodies()
             self.assertTrue(stored == dict(zip(numbers_in(reply.code("APPENDUID")[1]), batch)))
-            self.interrupt(user, "RENAME Tree Bush", tops, [(300, {"Tree"}), (300, {"Bush"})], delay / 5)
+            trees = [(300, {"Tree"}), (300, {"Bush"})]
+            self.interrupt(user, "RENAME Tree Bush", tops, trees, delay / 5)
             self.interrupt(user, "DELETE Big", status, [MANY, "[NONEXISTENT]"], delay / 5)
         print(f"{self.interrupted} of 9 changes were under way when their active died")
         self.assertGreater(self.interrupted, 0)
