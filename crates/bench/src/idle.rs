@@ -69,7 +69,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     let bytes_before = holder.resident_bytes()?;
 
     let mut crowd = Crowd::gather(&cluster, count).await?;
-    timeout(PATIENCE, await_interests(&cluster, &[ACTIVE], count)).await??;
+    timeout(PATIENCE, await_interests(&cluster, count)).await??;
     let (calls, cpu) = (
         admin.metric("candor_calls_total").await?,
         holder.cpu_time()?,
@@ -128,9 +128,9 @@ fn allow_open_files(connections: u64) -> anyhow::Result<()> {
     })
 }
 
-/// Until those nodes know of every session.
-async fn await_interests(cluster: &Cluster, nodes: &[u32], count: usize) -> anyhow::Result<()> {
-    while interests(cluster, nodes).await? < count {
+/// Until the active knows of every session.
+async fn await_interests(cluster: &Cluster, count: usize) -> anyhow::Result<()> {
+    while interests(cluster, &[ACTIVE]).await? < count {
         sleep(Duration::from_millis(20)).await;
     }
     Ok(())
@@ -149,9 +149,8 @@ async fn fail_over(cluster: &Cluster, crowd: &mut Crowd) -> anyhow::Result<()> {
     let (survivors, count) = ([HOLDER, THIRD], crowd.idlers.len());
     cluster.node(ACTIVE).kill()?;
     let killed = Instant::now();
-    // A session uses up its interest when mail comes, and may not have left the next one yet.
     let mut deliveries = vec![crowd.deliver().await?];
-    while interests(cluster, &survivors).await? + 1 < count {
+    while interests(cluster, &survivors).await? < count {
         ensure!(
             killed.elapsed() < PATIENCE,
             "some sessions are not known to any active"

@@ -29,6 +29,7 @@ use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
+use crate::router::Route;
 use crate::wire::Frame;
 pub(crate) use debts::Debts;
 pub(crate) use interests::{Interest, Interests, Recipient};
@@ -104,14 +105,18 @@ impl Host {
         if to != self.me() {
             return self.tell(Recipient::direct(to), word);
         }
-        let route = |database: DatabaseId| self.0.routes.get(database.0 as usize);
+        let on_route = |database: DatabaseId, act: &dyn Fn(&Route)| {
+            self.0
+                .routes
+                .get(database.0 as usize)
+                .into_iter()
+                .for_each(act);
+        };
         match word {
-            Word::Hint(database, account) => {
-                _ = route(database).map(|it| it.lookouts.hint(account))
-            }
-            Word::Forgotten(database) => _ = route(database).map(|it| it.lookouts.doubt()),
+            Word::Hint(database, account) => on_route(database, &|it| it.lookouts.hint(account)),
+            Word::Forgotten(database) => on_route(database, &|it| it.lookouts.doubt()),
             Word::Epoch(database, epoch, active) => {
-                _ = route(database).map(|it| it.heard_of(epoch, active));
+                on_route(database, &|it| it.heard_of(epoch, active));
             }
             Word::Missed => self.doubt_hints_from(from),
         }

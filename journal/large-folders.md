@@ -1,0 +1,25 @@
+# SELECT still ships the folder's UIDs
+
+**Problem.** SELECT, STATUS, listing the newest 50 and a QRESYNC with few changes must each cost at most
+3 times as much with 100,000 messages as with 100. Only SELECT's work grows with the folder: the session
+gets the set of UIDs, from which it numbers messages.
+
+**Options.** *Ship the set,* at up to a bit for each UID that was ever used. Or *ship only the count,* and
+fetch parts of the set when they are needed. But sequence numbers are those of the moment of SELECT, so
+the active would have to keep every expunge since then, or a snapshot for each session.
+
+**Chosen: ship it,** and make that cheap. The largest ratio of the four commands, in latency or the
+servers' CPU, from `candor-bench folders` on a busy machine, through a node that is not the active:
+
+| UIDs used for 100,000 messages | warm, at first | warm | cold, at first | cold |
+|---|---|---|---|---|
+| 100,000 | 1.1 | 1.1 | 1.8 | 1.9 |
+| 200,000, half expunged at random | 3.2 | 1.3 | 2.6 | 2.1 |
+| 1,100,000, nine in ten expunged at random | | 2.1 | 3.5 | **3.3** |
+
+**Wrong guess:** that the bytes on the wire were the cost. It was roaring, taking each stored chunk apart
+into its members. It can copy a whole container's worth as it is. With a cold cache the cost was reading
+the set's pages one after another, and running the job again for each. Now they are loaded together.
+
+**Left.** The last row's cold SELECT took 5.3 ms against 1.6, and 2.5 times the CPU. It has 140 KB to
+read and to send, and only the second option would change that.
