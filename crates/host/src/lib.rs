@@ -9,6 +9,7 @@ mod incidents;
 mod lifecycle;
 mod peers;
 mod push;
+mod relays;
 mod router;
 mod way;
 mod wire;

@@ -1,7 +1,6 @@
 //! Questions and responses between nodes, and handing what arrives to the right copy.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -10,15 +9,13 @@ use candor_disk::DatabaseId;
 use candor_replica::{Input, NodeId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use crate::Host;
 use crate::copy::Work;
+use crate::relays::Relays;
 use crate::router::PATIENCE;
 use crate::wire::{Frame, Question, Response};
-
-/// Calls that this node passes on for others at one time.
-const MAX_RELAYS: usize = 1024;
 
 pub(crate) enum Asker {
     Here(oneshot::Sender<Response>),
@@ -29,7 +26,7 @@ pub(crate) enum Asker {
 pub(crate) struct OpenQuestions {
     by_node: BTreeMap<NodeId, Mutex<FxHashMap<u64, oneshot::Sender<Response>>>>,
     next: AtomicU64,
-    relays: Arc<Semaphore>,
+    relays: Relays,
 }
 
 impl OpenQuestions {
@@ -38,7 +35,7 @@ impl OpenQuestions {
             by_node: nodes.iter().map(|&node| (node, Mutex::default())).collect(),
             // A peer may still owe responses to this node's last run. They must match nothing.
             next: AtomicU64::new(crate::random()),
-            relays: Arc::new(Semaphore::new(MAX_RELAYS)),
+            relays: Relays::new(),
         }
     }
 }
@@ -61,7 +58,7 @@ impl Host {
     pub(crate) async fn ask(&self, node: NodeId, question: Question) -> Response {
         let (sender, receiver) = oneshot::channel();
         if node == self.me() {
-            if let Some((database, work)) = self.sort(question, Asker::Here(sender)) {
+            if let Some((database, work)) = self.sort(question, 0, Asker::Here(sender)) {
                 self.drive(database, [work]);
             }
             return receiver.await.unwrap_or(Response::Nothing);
@@ -88,20 +85,21 @@ impl Host {
         }
     }
 
-    fn relay(&self, to: NodeId, question: Question, asker: Asker) {
-        let Ok(permit) = self.0.questions.relays.clone().try_acquire_owned() else {
+    fn relay(&self, to: NodeId, question: Question, bytes: usize, asker: Asker) {
+        let Some(room) = self.0.questions.relays.admit(bytes) else {
             return self.respond(asker, Response::Nothing);
         };
         let host = self.clone();
         self.0.runtime.spawn(async move {
             let response = tokio::time::timeout(PATIENCE, host.ask(to, question)).await;
             host.respond(asker, response.unwrap_or(Response::Nothing));
-            drop(permit);
+            drop(room);
         });
     }
 
-    /// Answers a question about the node, or says which copy it is for.
-    fn sort(&self, question: Question, asker: Asker) -> Option<(DatabaseId, Work)> {
+    /// Answers a question about the node, or says which copy it is for. `bytes` is the length of
+    /// the frame that brought it, if one did.
+    fn sort(&self, question: Question, bytes: usize, asker: Asker) -> Option<(DatabaseId, Work)> {
         match question {
             Question::Call(database, ..) | Question::Chore(database, _)
                 if self.0.copies.contains_key(&database) =>
@@ -114,7 +112,7 @@ impl Host {
                 {
                     self.0.debts.note_relay(from, to);
                 }
-                self.relay(to, Question::Call(database, call, interest), asker);
+                self.relay(to, Question::Call(database, call, interest), bytes, asker);
             }
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Incidents { limit } => {
@@ -168,7 +166,9 @@ impl LinkHandler for Host {
                 Ok(Frame::Switchover(database, to)) => {
                     Some((database, Work::Input(Input::Switchover { to })))
                 }
-                Ok(Frame::Ask(id, question)) => self.sort(question, Asker::Peer(node, id)),
+                Ok(Frame::Ask(id, question)) => {
+                    self.sort(question, frame.len(), Asker::Peer(node, id))
+                }
                 Ok(Frame::Respond(id, response)) => {
                     let open = self.0.questions.by_node.get(&node);
                     if let Some(sender) = open.and_then(|open| open.lock().remove(&id)) {
