@@ -1,6 +1,8 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
+mod job;
+mod sizes;
 mod stopwatch;
 #[cfg(test)]
 mod tests;
@@ -10,12 +12,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use candor_replica::{Action, Input, Proof, Replica};
-use candor_store::{Epoch, Interrupt, JobId, PageId, Position};
-use candor_tree::Progress;
+use candor_store::{Epoch, JobId, PageId, Position};
 
-use crate::model::{self, Stop, Stride, Time};
+use crate::model::{Stride, Time};
 use crate::quarantine::Quarantine;
-use crate::{AccountKey, Answer, Call, Change, Operation, Owner, Refusal, Reply};
+use crate::{AccountKey, Call, Operation, Owner, Refusal, Reply};
+use job::Job;
+use sizes::change_bytes;
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
 
@@ -51,27 +54,6 @@ pub enum Output {
     Broken(String),
     /// No source had this shared page, which holds no mail, so it was made anew.
     Renewed(PageId, Owner),
-}
-
-struct Job {
-    ticket: Ticket,
-    call: Call,
-    stage: Stage,
-    /// It has begun a long change, whose answer it will find in the receipt.
-    has_begun: bool,
-    proof: Option<Proof>,
-    progressed: Duration,
-    awaited_repair: Option<PageId>,
-    change_bytes: usize,
-    reply_bytes: usize,
-}
-
-enum Stage {
-    Run,
-    /// Finishes the mailbox's long change first, whoever began it.
-    Resume,
-    RecordRefusal(Refusal),
-    Answered(Box<Result<Reply, Refusal>>),
 }
 
 /// One copy of one mail database. Drive it as a [`Replica`].
@@ -163,17 +145,7 @@ impl Database {
             Operation::Change(change) => (None, change_bytes(change)),
         };
         let id = self.replica.new_job();
-        let job = Job {
-            ticket,
-            call,
-            stage: Stage::Run,
-            has_begun: false,
-            proof,
-            progressed: now.monotonic,
-            awaited_repair: None,
-            change_bytes: bytes,
-            reply_bytes: 0,
-        };
+        let job = Job::new(ticket, call, proof, bytes, now.monotonic);
         self.change_bytes += bytes;
         self.jobs.insert(id, job);
         self.ready.push_back(id);
@@ -293,161 +265,5 @@ impl Database {
 
     fn log_end(&self) -> Position {
         self.replica.store().end().position
-    }
-
-    fn run(&mut self, id: JobId, now: Clock) {
-        if self.upkeep.has_job(id) {
-            return self.run_upkeep(id, now);
-        }
-        let (end, time) = (self.log_end(), self.time(now));
-        let Some(job) = self.jobs.get_mut(&id) else {
-            return;
-        };
-        job.awaited_repair = None;
-        let (call, replica) = (&job.call, &mut self.replica);
-        let is_quarantined = self.quarantine.holds(&call.request.account);
-        let mut wrote = true;
-        let next = match (&job.stage, &call.request.operation) {
-            (Stage::Answered(_), _) => return self.answer(id),
-            (Stage::Run, Operation::Query(_)) if self.reply_bytes >= MAX_REPLY_BYTES => {
-                replica.abandon(id);
-                self.awaiting_memory.insert(id);
-                return;
-            }
-            (Stage::Run, Operation::Query(query)) => {
-                wrote = false;
-                let reply = replica.read(id, |pages| {
-                    model::query(pages, &call.request, query, is_quarantined)
-                });
-                reply.map(|reply| Stage::Answered(Ok(reply).into()))
-            }
-            _ if !self.quarantine.is_loaded() => {
-                self.awaiting_quarantine.insert(id);
-                return;
-            }
-            (Stage::Run, Operation::Change(change)) => replica
-                .write(id, |pages| {
-                    model::change(pages, call, change, time, self.stride, is_quarantined)
-                })
-                .map(|reply| {
-                    job.has_begun |= reply.is_none();
-                    reply.map_or(Stage::Resume, |reply| Stage::Answered(Ok(reply).into()))
-                }),
-            (Stage::Resume, _) if is_quarantined => Err(Refusal::Unavailable.into()),
-            (Stage::Resume, _) => replica
-                .write(id, |pages| {
-                    model::resume(pages, &call.request.account, self.stride)
-                })
-                .map(|progress| match progress {
-                    Progress::More => Stage::Resume,
-                    Progress::Done => Stage::Run,
-                }),
-            // Run again afterwards: the receipt gives the answer, and another copy may have won.
-            (Stage::RecordRefusal(refusal), _) => replica
-                .write(id, |pages| model::refuse(pages, call, refusal))
-                .map(|()| Stage::Run),
-        };
-        let must_record = wrote && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
-        job.stage = match next {
-            Ok(stage) => stage,
-            Err(Stop::Interrupted(Interrupt::Wait)) => return,
-            Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
-                job.awaited_repair = Some(page);
-                if self.is_lost(page) {
-                    self.turn_away(id, page);
-                }
-                return;
-            }
-            Err(Stop::Unfinished) => Stage::Resume,
-            // The change is made, and only its receipt is lost. `NewEra` would have it sent again.
-            Err(Stop::Refused(Refusal::NewEra(_))) if job.has_begun => {
-                return self.finish(id, Err(Refusal::Unavailable));
-            }
-            Err(Stop::Refused(refusal)) if must_record && !refusal.is_temporary() => {
-                job.call.id.is_retry = false;
-                Stage::RecordRefusal(refusal)
-            }
-            Err(Stop::Refused(refusal)) => Stage::Answered(Err(refusal).into()),
-            Err(Stop::Interrupted(Interrupt::Unavailable)) => {
-                return self.finish(id, Err(Refusal::Unavailable));
-            }
-            Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
-                let problem = format!("{}: {stop}", job.call.request.account);
-                self.outputs.push_back(Output::Broken(problem));
-                return self.finish(id, Err(Refusal::Unavailable));
-            }
-        };
-        job.progressed = now.monotonic;
-        let new_end = self.replica.store().end().position;
-        self.upkeep.wants_tidying |= new_end > end;
-        let operation = &job.call.request.operation;
-        if new_end > end && may_make_news(operation) {
-            let account = job.call.request.account.key();
-            self.changing.push_back((new_end, account));
-        }
-        let expunged = new_end > end
-            && matches!(
-                operation,
-                Operation::Change(Change::Expunge { .. } | Change::DeleteFolder { .. })
-            );
-        if let Stage::Answered(result) = &job.stage {
-            job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
-            self.reply_bytes += job.reply_bytes;
-            // A change that wrote nothing has no commit of its own to prove this copy active.
-            if new_end == end && job.proof.is_none() {
-                job.proof = self.replica.request_proof();
-            }
-        }
-        // At once, or new mail would grow the file while large bodies wait to be freed.
-        if expunged {
-            self.start_tidy(now.monotonic);
-        }
-        if wrote {
-            self.awaiting_commit.push_back((new_end, id));
-        } else {
-            self.ready.push_back(id);
-        }
-    }
-
-    fn answer(&mut self, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id) else {
-            return;
-        };
-        if let Some(proof) = job.proof.filter(|&proof| !self.replica.is_proven(proof)) {
-            return self.awaiting_proof.entry(proof).or_default().push(id);
-        }
-        if let Stage::Answered(result) = std::mem::replace(&mut job.stage, Stage::Run) {
-            self.finish(id, *result);
-        }
-    }
-}
-
-/// A query may, by taking a long change further.
-fn may_make_news(operation: &Operation) -> bool {
-    !matches!(
-        operation,
-        Operation::Change(Change::Upload { .. } | Change::ClaimRecent { .. })
-    )
-}
-
-fn change_bytes(change: &Change) -> usize {
-    match change {
-        Change::Upload { piece, .. } => piece.len(),
-        Change::AppendBatch { batch, .. } => {
-            batch.end_of_spool.len() + size_of_val(&batch.messages[..])
-        }
-        Change::Append { message, .. } => message.last_piece.len() + message.structure.len(),
-        _ => 0,
-    }
-}
-
-fn reply_bytes(reply: &Reply) -> usize {
-    match &reply.answer {
-        Answer::Content(content) => content.len(),
-        Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
-        Answer::Messages { messages, .. } => (messages.iter())
-            .map(|message| size_of_val(message) + message.structure.len() + message.content.len())
-            .sum(),
-        _ => 0,
     }
 }

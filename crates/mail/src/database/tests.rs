@@ -1,9 +1,11 @@
 use std::time::Duration;
 
 use super::PATIENCE;
+use super::sizes::{change_bytes, reply_bytes};
 use crate::model::tests::support::*;
+use crate::testing::lone::Lone;
 use crate::testing::trio::Trio;
-use crate::{Operation, Query, Refusal};
+use crate::{INBOX, Operation, Query, Refusal};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -58,4 +60,18 @@ fn a_change_is_told_of_once_it_commits_even_if_its_call_was_given_up() {
     let call = trio.new_call(ANN, Operation::Change(append(message(10))));
     trio.call_and_freeze(call, 2 * PATIENCE).unwrap_err();
     assert_eq!(trio.changed, [address(ANN).key()]);
+}
+
+#[test]
+fn the_keywords_of_a_batch_and_the_names_of_folders_count_against_memory() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let name = "n".repeat(1000);
+    let mut marked = message(1);
+    marked.flags = flags(0, &[&name]);
+    assert!(change_bytes(&lone.spool(ANN, INBOX, &[marked])) > name.len());
+
+    lone.must(ANN, create_folder(&name));
+    let names = vec![name.clone()];
+    let call = lone.new_call(ANN, Operation::Query(Query::Folders { names }));
+    assert!(reply_bytes(&lone.call(&call).unwrap()) > name.len());
 }

@@ -1,0 +1,30 @@
+//! What a call and its reply count for against the database's limits on memory.
+
+use crate::{Answer, Change, Reply};
+
+pub(super) fn change_bytes(change: &Change) -> usize {
+    match change {
+        Change::Upload { piece, .. } => piece.len(),
+        Change::AppendBatch { batch, .. } => {
+            let keywords = batch.messages.iter().flat_map(|it| &it.flags.keywords);
+            let keyword_bytes: usize = keywords.map(|it| size_of_val(it) + it.len()).sum();
+            batch.end_of_spool.len() + size_of_val(&batch.messages[..]) + keyword_bytes
+        }
+        Change::Append { message, .. } => message.last_piece.len() + message.structure.len(),
+        _ => 0,
+    }
+}
+
+pub(super) fn reply_bytes(reply: &Reply) -> usize {
+    match &reply.answer {
+        Answer::Content(content) => content.len(),
+        Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
+        Answer::Folders(folders) => (folders.iter())
+            .map(|it| size_of_val(it) + it.name.len())
+            .sum(),
+        Answer::Messages { messages, .. } => (messages.iter())
+            .map(|message| size_of_val(message) + message.structure.len() + message.content.len())
+            .sum(),
+        _ => 0,
+    }
+}
