@@ -13,6 +13,8 @@ All or nothing, exactly once across a failover, in bounded memory and bounded tr
 
 The spool is an ordinary upload, so abandoning, ageing, failover and lost pages needed no new code.
 The first transaction checks everything and claims every upload. After it nothing can refuse the batch.
+It does not read the spool, though. If every copy has lost a page of that, the batch stops half way, and the
+mailbox is closed to readers too until a source returns. And the spool, with its structures, must fit in the whole quota.
 
 ## Slow readers
 

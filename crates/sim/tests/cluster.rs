@@ -8,7 +8,8 @@ use candor_sim::Paths;
 use candor_sim::cluster::{Cluster, Path, SIMULATION, Totals};
 use candor_store::sabotage::Sabotage;
 
-const SEEDS: u64 = 1000;
+/// A thousand for delivery and reading alone, since a third of the runs reshape folders.
+const SEEDS: u64 = 1500;
 
 #[test]
 fn the_cluster_keeps_its_promises_under_every_fault() {

@@ -33,6 +33,15 @@ async fn no_command_is_answered_from_the_sessions_memory() {
         "STATUS INBOX (MESSAGES)",
         "CREATE Kept",
         "APPEND INBOX {1+}\r\nx",
+        "APPEND INBOX {1+}\r\nx {1+}\r\ny",
+        "LSUB \"\" *",
+        "RENAME INBOX Kept",
+        "DELETE Kept",
+        "SUBSCRIBE Kept",
+        "UNSUBSCRIBE Kept",
+        "SORT (ARRIVAL) UTF-8 ALL",
+        "THREAD REFERENCES UTF-8 ALL",
+        "GETQUOTAROOT INBOX",
     ] {
         client.check(command, &["a NO [UNAVAILABLE]"]).await;
     }
@@ -57,6 +66,13 @@ async fn a_failure_half_way_never_passes_for_a_shorter_result() {
         world.fail_after(1);
         client.check(command, &["a NO [UNAVAILABLE]"]).await;
     }
+    // A plain listing takes a second call only if there are many names.
+    world.recover();
+    for number in 0..40 {
+        client.run(&format!("CREATE {number:0900}")).await;
+    }
+    world.fail_after(1);
+    client.check("LIST \"\" *", &["a NO [UNAVAILABLE]"]).await;
 }
 
 #[tokio::test]

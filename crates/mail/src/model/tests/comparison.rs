@@ -53,13 +53,15 @@ struct World<'r> {
 #[test]
 fn the_pages_agree_with_a_plain_model() {
     let mut reached = Reached::default();
-    for seed in 0..10 {
-        println!("seed {seed}");
+    // Reshaping empties the two folders that the sessions watch, so each seed also runs without it.
+    for (seed, reshapes) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        println!("seed {seed}, reshapes: {reshapes}");
         let mut world = World::new(seed, &mut reached);
         if seed >= 8 {
             world.grow();
         }
-        (0..480).for_each(|_| world.step());
+        let choices = if reshapes { 120 } else { 100 };
+        (0..4 * choices).for_each(|_| world.step(choices));
         world.finish();
     }
     println!("{reached:?}");
@@ -108,9 +110,10 @@ impl<'r> World<'r> {
         self.random.random_range(0..end)
     }
 
-    fn step(&mut self) {
+    /// The choices from 100 on reshape.
+    fn step(&mut self, choices: usize) {
         let (person, name) = (self.below(2), FOLDERS[self.below(2)]);
-        match self.below(120) {
+        match self.below(choices) {
             100.. => self.reshape(person),
             0..65 => self.change(person, name),
             65..77 if !self.sent.is_empty() => {

@@ -2,6 +2,7 @@ mod accounts;
 mod batches;
 mod comparison;
 mod costs;
+mod crossings;
 mod exactly_once;
 mod forged;
 mod hierarchy;

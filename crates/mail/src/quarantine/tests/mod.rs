@@ -378,3 +378,48 @@ fn the_report_is_bounded_and_its_counts_are_whole() {
         (MAX_REPORTED, MAX_REPORTED)
     );
 }
+
+#[test]
+fn a_batch_that_loses_a_page_of_its_spool_shows_nothing_until_a_source_returns() {
+    let (mut trio, inbox) = with_mail();
+    let (upload, offset, piece) = (UPLOAD, 0, vec![b's'; BODY_BYTES].into());
+    trio.change(
+        ANN,
+        Change::Upload {
+            upload,
+            offset,
+            piece,
+        },
+    )
+    .unwrap();
+    trio.restart();
+    let page = trio.body_page(b's');
+    let images = trio.lose(&[page]);
+    let described = BatchMessage {
+        uploaded: None,
+        structure_bytes: 0,
+        last_piece_bytes: BODY_BYTES as u32,
+        flags: Flags::default(),
+        date: message(0).date,
+    };
+    let batch = NewBatch {
+        messages: vec![described; 2],
+        spool: (UPLOAD, BODY_BYTES as u64),
+        end_of_spool: vec![b't'; BODY_BYTES].into(),
+    };
+    let folder = INBOX.into();
+    assert_eq!(
+        trio.change(ANN, Change::AppendBatch { folder, batch }),
+        TRY_AGAIN
+    );
+    assert_eq!(trio.quarantined(), [ANN]);
+    assert_eq!(trio.ask(ANN, Query::Usage), TRY_AGAIN);
+    trio.change(BOB, letter(b'd')).unwrap();
+
+    trio.restart_with(&[page], &images[0]);
+    trio.run_until(|trio| trio.quarantined().is_empty());
+    for (uid, mark) in (1..).zip(*b"abst") {
+        assert_eq!(trio.read(ANN, inbox, uid), body(mark));
+    }
+    assert_eq!(trio.messages(ANN), 4);
+}
