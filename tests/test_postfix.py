@@ -3,17 +3,21 @@
 import itertools
 import random
 import re
+import select
+import socket
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest import mock
 
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.postfix import Postfix
 from harness.secure import start_securely
-from harness.system import wait_until
+from harness.system import connect, wait_until
 
 USERS = [address(number) for number in range(12)]
 # An account too, so that a bounce would arrive.
@@ -83,6 +87,28 @@ class Deliveries(PostfixCase):
         self.assertIn(b"Status: 5.1.1", bounce)
         self.assertRaises(AssertionError, self.assert_all_arrived)
 
+    def test_mail_comes_twice_when_its_node_dies_with_the_250_on_its_way(self):
+        first, second, _ = self.start().nodes
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        relay = SimpleNamespace(entry={"lmtp": f"127.0.0.1:{listener.getsockname()[1]}"})
+        self.postfix = Postfix(self, [relay, second])
+        self.send(USERS[:1], 500)
+        listener.settimeout(60)
+        with listener.accept()[0] as postfix, connect(first.entry["lmtp"], 60) as node:
+            sent = b""
+            while b"\r\n.\r\n" not in sent:
+                for source in select.select([postfix, node], [], [])[0]:
+                    self.assertTrue(data := source.recv(65536))
+                    (node if source is postfix else postfix).sendall(data)
+                    sent += data * (source is postfix)
+            self.assertRegex(node.recv(1000), b"^250")
+            first.kill()
+            listener.close()
+        self.assert_all_arrived()
+        self.assertEqual(len(second.imap(USERS[0]).bodies()), 2)
+        with mock.patch.object(self.postfix, "unanswered", list):
+            self.assertRaisesRegex(AssertionError, "doubled", self.assert_all_arrived)
+
 
 class Failovers(PostfixCase):
     def setUp(self):
@@ -143,8 +169,8 @@ class Failovers(PostfixCase):
     def test_postfix_goes_elsewhere_when_its_own_node_dies_or_freezes(self):
         first = self.cluster.nodes[0]
 
-        def kill_with_mail_in_doubt():
-            # With its ackers frozen, the node is sure to die holding mail that it has not answered.
+        def kill_with_requests_pending():
+            # With its ackers frozen, the node is sure to die while Postfix waits for it.
             for other in self.cluster.others(first):
                 other.pause()
             time.sleep(0.4)
@@ -153,7 +179,7 @@ class Failovers(PostfixCase):
                 other.resume()
 
         self.fail_over(first, first.kill, first.start)
-        self.fail_over(first, kill_with_mail_in_doubt, first.start)
+        self.fail_over(first, kill_with_requests_pending, first.start)
         self.fail_over(first, first.pause, first.resume)
         self.finish()
         self.assertIn("lost connection with", self.postfix.log())
