@@ -163,6 +163,16 @@ class Limits(ClusterCase):
         own[0].close()
         wait_until(lambda: authenticate(node.imap(connect=owner), user, PASSWORD) == "OK", "a place")
 
+    def test_a_password_typed_as_the_name_stays_out_of_the_log(self):
+        node = self.start(users=1).nodes[0]
+        reconfigure(node)
+        for name in ("p@ssw0rd", "hunter2", address(0)):
+            self.assertEqual(authenticate(node.imap(), name, "wrong"), WRONG)
+        log = node.log.read_text()
+        self.assertNotRegex(log, "ssw0rd|hunter2")
+        self.assertRegex(log, f"login failed.*{address(0)}")
+        self.assertEqual(log.count("IMAP login"), 2, "a name that is no address is free, so it must not fill the log")
+
     def test_only_a_listed_proxy_names_the_client(self):
         node, user = self.start().nodes[0], address(0)
         proxies = ["127.0.0.9"]

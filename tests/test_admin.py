@@ -1,12 +1,25 @@
 """The admin API."""
 
 import json
+import socket
 
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
 
 COUNTERS = ("lag_bytes", "lag_ms", "pages_detected", "pages_repaired", "pages_pending")
+
+
+def is_answered(connection):
+    """Leaves the connection open."""
+    answer = b""
+    try:
+        connection.sendall(b"GET /healthz HTTP/1.1\r\nhost: a\r\n\r\n")
+        while not answer.endswith(b"ok\n") and (more := connection.recv(4096)):
+            answer += more
+    except ConnectionError:
+        return False
+    return answer.startswith(b"HTTP/1.1 200")
 
 
 class Admin(ClusterCase):
@@ -42,6 +55,20 @@ class Admin(ClusterCase):
                 for copy in database["copies"]:
                     self.assertEqual(copy["state"], "healthy")
                     self.assertEqual([copy[name] for name in COUNTERS], [0] * 5)
+
+    def test_a_stranger_with_many_connections_keeps_no_operator_out(self):
+        node = self.cluster.nodes[0]
+        host, port = node.entry["admin"].rsplit(":", 1)
+
+        def connect(source):
+            connection = self.enterContext(socket.create_connection((host, int(port)), 30, (source, 0)))
+            return connection, is_answered(connection)
+
+        operator, _ = connect("127.0.0.3")
+        for _ in range(600):
+            connect("127.0.0.2")
+        self.assertTrue(connect("127.0.0.3")[1])
+        self.assertTrue(is_answered(operator))
 
     def test_only_health_and_metrics_need_no_token(self):
         for node in self.cluster.nodes:

@@ -1,10 +1,12 @@
 //! Links between nodes, and the coordinator.
 
 mod coordinator;
+mod crowd;
 mod layout;
 mod links;
 
 pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
+pub use crowd::{Crowd, Origin};
 pub use layout::{Layout, LayoutError};
 pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, PeerTls, Secret, certified_name,

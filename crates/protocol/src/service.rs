@@ -1,4 +1,4 @@
-use candor_mail::{Address, Incarnation, Refusal, Reply, Request};
+use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
 
 /// The way to every user's mail.
 pub trait MailService: Clone + Send + Sync + 'static {
@@ -6,6 +6,21 @@ pub trait MailService: Clone + Send + Sync + 'static {
     /// most once. After [`Refusal::is_temporary`], or if the future is dropped, the change has
     /// happened once or not at all. The wait is bounded.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send;
+
+    /// A call on the server's own behalf: it rests on no login, and watches no folder.
+    fn ask(
+        &self,
+        account: &Address,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Answer, Refusal>> + Send {
+        let request = Request {
+            account: account.clone(),
+            incarnation: None,
+            operation,
+            watch: None,
+        };
+        async { Ok(self.call(request).await?.answer) }
+    }
 }
 
 /// A mail service that can tell when an account changes.

@@ -1,6 +1,6 @@
 //! The peer port: authenticates each caller, and hands the connection to that peer's task.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,12 +9,12 @@ use candor_replica::NodeId;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{self, Caller, HandshakeError, Identity};
 use super::throttle::FailureLog;
 use super::wire::{PeerTls, Wire};
+use crate::Crowd;
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// Handshakes that may be pending, beyond those of every peer dialling at once.
@@ -42,14 +42,13 @@ pub async fn serve(
     tls: Option<PeerTls>,
     inboxes: Inboxes,
 ) {
-    let max_pending = SPARE_HANDSHAKES + 3 * inboxes.len();
+    let pending = Crowd::new(SPARE_HANDSHAKES + 3 * inboxes.len());
     let port = Arc::new(Port {
         identity,
         tls,
         inboxes,
         failures: Mutex::default(),
     });
-    let mut pending = VecDeque::<JoinHandle<()>>::new();
     loop {
         let (stream, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -59,15 +58,8 @@ pub async fn serve(
                 continue;
             }
         };
-        pending.retain(|task| !task.is_finished());
-        // Drop the oldest, not the newest: otherwise silent strangers could lock the peers out.
-        if pending.len() >= max_pending
-            && let Some(oldest) = pending.pop_front()
-        {
-            oldest.abort();
-        }
         let port = port.clone();
-        pending.push_back(tokio::spawn(async move {
+        tokio::spawn(pending.admit(address.ip(), async move {
             if let Err(error) = in_time(port.admit(stream)).await {
                 port.failures.lock().report(address, &error);
             }

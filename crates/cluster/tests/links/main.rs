@@ -4,7 +4,7 @@ mod rig;
 mod tls;
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread::sleep;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use candor_cluster::{Lane, LinkSettings, MAX_FRAME_BYTES, Secret};
 use candor_replica::NodeId;
 use rig::{HIGH, LOW, Node, Port, Relay, eventually, settings};
+use socket2::{Domain, Socket, Type};
 
 /// Two ports. The low node reaches the high one through a relay.
 struct Network {
@@ -254,4 +255,21 @@ fn silent_strangers_are_bounded_and_lock_no_peer_out() {
     eventually(|| low.links.is_up(HIGH) && high.links.is_up(LOW));
     assert!(strangers[..50].iter().all(is_closed));
     eventually(|| strangers.iter().all(is_closed));
+}
+
+#[test]
+fn a_flood_from_another_address_displaces_no_handshake_that_is_under_way() {
+    let network = Network::new(false);
+    let _high = network.start(HIGH);
+    let lanes = Lane::ALL.map(|_| TcpStream::connect(network.high.address()).unwrap());
+    let connect = |_| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let elsewhere = SocketAddr::from(([127, 0, 0, 2], 0));
+        socket.bind(&elsewhere.into()).unwrap();
+        socket.connect(&network.high.address().into()).unwrap();
+        TcpStream::from(socket)
+    };
+    let strangers: Vec<_> = (0..200).map(connect).collect();
+    eventually(|| strangers[..50].iter().all(is_closed));
+    assert!(!lanes.iter().any(is_closed));
 }

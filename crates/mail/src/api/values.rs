@@ -24,11 +24,11 @@ pub struct ModSeq(pub u64);
 pub struct UidValidity(pub u32);
 
 /// Never used twice within an account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FolderId(pub u32);
 
 /// What a login has proved. It ends when the account is deleted or its password is changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     /// A new account's INBOX has a higher id than any folder of a deleted one.
     pub(crate) inbox: FolderId,

@@ -7,7 +7,8 @@ use axum::body::Bytes;
 use axum::extract::{self, Path, State};
 use axum::http::StatusCode;
 use candor_disk::DatabaseId;
-use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal, Request};
+use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal};
+use candor_protocol::MailService;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -68,22 +69,12 @@ pub struct UserPage {
 }
 
 impl Admin {
-    async fn ask(&self, account: &Address, operation: Operation) -> Result<Answer, Refusal> {
-        let request = Request {
-            account: account.clone(),
-            incarnation: None,
-            operation,
-            watch: None,
-        };
-        Ok(self.host().call(request).await?.answer)
-    }
-
     pub(super) async fn change(
         &self,
         account: &Address,
         change: Change,
     ) -> Result<Answer, Refusal> {
-        self.ask(account, Operation::Change(change)).await
+        self.service.ask(account, Operation::Change(change)).await
     }
 
     pub(super) async fn hash(&self, secret: Secret) -> Result<String, Refusal> {
@@ -154,7 +145,7 @@ pub(super) async fn show(
     let details = async {
         tokio::try_join!(
             read_account(&admin.service, &address),
-            admin.ask(&address, Operation::Query(Query::Usage))
+            admin.service.ask(&address, Operation::Query(Query::Usage))
         )
     };
     let details = match tokio::time::timeout(SHOW_PATIENCE, details).await {

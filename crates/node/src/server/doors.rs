@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_cluster::Coordinator;
+use candor_cluster::{Coordinator, Crowd};
 use candor_disk::FileKind;
 use candor_protocol::intake::Budget;
 use candor_protocol::{imap, lmtp};
@@ -20,7 +20,9 @@ use crate::login::{Gate, Passwords};
 /// For all the messages on their way in, however many and large they are.
 const INTAKE_BYTES: usize = 128 << 20;
 const INTAKE_PATIENCE: Duration = Duration::from_secs(30);
-const ADMIN_CONNECTIONS: u64 = 256;
+const ADMIN_SESSIONS: usize = 256;
+/// With room for displaced sessions that have yet to close.
+const ADMIN_CONNECTIONS: u64 = ADMIN_SESSIONS as u64 + 128;
 const FILES_PER_PEER: u64 = 8;
 const SPARE_FILES: u64 = 64;
 
@@ -97,13 +99,15 @@ impl Doors {
             tls: tls.admin,
             allows_cleartext: security.allow_cleartext_admin,
         };
-        tokio::spawn(self.admin.serve(move |stream, _| {
+        // Anybody may stay for ever by asking for `/healthz`, so a plain limit would not do.
+        let crowd = Crowd::new(ADMIN_SESSIONS);
+        tokio::spawn(self.admin.serve(move |stream, peer| {
             let (entrance, router) = (entrance.clone(), router.clone());
-            async move {
+            crowd.admit(peer.ip(), async move {
                 admin::serve(entrance.admit(stream).await?, router)
                     .await
                     .ok()
-            }
+            })
         }));
 
         let settings = Arc::new(lmtp::Settings {
@@ -114,11 +118,11 @@ impl Doors {
             detail_folders: config.delivery.detail_folders,
             ..Default::default()
         });
-        let entrance = Arc::new(LmtpEntrance::new(
-            config.proxies.lmtp_proxies.clone(),
-            security.lmtp_networks.clone(),
-            tls.lmtp,
-        ));
+        let entrance = Arc::new(LmtpEntrance {
+            proxies: config.proxies.lmtp_proxies.clone(),
+            networks: security.lmtp_networks.clone(),
+            tls: tls.lmtp,
+        });
         let shared = (entrance, settings, service.clone(), budget.clone());
         tokio::spawn(self.lmtp.serve(move |stream, peer| {
             let (entrance, settings, service, budget) = shared.clone();

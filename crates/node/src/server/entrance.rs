@@ -2,17 +2,17 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use candor_protocol::Transport;
 use candor_tls::Acceptor;
-use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::HostService;
 use super::proxy::find_client;
+use super::seldom::Seldom;
 use super::stream::ClientStream;
 use crate::config::Network;
 use crate::login::{Gate, Visitor};
@@ -20,7 +20,6 @@ use crate::login::{Gate, Visitor};
 const FIRST_BYTE_PATIENCE: Duration = Duration::from_secs(15);
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(1);
 const FAREWELL_BYTES: u64 = 64 << 10;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The type of a TLS handshake's record, with which no HTTP request starts.
 const TLS_HANDSHAKE: u8 = 22;
 
@@ -67,23 +66,12 @@ impl ImapEntrance {
 }
 
 pub struct LmtpEntrance {
-    proxies: Vec<Network>,
-    networks: Vec<Network>,
-    tls: Option<Acceptor>,
-    next_warning: Mutex<Instant>,
+    pub proxies: Vec<Network>,
+    pub networks: Vec<Network>,
+    pub tls: Option<Acceptor>,
 }
 
 impl LmtpEntrance {
-    pub fn new(proxies: Vec<Network>, networks: Vec<Network>, tls: Option<Acceptor>) -> Self {
-        let next_warning = Mutex::new(Instant::now());
-        Self {
-            proxies,
-            networks,
-            tls,
-            next_warning,
-        }
-    }
-
     pub async fn admit(
         &self,
         mut stream: TcpStream,
@@ -95,9 +83,8 @@ impl LmtpEntrance {
         }
         // A new socket has room for one line, so a stranger holds no place among the connections.
         let _ = rustix::io::write(&stream, NOT_LISTED.as_bytes());
-        let (mut next_warning, now) = (self.next_warning.lock(), Instant::now());
-        if now >= *next_warning {
-            *next_warning = now + WARNING_INTERVAL;
+        static WARNING: Seldom = Seldom::new();
+        if WARNING.is_due() {
             tracing::warn!(%client, "refused an LMTP client that is not among lmtp_networks");
         }
         None

@@ -9,6 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::seldom::Seldom;
 use crate::files::PREDECESSOR_PATIENCE;
 
 /// After a node's death, all its clients arrive at once. The kernel lowers this to its own cap.
@@ -17,7 +18,6 @@ const BACKLOG: u32 = 16_384;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 128 * 1024;
 const PAUSE: Duration = Duration::from_millis(50);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub struct Connections {
@@ -71,16 +71,15 @@ impl Door {
         {
             tracing::warn!(%error, "cannot limit what the kernel keeps for slow clients");
         }
-        let mut next_warning = Instant::now();
+        let warning = Seldom::new();
         loop {
             let (stream, client) = match self.listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
                 Err(error) => {
                     // Out of descriptors, most likely. The backlog holds the clients meanwhile.
-                    if Instant::now() >= next_warning {
+                    if warning.is_due() {
                         tracing::warn!(%error, "cannot accept connections");
-                        next_warning = Instant::now() + WARNING_INTERVAL;
                     }
                     tokio::time::sleep(PAUSE).await;
                     continue;

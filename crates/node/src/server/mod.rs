@@ -5,6 +5,7 @@ mod doors;
 mod entrance;
 mod listener;
 mod proxy;
+mod seldom;
 mod service;
 mod stream;
 mod tls;

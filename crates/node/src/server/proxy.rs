@@ -9,6 +9,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::seldom::Seldom;
 use crate::config::Network;
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -35,11 +36,13 @@ pub async fn find_client(
         // A proxy's own connection, such as a health check, names no client.
         Ok(client) => Some(client.unwrap_or(peer)),
         Err(error) => {
+            static WARNING: Seldom = Seldom::new();
             // A bare health check only connects and leaves.
-            if matches!(
+            let is_mistake = matches!(
                 error.kind(),
                 io::ErrorKind::InvalidData | io::ErrorKind::TimedOut
-            ) {
+            );
+            if is_mistake && WARNING.is_due() {
                 tracing::warn!(%peer, %error, "a listed proxy sent no sound PROXY header");
             }
             None
@@ -74,6 +77,7 @@ async fn read_header(stream: &mut TcpStream) -> io::Result<Option<SocketAddr>> {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
@@ -155,5 +159,33 @@ mod tests {
         tokio::time::pause();
         let proxies = ["127.0.0.1".parse().unwrap()];
         assert_eq!(find_client(&proxies, &mut far, peer).await, None);
+    }
+
+    fn odd_headers() -> impl Strategy<Value = Vec<u8>> {
+        let text = r"PROXY (TCP4 (1\.2\.3\.4 ){2}|TCP6 (::1 ){2}|UNKNOWN|TCP)([0-9]{1,6} [0-9]|[ 0-9.:\r]{0,99})\r?\n";
+        let family = prop::sample::select(&[0, 0x11, 0x12, 0x21, 0x31, 0x41]);
+        let rest = prop::collection::vec(any::<u8>(), 0..600);
+        let binary = (0x20..0x23_u8, family, 0..600_u16, rest);
+        prop_oneof![
+            prop::string::bytes_regex(text).unwrap(),
+            binary.prop_map(|(command, family, length, rest)| {
+                [VERSION_2, &[command, family], &length.to_be_bytes(), &rest].concat()
+            }),
+        ]
+    }
+
+    proptest! {
+        #[test]
+        fn any_header_means_the_same_in_pieces_as_whole(
+            input in odd_headers(),
+            piece_bytes in 1..300_usize,
+        ) {
+            let whole = ProxyHeader::parse(&input, ADDRESSES_ONLY).ok().map(|(header, length)| {
+                let client = header.proxied_address().map(|it| it.source.ip().to_string());
+                (client.unwrap_or("127.0.0.1".into()), input[length..].to_vec())
+            });
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            prop_assert_eq!(runtime.block_on(found("127.0.0.1", &input, piece_bytes)), whole);
+        }
     }
 }

@@ -96,6 +96,10 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
             if self.failed_logins == MAX_FAILED_LOGINS {
                 return Err(Failure::Bye("Too many failed logins"));
             }
+            // The deadline on reading never stops a client that always has more to give.
+            if self.user.is_none() && !self.has_logged_out && Instant::now() > self.login_deadline {
+                return Err(Failure::Bye("No login in time"));
+            }
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Whose mail an address is, with or without a detail (`user+detail@domain`).
 
-use candor_mail::{Address, Answer, INBOX, Operation, Query, Refusal, Request};
+use candor_mail::{Address, Answer, INBOX, Operation, Query, Refusal};
 
 use super::Settings;
 use crate::MailService;
@@ -64,7 +64,7 @@ async fn exists_with_room(
     account: &Address,
     message_bytes: u64,
 ) -> Result<bool, Refusal> {
-    match ask(service, account, Query::Quota).await {
+    match service.ask(account, Operation::Query(Query::Quota)).await {
         // Not even an exact fit leaves room for the trace fields.
         Ok(Answer::Quota(Some(quota)))
             if quota.used_bytes.saturating_add(message_bytes) >= quota.limit_bytes =>
@@ -82,22 +82,9 @@ async fn has_folder(
     account: &Address,
     name: &str,
 ) -> Result<bool, Refusal> {
-    match ask(service, account, Query::Folder { name: name.into() }).await {
+    let query = Query::Folder { name: name.into() };
+    match service.ask(account, Operation::Query(query)).await {
         Err(refusal) if refusal.is_temporary() => Err(refusal),
         answer => Ok(answer.is_ok()),
     }
-}
-
-async fn ask(
-    service: &impl MailService,
-    account: &Address,
-    query: Query,
-) -> Result<Answer, Refusal> {
-    let request = Request {
-        account: account.clone(),
-        incarnation: None,
-        operation: Operation::Query(query),
-        watch: None,
-    };
-    Ok(service.call(request).await?.answer)
 }

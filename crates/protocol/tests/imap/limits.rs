@@ -7,6 +7,23 @@ use proptest::prelude::*;
 
 use crate::support::{World, filler};
 
+#[tokio::test(start_paused = true)]
+async fn a_stranger_who_always_has_more_to_say_still_runs_out_of_time() {
+    const COMMANDS: usize = 4000;
+    let (world, settings) = (World::new(), Settings::default());
+    let mut client = world.connect(settings.clone()).await;
+    client.send("a CAPABILITY\r\n".repeat(COMMANDS)).await;
+    tokio::time::sleep(settings.login_timeout + Duration::from_secs(1)).await;
+    let mut answered = 0;
+    loop {
+        match client.line().await {
+            line if line.starts_with("* BYE") => break,
+            line => answered += usize::from(line.starts_with("a OK")),
+        }
+    }
+    assert!(answered < COMMANDS);
+}
+
 #[tokio::test]
 async fn a_refused_literal_is_not_taken_for_commands() {
     let world = World::new();

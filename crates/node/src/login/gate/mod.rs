@@ -7,18 +7,24 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use candor_cluster::Origin;
 use candor_mail::{Address, Change, Incarnation, Operation, Refusal};
 use candor_protocol::{Denial, Login, MailService};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::seats::{Seat, Seats};
 use super::throttle::Throttle;
-use super::{Origin, Passwords, Verdict, ask, read_account};
+use super::{Passwords, Verdict, read_account};
 use crate::config::Logins;
 
 /// Longer than any hash that we take, so that a failure does not show the account's scheme.
 const FAILURE_TIME: Duration = Duration::from_secs(1);
 const REHASH_PATIENCE: Duration = Duration::from_secs(2);
+/// A site may have as many connections that have not logged in as this many addresses.
+const ADDRESSES_PER_SITE: u32 = 10;
+
+/// Sessions from before a change of password can linger, and must not use up the owner's seats.
+type Holder = (Address, Incarnation);
 
 pub struct Gate<Service> {
     service: Service,
@@ -26,42 +32,53 @@ pub struct Gate<Service> {
     throttle: Throttle,
     delays_failures: bool,
     by_origin: Seats<Origin>,
-    by_account: Seats<Address>,
+    by_site: Seats<Origin>,
+    by_account: Seats<Holder>,
 }
 
 pub struct Visitor<Service> {
     gate: Arc<Gate<Service>>,
-    origin: Origin,
-    /// It holds the first until it has logged in, and the second from then on.
-    seats: (Option<Seat<Origin>>, Option<Seat<Address>>),
+    client: IpAddr,
+    standing: Standing,
+}
+
+enum Standing {
+    Stranger { _seats: [Seat<Origin>; 2] },
+    LoggedIn { _seat: Seat<Holder> },
 }
 
 impl<Service: MailService> Gate<Service> {
     pub fn new(service: Service, passwords: Passwords, settings: Logins) -> Arc<Self> {
+        let per_site = (settings.connections_per_address).saturating_mul(ADDRESSES_PER_SITE);
         Arc::new(Self {
             service,
             passwords,
             throttle: Throttle::new(settings.throttle),
             delays_failures: settings.throttle,
             by_origin: Seats::new(settings.connections_per_address),
+            by_site: Seats::new(per_site),
             by_account: Seats::new(settings.connections_per_account),
         })
     }
 
-    /// `None` if the address has too many connections that have not logged in.
+    /// `None` if the address or its site has too many connections that have not logged in.
     pub fn admit(self: &Arc<Self>, client: IpAddr) -> Option<Visitor<Service>> {
-        let origin = client.into();
+        let origin = Origin::from(client);
+        let seats = [
+            self.by_origin.take(&origin)?,
+            self.by_site.take(&origin.site())?,
+        ];
         Some(Visitor {
-            seats: (Some(self.by_origin.take(&origin)?), None),
+            standing: Standing::Stranger { _seats: seats },
             gate: self.clone(),
-            origin,
+            client,
         })
     }
 
     /// Reads the account every time, so a changed password or a deletion holds at once, everywhere.
     async fn check(
         &self,
-        origin: Origin,
+        client: IpAddr,
         account: &Address,
         password: &[u8],
     ) -> Result<Incarnation, Denial> {
@@ -71,6 +88,23 @@ impl<Service: MailService> Gate<Service> {
             Err(Refusal::NoSuchAccount) => None,
             Err(_) => return Err(Denial::Unavailable),
         };
+        // No other name: people type their password there, and it may have an @ in it.
+        let known = found.is_some().then(|| tracing::field::display(account));
+        let outcome = self.judge(client.into(), account, password, found).await;
+        if let Err(denial @ (Denial::Wrong | Denial::Throttled)) = outcome {
+            tracing::info!(%client, ?denial, account = known, "an IMAP login failed");
+        }
+        outcome
+    }
+
+    /// `found` is the account's hash and incarnation, if it exists.
+    async fn judge(
+        &self,
+        origin: Origin,
+        account: &Address,
+        password: &[u8],
+        found: Option<(String, Incarnation)>,
+    ) -> Result<Incarnation, Denial> {
         let attempt = self.throttle.begin(origin, account).await?;
         let (passwords, rank) = (&self.passwords, attempt.rank);
         let subject = found
@@ -111,20 +145,23 @@ impl<Service: MailService> Gate<Service> {
     async fn rehash(&self, account: &Address, from: String, to: String) {
         let change = Operation::Change(Change::Rehash { from, to });
         // If this fails, the next login tries again.
-        let _ = timeout(REHASH_PATIENCE, ask(&self.service, account, change)).await;
+        let _ = timeout(REHASH_PATIENCE, self.service.ask(account, change)).await;
     }
 }
 
 impl<Service: MailService> Login for Visitor<Service> {
     async fn check(&mut self, account: &Address, password: &[u8]) -> Result<Incarnation, Denial> {
         let (gate, began) = (&self.gate, Instant::now());
-        let outcome = gate.check(self.origin, account, password).await;
+        let outcome = gate.check(self.client, account, password).await;
         if outcome.is_err() && gate.delays_failures {
             sleep_until(began + FAILURE_TIME).await;
         }
         let incarnation = outcome?;
-        let seat = gate.by_account.take(account);
-        self.seats = (None, Some(seat.ok_or(Denial::TooManySessions)?));
+        let Some(seat) = gate.by_account.take(&(account.clone(), incarnation)) else {
+            tracing::info!(client = %self.client, %account, "an account has too many connections");
+            return Err(Denial::TooManySessions);
+        };
+        self.standing = Standing::LoggedIn { _seat: seat };
         Ok(incarnation)
     }
 }

@@ -46,7 +46,9 @@ impl Rig {
     }
 
     async fn change(&self, change: Change) {
-        ask(&self.gate.service, &ann(), Operation::Change(change))
+        self.gate
+            .service
+            .ask(&ann(), Operation::Change(change))
             .await
             .unwrap();
     }
@@ -171,4 +173,33 @@ async fn a_connection_counts_for_its_address_until_login_and_then_for_its_accoun
     );
     drop(first);
     rig.check(&mut second, &ann(), "test").await.0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thief_who_stays_connected_cannot_keep_the_owner_out_after_a_new_password() {
+    let limits = Logins {
+        connections_per_account: 1,
+        ..Logins::default()
+    };
+    let rig = Rig::new(limits, WEAK).await;
+    let mut thief = rig.visitor();
+    rig.check(&mut thief, &ann(), "test").await.0.unwrap();
+    let hash = new_hash(b"next").unwrap();
+    rig.change(Change::SetPassword { hash }).await;
+    let (outcome, _) = rig.check(&mut rig.visitor(), &ann(), "next").await;
+    assert_eq!(outcome, Ok(rig.stored().await.1));
+}
+
+#[tokio::test]
+async fn one_site_with_many_addresses_cannot_take_all_of_a_nodes_connections() {
+    let rig = Rig::new(Logins::default(), WEAK).await;
+    let six = |last: u8| IpAddr::from([0x2001, 0xdb8, 0, last.into(), 0, 0, 0, 1]);
+    let four = |last: u8| IpAddr::from([192, 0, 2, last]);
+    let sites = [(six as fn(_) -> _, "2001:db8:1::1"), (four, "192.0.3.1")];
+    for (address, outsider) in sites {
+        let flood = (0..=u8::MAX).cycle().take(30_000).map(address);
+        let admitted = Vec::from_iter(flood.filter_map(|it| rig.gate.admit(it)));
+        assert_eq!(admitted.len(), 2000);
+        assert!(rig.gate.admit(outsider.parse().unwrap()).is_some());
+    }
 }

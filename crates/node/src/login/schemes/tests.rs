@@ -1,3 +1,5 @@
+use proptest::prelude::*;
+
 use super::*;
 
 const PASSWORD: &str = "sésame 1";
@@ -120,5 +122,35 @@ fn hashes_that_are_too_costly_or_could_never_fit_are_refused() {
         ("{CRAM-MD5}00".into(), UnknownScheme),
     ] {
         assert_eq!(Secret::import(&text, None), Err(expected), "{text}");
+    }
+}
+
+/// Cheap ones, with each field at and around the edges of what is taken.
+fn odd_hashes() -> impl Strategy<Value = String> {
+    prop_oneof![
+        "[./0-9A-Za-z]{13}",
+        r"\$1\$[./a-z]{0,9}\$[./0-9A-Za-z]{22}",
+        r"\$2[aby]\$0[34]\$[./0-9A-Za-z]{53}",
+        r"\$5\$rounds=(999|1000)\$[./a-z]{0,17}\$[./0-9A-Za-z]{43}",
+        r"\$6\$(rounds=1000\$)?(rounds|[./a-z]{0,17})\$[./0-9A-Za-z]{86}",
+        r"\{PBKDF2\}\$1\$[a-zé]{0,9}\$[+]?[0-9]\$[0-9a-f]{40}",
+        r"\$argon2(i|id|d)\$(v=1[679]\$)?m=[0-9]{1,2},t=[0-2],p=[0-3](,(keyid|data)=A{0,12})?\$A{0,70}(\$A{0,90})?",
+        r"\{S?(MD5|SHA(256|512)?)(\.HEX|\.B64)?\}([0-9a-f]{4}){0,40}",
+        r"[{}$.,=aé0-9]{0,20}",
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(3000))]
+
+    /// A panic would end the node, at the word of anybody who knows the account's name.
+    #[test]
+    fn no_password_fits_a_made_up_hash_or_makes_its_check_panic(
+        text in odd_hashes(),
+        password in prop::collection::vec(1..=u8::MAX, 0..300),
+    ) {
+        if let Ok(Secret::Hashed(stored)) = Secret::import(&text, None) {
+            prop_assert!(!Hash::parse(&stored).unwrap().fits(&password));
+        }
     }
 }

@@ -14,14 +14,15 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
+use candor_cluster::Origin;
 use candor_mail::Address;
 use candor_protocol::Denial;
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use tokio::time::{Instant, sleep};
 
+use super::Rank;
 use super::passwords::Fingerprint;
-use super::{Origin, Rank};
 
 const ORIGIN: Terms = Terms {
     credit: 30,

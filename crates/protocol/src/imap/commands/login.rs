@@ -44,19 +44,14 @@ pub async fn check(
     peer: SocketAddr,
     claim: Claim,
 ) -> Result<(Address, Incarnation), Denial> {
-    // Not the name itself: people type their passwords there.
     let Some(account) = claim.account else {
-        tracing::info!(%peer, "an IMAP login named no address");
+        // Not the name itself: people type their passwords there. And not as news, since nothing
+        // slows down a client that keeps doing this.
+        tracing::debug!(%peer, "an IMAP login named no address");
         return Err(Denial::Wrong);
     };
-    match login.check(&account, &claim.password).await {
-        Ok(incarnation) => Ok((account, incarnation)),
-        Err(Denial::Unavailable) => Err(Denial::Unavailable),
-        Err(denial) => {
-            tracing::info!(%peer, ?denial, %account, "an IMAP login failed");
-            Err(denial)
-        }
-    }
+    let incarnation = login.check(&account, &claim.password).await?;
+    Ok((account, incarnation))
 }
 
 fn plain(response: &[u8]) -> Result<Claim, Failure> {

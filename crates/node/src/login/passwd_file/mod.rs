@@ -1,5 +1,8 @@
 //! Reads Dovecot's passwd-file: `user:password:uid:gid:gecos:home:shell:extra fields`.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeSet, HashSet};
 
 use candor_mail::{Address, BadAddress};
@@ -122,7 +125,9 @@ impl<'a> PasswdFile<'a> {
         let mut quota = 0;
         for field in fields.split_whitespace() {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
-            if let Some(name) = RESTRICTIONS.iter().find(|it| **it == name) {
+            // Dovecot allows a suffix, as in `nologin:protected`.
+            let stem = name.split_once(':').map_or(name, |(stem, _)| stem);
+            if let Some(name) = RESTRICTIONS.iter().find(|it| **it == stem) {
                 return Err(Problem::Restricted(name));
             }
             match value.strip_prefix("*:") {
@@ -158,64 +163,4 @@ fn bytes(size: &str, bare_unit: u64) -> Result<u64, Problem> {
     };
     let number = size[..digits].parse::<u64>().ok();
     (number.and_then(|it| it.checked_mul(unit))).ok_or(Problem::Quota)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn quotas_are_read_in_dovecots_units() {
-        let text = "# users\n\nann:x\r\n\
-            b@b.test:x:1:1::/home/b::userdb_mail=maildir:~ userdb_quota_rule=*:storage=100\n\
-            c:x::::::userdb_quota_rule=*:messages=9:bytes=2G userdb_quota_rule2=Trash:storage=+1M\n\
-            d:x::::::userdb_quota_storage_size=5M\n\
-            e:x::::::userdb_quota_rule=*:storage=0";
-        let defaults = Defaults {
-            scheme: Some("PLAIN".into()),
-            domain: Some("a.test".into()),
-        };
-        let file = PasswdFile::parse(text.as_bytes(), &defaults);
-        assert_eq!(file.bad_lines, []);
-        let found = Vec::from_iter(
-            file.entries
-                .iter()
-                .map(|it| (it.address.as_str(), it.quota_bytes)),
-        );
-        let expected = [
-            ("ann@a.test", None),
-            ("b@b.test", Some(100 << 10)),
-            ("c@a.test", Some(2 << 30)),
-            ("d@a.test", Some(5 << 20)),
-            ("e@a.test", None),
-        ];
-        assert_eq!(found, expected);
-        assert_eq!(
-            file.ignored,
-            ["messages", "userdb_mail", "userdb_quota_rule2"].into()
-        );
-    }
-
-    #[test]
-    fn every_bad_line_is_named() {
-        let text = b"a@x:{PLAIN}p\nA@x:{PLAIN}q\nb:{PLAIN}p\nc@x:\nd@x:{PLAIN}\xe9\n\
-            e@x:{PLAIN}p::::::nologin=y\n\
-            f@x:{PLAIN}p::::::userdb_quota_rule=*:storage=99999999T\n\
-            g@x:{PLAIN}p:::::userdb_quota_rule=*:storage=1G\n";
-        let file = PasswdFile::parse(text, &Defaults::default());
-        let problems = [
-            Problem::Repeated,
-            BadAddress.into(),
-            BadPassword::Malformed.into(),
-            Problem::Encoding,
-            Problem::Restricted("nologin"),
-            Problem::Quota,
-            Problem::Quota,
-        ];
-        let expected = (2..)
-            .zip(problems)
-            .map(|(number, problem)| BadLine { number, problem });
-        assert_eq!(file.bad_lines, Vec::from_iter(expected));
-        assert_eq!(file.entries.len(), 1);
-    }
 }
