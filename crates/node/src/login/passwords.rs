@@ -103,10 +103,7 @@ impl Passwords {
         // No stored hash looks like an address.
         let fingerprint = self.fingerprint(unknown.as_str(), password);
         let password = password.to_vec();
-        let work = move || {
-            std::hint::black_box(new_hash(&password));
-            Verdict::Wrong
-        };
+        let work = move || std::hint::black_box(new_hash(&password)).map(|_| Verdict::Wrong);
         self.check_once(fingerprint, rank, work).await
     }
 
@@ -119,12 +116,12 @@ impl Passwords {
         self.checks.fingerprint(subject, password)
     }
 
-    /// Joins an identical check that is under way, if there is one.
+    /// Joins an identical check that is under way, if there is one. No verdict means "try again".
     async fn check_once(
         &self,
         fingerprint: Fingerprint,
         rank: Rank,
-        work: impl FnOnce() -> Verdict + Send + 'static,
+        work: impl FnOnce() -> Option<Verdict> + Send + 'static,
     ) -> Result<Verdict, Refusal> {
         let mut begun = None;
         let mut outcome = (self.checks.running.lock().entry(fingerprint))
@@ -133,7 +130,7 @@ impl Passwords {
         if let Some(sender) = begun {
             let running = Running(self.checks.clone(), fingerprint);
             self.pool.submit(rank, move || {
-                let verdict = (!sender.is_closed()).then(work);
+                let verdict = (!sender.is_closed()).then(work).flatten();
                 drop(running);
                 sender.send_replace(verdict);
             });
@@ -145,29 +142,29 @@ impl Passwords {
 
 impl Checks {
     /// Whatever the scheme, a wrong password costs at least one hash of our own kind.
-    fn verify(&self, stored: &str, password: &[u8]) -> Verdict {
+    fn verify(&self, stored: &str, password: &[u8]) -> Option<Verdict> {
         let hash = Hash::parse(stored).ok();
-        let is_right = hash.as_ref().is_some_and(|hash| hash.fits(password));
+        let is_right = (hash.as_ref()).map_or(Some(false), |hash| hash.fits(password))?;
         if hash.as_ref().is_some_and(Hash::is_strong) {
             if !is_right {
-                return Verdict::Wrong;
+                return Some(Verdict::Wrong);
             }
             self.remember(stored, password);
-            return Verdict::Right;
+            return Some(Verdict::Right);
         }
         // A mistake in the part that is ignored would become the password.
         if is_right && hash.is_some_and(|hash| hash.may_ignore_part_of(password)) {
-            return Verdict::Right;
+            return Some(Verdict::Right);
         }
         // The weak hash is not remembered, so each login tries again until it has been replaced.
-        match std::hint::black_box(new_hash(password)) {
+        Some(match std::hint::black_box(new_hash(password)) {
             _ if !is_right => Verdict::Wrong,
             Some(better) => {
                 self.remember(&better, password);
                 Verdict::RightButWeak(better)
             }
             None => Verdict::Right,
-        }
+        })
     }
 
     fn remember(&self, stored: &str, password: &[u8]) {
@@ -249,6 +246,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_check_that_cannot_be_made_means_try_again_and_not_a_wrong_password() {
+        let passwords = pool(8);
+        let check = passwords.check_once(passwords.fingerprint("", b""), Rank::FIRST, || None);
+        let (outcome, _) = join(check, async { passwords.pool.do_next() }).await;
+        assert_eq!(outcome, Err(Refusal::Unavailable));
+    }
+
+    #[tokio::test]
     async fn a_weak_hash_is_bettered_unless_it_ignores_part_of_the_password() {
         let pool = pool(8);
         let long = "p".repeat(72);
@@ -261,7 +266,7 @@ mod tests {
         let [Ok(RightButWeak(better)), Ok(Right)] = &found[..] else {
             panic!("{found:?}");
         };
-        assert!(Hash::parse(better).unwrap().fits(b"test"));
+        assert!(Hash::parse(better).unwrap().fits(b"test").unwrap());
         assert_eq!(
             outcomes(&pool, &[(better, "test", 0)]).await,
             (vec![Ok(Right)], 0)

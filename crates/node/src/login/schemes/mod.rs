@@ -5,7 +5,7 @@ mod crypt;
 mod tests;
 
 use argon2::password_hash::phc::PasswordHash;
-use argon2::password_hash::{PasswordHasher, PasswordVerifier};
+use argon2::password_hash::{Error, PasswordHasher, PasswordVerifier};
 use argon2::{Argon2, Params};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use md5::Md5;
@@ -116,17 +116,20 @@ impl<'a> Hash<'a> {
         }
     }
 
-    pub fn fits(&self, password: &[u8]) -> bool {
+    /// `None` if there was no memory to find out.
+    pub fn fits(&self, password: &[u8]) -> Option<bool> {
         // Some schemes end a password at a NUL, or pad it with them.
         if password.is_empty() || password.contains(&0) {
-            return false;
+            return Some(false);
         }
         // These hashes compare in constant time.
         let is_same = |a: &[u8], b: &[u8]| blake3::hash(a) == blake3::hash(b);
-        match self {
-            Self::Argon2 { hash, .. } => {
-                Argon2::default().verify_password(password, &**hash).is_ok()
-            }
+        Some(match self {
+            Self::Argon2 { hash, .. } => match Argon2::default().verify_password(password, &**hash)
+            {
+                Err(Error::OutOfMemory) => return None,
+                outcome => outcome.is_ok(),
+            },
             Self::Crypt(crypt) => crypt.fits(password),
             Self::Pbkdf2 { salt, rounds, key } => {
                 let found =
@@ -138,7 +141,7 @@ impl<'a> Hash<'a> {
                 digest,
                 salt,
             } => is_same(&function(&[password, salt].concat()), digest),
-        }
+        })
     }
 
     /// At least as hard to attack as one of our own.

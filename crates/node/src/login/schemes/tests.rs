@@ -35,7 +35,10 @@ fn fits(text: &str, password: &str) -> bool {
     let Ok(Secret::Hashed(stored)) = Secret::import(text, None) else {
         panic!("{text} is not imported");
     };
-    Hash::parse(&stored).unwrap().fits(password.as_bytes())
+    Hash::parse(&stored)
+        .unwrap()
+        .fits(password.as_bytes())
+        .unwrap()
 }
 
 #[test]
@@ -63,7 +66,7 @@ fn a_hash_that_is_cut_short_or_garbled_lets_no_other_password_in() {
                 format!("{start}${rest}"),
             ] {
                 assert!(
-                    !Hash::parse(&text).is_ok_and(|it| it.fits(b"wrong")),
+                    !Hash::parse(&text).is_ok_and(|it| it.fits(b"wrong").unwrap()),
                     "{text}"
                 );
             }
@@ -150,7 +153,7 @@ proptest! {
         password in prop::collection::vec(1..=u8::MAX, 0..300),
     ) {
         if let Ok(Secret::Hashed(stored)) = Secret::import(&text, None) {
-            prop_assert!(!Hash::parse(&stored).unwrap().fits(&password));
+            prop_assert!(!Hash::parse(&stored).unwrap().fits(&password).unwrap());
         }
     }
 }
