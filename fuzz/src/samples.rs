@@ -105,7 +105,7 @@ fn batch() -> Change {
     let batch = candor_mail::NewBatch {
         messages: vec![message; 2],
         spool: (UploadId([2; 16]), 0),
-        end_of_spool: [new.structure, new.last_piece].concat().repeat(2).into(),
+        end_of_spool: [new.last_piece, new.structure].concat().repeat(2).into(),
     };
     let folder = INBOX.into();
     Change::AppendBatch { folder, batch }

@@ -3,15 +3,18 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Flags, InternalDate, Refusal, UploadId};
+use super::{Flags, InternalDate, PIECE_BYTES, Refusal, UploadId};
 
 /// With the limit on keywords, the list of a batch's messages fits in one record.
 pub const MAX_BATCH_MESSAGES: usize = 5000;
 const MAX_BATCH_KEYWORD_BYTES: usize = 100_000;
 /// It bounds how long a batch closes its mailbox, and how many uploads it claims at once.
 pub const MAX_BATCH_BYTES: u64 = 256 << 20;
+/// Of the messages after the first, only longer ones may have uploads of their own. The others must
+/// fit in a last piece, even if every line break in them has to be mended.
+pub const MAX_SPOOLED_MESSAGE_BYTES: u64 = PIECE_BYTES as u64 / 2;
 
-/// The *spool* is an upload that holds, of each message in turn, its structure and its last piece.
+/// The *spool* is an upload that holds, of each message in turn, its last piece and its structure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewBatch {
     pub messages: Vec<BatchMessage>,

@@ -15,12 +15,13 @@ use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::{Result, Stop, Time, flags, folders, keys, stored, uploads};
 use crate::{
-    Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewBatch,
-    NewMessage, PIECE_BYTES, Refusal, Uid, UploadId, check_batch_size,
+    Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_SPOOLED_MESSAGE_BYTES,
+    MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Refusal, Uid, UploadId,
+    check_batch_size,
 };
 
-/// The first message may have one however short it is, if it came slowly.
-const MAX_UPLOADS: usize = 1 + MAX_BATCH_BYTES as usize / PIECE_BYTES;
+/// The first message may have one however short it is.
+const MAX_UPLOADS: usize = 1 + (MAX_BATCH_BYTES / MAX_SPOOLED_MESSAGE_BYTES) as usize;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Batch {
@@ -115,7 +116,7 @@ impl Batch {
         Ok(NewMessage {
             prefix: Bytes::new(),
             uploaded: message.uploaded,
-            structure: last_piece.split_to(message.structure_bytes as usize),
+            structure: last_piece.split_off(message.last_piece_bytes as usize),
             last_piece,
             flags: Default::default(),
             date: message.date,

@@ -22,8 +22,12 @@ use tokio::time::timeout;
 /// An account's further reads wait here, and not in front of other accounts' at the database.
 const READS_PER_ACCOUNT: usize = 8;
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
-/// With more reads under way than this, the next ones are small.
-const MAX_LARGE_READS: usize = 256;
+/// With more reads under way than this, the next ones bring only so much of any message. Nearly
+/// all mail still comes whole.
+const MAX_LARGE_READS: usize = 16;
+const MODEST_READ_BYTES: u64 = 128 * 1024;
+/// With more than this, the next ones are small.
+const MAX_MODEST_READS: usize = 256;
 const SMALL_READ_BYTES: u64 = 32 * 1024;
 /// Less is no more than any open connection may cost.
 const LEAST_COUNTED_BYTES: usize = 16 * 1024;
@@ -229,16 +233,23 @@ impl Reader {
             }
         };
         let reads = &self.outflow.0.reads;
-        if reads.fetch_add(1, Relaxed) >= MAX_LARGE_READS || self.outflow.is_tight() {
-            match query {
-                Query::Content { length, .. } => *length = SMALL_READ_BYTES.min(*length),
-                Query::Messages {
-                    uids,
-                    content_bytes,
-                    ..
-                } => *content_bytes = (SMALL_READ_BYTES / uids.len().max(1)).min(*content_bytes),
-                _ => {}
+        let others = reads.fetch_add(1, Relaxed);
+        let is_short = others >= MAX_MODEST_READS || self.outflow.is_tight();
+        let limit = |bytes: &mut u64, messages: u64| {
+            if is_short {
+                *bytes = (SMALL_READ_BYTES / messages.max(1)).min(*bytes);
+            } else if others >= MAX_LARGE_READS {
+                *bytes = MODEST_READ_BYTES.min(*bytes);
             }
+        };
+        match query {
+            Query::Content { length, .. } => limit(length, 1),
+            Query::Messages {
+                uids,
+                content_bytes,
+                ..
+            } => limit(content_bytes, uids.len()),
+            _ => {}
         }
         Ok(Turn {
             reads,

@@ -16,12 +16,13 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout_at;
 
+use crate::imap::connection::{Connection, Stream};
 use crate::imap::outcome::Failure;
 
 const STRETCH: Duration = Duration::from_micros(500);
 const FREE_STRETCHES: u32 = 4;
-/// Nothing else ends a search whose client has gone.
 const PATIENCE: Duration = Duration::from_secs(10 * 60);
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 /// Memory is claimed in steps of this. The first is free, so a small folder is never refused.
 const STEP_BYTES: usize = 256 * 1024;
 const COMMANDS_OF_AN_ACCOUNT: usize = 2;
@@ -98,11 +99,13 @@ pub struct Pace<'a> {
     node_turn: Option<OwnedSemaphorePermit>,
     free_stretches: u32,
     stretch_began: Instant,
+    silent_since: tokio::time::Instant,
     deadline: tokio::time::Instant,
 }
 
 impl<'a> Pace<'a> {
     pub fn new(budget: &'a SearchBudget, account: &'a Address) -> Self {
+        let now = tokio::time::Instant::now();
         Self {
             budget,
             account,
@@ -111,7 +114,8 @@ impl<'a> Pace<'a> {
             node_turn: None,
             free_stretches: FREE_STRETCHES,
             stretch_began: Instant::now(),
-            deadline: tokio::time::Instant::now() + PATIENCE,
+            silent_since: now,
+            deadline: now + PATIENCE,
         }
     }
 
@@ -122,6 +126,20 @@ impl<'a> Pace<'a> {
         }
         tokio::task::yield_now().await;
         self.next_stretch().await
+    }
+
+    /// Says something now and then, which fails once the client has gone. The end of its input
+    /// would not tell: a client may close its own half, and still wait for the answer.
+    pub async fn check_client(
+        &mut self,
+        connection: &mut Connection<impl Stream>,
+    ) -> Result<(), Failure> {
+        if self.silent_since.elapsed() >= LONGEST_SILENCE {
+            connection.out.put("* OK Still searching\r\n");
+            Box::pin(self.wait_for(connection.send())).await?;
+            self.silent_since = tokio::time::Instant::now();
+        }
+        Ok(())
     }
 
     /// Waits for the store or the client. Neither may hold up the searches of other accounts.

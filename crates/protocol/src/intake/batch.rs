@@ -1,6 +1,12 @@
 //! Takes several messages for one folder, and saves all or none of them.
 
-use candor_mail::{BatchMessage, Flags, InternalDate, NewBatch, Refusal, check_batch_size};
+use std::mem;
+
+use candor_mail::{
+    BatchMessage, Flags, InternalDate, MAX_SPOOLED_MESSAGE_BYTES, NewBatch, Refusal,
+    check_batch_size,
+};
+use candor_mime::Scanner;
 
 use super::deliveries::Deliveries;
 use super::pieces::Pieces;
@@ -10,7 +16,14 @@ use crate::MailService;
 /// It holds pieces as an [`Intake`] does, and a few words for each message. If it is dropped before
 /// [`Self::finish`], nothing is saved, and what was uploaded is abandoned.
 pub struct Batch<S: MailService> {
-    spool: Pieces<S>,
+    service: S,
+    budget: Budget,
+    target: Target,
+    /// Its pieces are the spool's, unless the message that is coming in has its own.
+    intake: Intake<S>,
+    /// The spool meanwhile, with no memory of the budget.
+    resting_spool: Option<Pieces<S>>,
+    spooled_bytes: u64,
     messages: Vec<BatchMessage>,
     /// Those of the messages that have uploads of their own.
     long_messages: Vec<Deliveries<S>>,
@@ -19,61 +32,77 @@ pub struct Batch<S: MailService> {
 }
 
 impl<S: MailService> Batch<S> {
-    /// The target's flags and date count for nothing: each message has its own.
-    pub fn new(service: S, budget: Budget, target: Target) -> Self {
-        Self {
-            spool: Pieces::new(service, budget, vec![target]),
+    /// `first` has had the first message, for the same target and without a prefix. The target's
+    /// flags and date count for nothing: each message has its own.
+    pub fn new(service: S, budget: Budget, target: Target, first: Intake<S>) -> Self {
+        let mut batch = Self {
+            service,
+            budget,
+            target,
+            intake: first,
+            resting_spool: None,
+            spooled_bytes: 0,
             messages: Vec::new(),
             long_messages: Vec::new(),
             bytes: 0,
             keyword_bytes: 0,
-        }
+        };
+        batch.resting_spool = Some(batch.new_pieces());
+        batch
     }
 
     pub fn count(&self) -> usize {
         self.messages.len()
     }
 
-    /// Whether one more such message would be within the limits.
-    pub fn check_room(&self, bytes: u64, flags: &Flags) -> Result<(), Refusal> {
-        check_batch_size(
-            self.count() + 1,
-            self.bytes.saturating_add(bytes),
-            self.keyword_bytes + flags.keyword_bytes(),
-        )
+    /// Gives the intake for the next message, which mending may make up to twice as long as `bytes`.
+    pub async fn begin_message(
+        &mut self,
+        bytes: u64,
+        flags: &Flags,
+    ) -> Result<&mut Intake<S>, Refusal> {
+        self.check_room(bytes, flags)?;
+        if bytes > MAX_SPOOLED_MESSAGE_BYTES {
+            self.intake.pieces.release_memory().await;
+            let own = self.new_pieces();
+            self.resting_spool = Some(mem::replace(&mut self.intake.pieces, own));
+        }
+        Ok(&mut self.intake)
     }
 
-    /// `intake` has had a whole message, for the batch's target and without a prefix.
-    pub async fn add(
-        &mut self,
-        intake: Intake<S>,
-        flags: Flags,
-        date: InternalDate,
-    ) -> Result<(), Refusal> {
-        let rest = intake.pieces.finish().await?;
-        let structure = intake.scanner.finish().encode();
+    /// The intake has had the whole message.
+    pub async fn end_message(&mut self, flags: Flags, date: InternalDate) -> Result<(), Refusal> {
+        let mut uploaded = None;
+        if let Some(spool) = self.resting_spool.take() {
+            let mut own = mem::replace(&mut self.intake.pieces, spool);
+            // The spool may have to wait for memory.
+            own.release_memory().await;
+            let rest = own.finish().await?;
+            uploaded = rest.deliveries.sole_upload()?;
+            self.long_messages.extend(uploaded.map(|_| rest.deliveries));
+            self.intake.pieces.write(&rest.last_piece).await;
+        }
+        let scanner = mem::replace(&mut self.intake.scanner, Scanner::new());
+        let structure = scanner.finish().encode();
         let message = BatchMessage {
-            uploaded: rest.deliveries.sole_upload()?,
+            uploaded,
             structure_bytes: structure.len() as u32,
-            last_piece_bytes: rest.last_piece.len() as u32,
+            last_piece_bytes: (self.intake.pieces.written_bytes() - self.spooled_bytes) as u32,
             flags,
             date,
         };
         self.check_room(message.stored_bytes(), &message.flags)?;
-        self.spool.write(&structure).await;
-        self.spool.write(&rest.last_piece).await;
+        self.intake.pieces.write(&structure).await;
+        self.spooled_bytes = self.intake.pieces.written_bytes();
         self.bytes += message.stored_bytes();
         self.keyword_bytes += message.flags.keyword_bytes();
-        if message.uploaded.is_some() {
-            self.long_messages.push(rest.deliveries);
-        }
         self.messages.push(message);
         Ok(())
     }
 
     /// The messages get adjacent UIDs, from that of the result on.
     pub async fn finish(self) -> Result<Saved, Refusal> {
-        let rest = self.spool.finish().await?;
+        let rest = self.intake.pieces.finish().await?;
         let batch = NewBatch {
             messages: self.messages,
             spool: rest.deliveries.sole_upload_or_new()?,
@@ -82,5 +111,19 @@ impl<S: MailService> Batch<S> {
         let saved = rest.deliveries.append_batch(batch).await?;
         self.long_messages.into_iter().for_each(Deliveries::keep);
         Ok(saved)
+    }
+
+    /// Whether one more such message would be within the limits.
+    fn check_room(&self, bytes: u64, flags: &Flags) -> Result<(), Refusal> {
+        check_batch_size(
+            self.count() + 1,
+            self.bytes.saturating_add(bytes),
+            self.keyword_bytes + flags.keyword_bytes(),
+        )
+    }
+
+    fn new_pieces(&self) -> Pieces<S> {
+        let deliveries = Deliveries::new(self.service.clone(), vec![self.target.clone()]);
+        Pieces::new(self.budget.clone().claimant(&self.target), deliveries)
     }
 }

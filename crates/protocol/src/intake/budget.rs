@@ -1,76 +1,127 @@
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use candor_mail::PIECE_BYTES;
+use candor_mail::{Address, PIECE_BYTES};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
-/// Bounds the bytes of incoming messages that a node holds. Clones share the one bound.
-///
-/// A piece claims memory as it grows, so a client that has sent little holds little. That alone
-/// could leave every piece part full and waiting for the others. So a quarter of the memory is a
-/// reserve that is given out only in whole pieces: whoever gets one needs nothing more to go on.
+use super::Target;
+
+/// An account's share is the limit divided by this. That is also the most that it can put in front
+/// of other accounts' changes at the database.
+const SHARES: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Holder {
+    SessionsOf(Address),
+    /// Apart, or an account's sessions could hold up mail that is for others too.
+    MailFor(Address),
+}
+
+/// Bounds the bytes of incoming messages that a node holds, and each account's share of them.
+/// Clones share the one bound.
 #[derive(Clone, Debug)]
 pub struct Budget {
-    common_bytes: Arc<Semaphore>,
-    reserve_pieces: Arc<Semaphore>,
+    node: Arc<Semaphore>,
+    shares: Arc<Mutex<HashMap<Holder, Weak<Semaphore>>>>,
+    share_bytes: usize,
     patience: Duration,
 }
 
-/// Memory for one piece, until it is dropped.
-#[derive(Default)]
-pub(super) struct Claim {
-    common: Option<OwnedSemaphorePermit>,
-    reserve: Option<OwnedSemaphorePermit>,
+/// One stream's way to the budget.
+pub(super) struct Claimant {
+    budget: Budget,
+    holder: Holder,
 }
 
-pub(super) struct Exhausted;
+/// Memory, from a share and from the node, until it is dropped.
+pub(super) struct Claim {
+    share: OwnedSemaphorePermit,
+    node: OwnedSemaphorePermit,
+}
 
 impl Budget {
-    /// `bytes` is raised to two pieces if it is less. A message that has waited `patience` for
-    /// memory is told to try again.
+    /// The limit and a share are raised to two pieces if they are less. A message that has waited
+    /// `patience` for memory is told to try again.
     pub fn new(bytes: usize, patience: Duration) -> Self {
         let bytes = bytes.clamp(2 * PIECE_BYTES, Semaphore::MAX_PERMITS);
-        let reserve_pieces = (bytes / 4).div_ceil(PIECE_BYTES);
         Self {
-            common_bytes: Arc::new(Semaphore::new(bytes - reserve_pieces * PIECE_BYTES)),
-            reserve_pieces: Arc::new(Semaphore::new(reserve_pieces)),
+            node: Arc::new(Semaphore::new(bytes)),
+            shares: Arc::default(),
+            share_bytes: (bytes / SHARES).max(2 * PIECE_BYTES),
             patience,
         }
     }
 
     pub fn free_bytes(&self) -> usize {
-        self.common_bytes.available_permits()
-            + self.reserve_pieces.available_permits() * PIECE_BYTES
+        self.node.available_permits()
     }
 
-    /// Makes the claim cover `bytes`, which is at most a piece.
-    pub(super) async fn grow(&self, claim: &mut Claim, bytes: usize) -> Result<(), Exhausted> {
-        if claim.reserve.is_some() {
-            return Ok(());
+    pub(super) fn claimant(self, target: &Target) -> Claimant {
+        Claimant {
+            budget: self,
+            holder: match target.incarnation {
+                Some(_) => Holder::SessionsOf(target.account.clone()),
+                None => Holder::MailFor(target.account.clone()),
+            },
         }
-        let held = claim.common.as_ref().map_or(0, |it| it.num_permits());
-        let more = (bytes - held) as u32;
-        tokio::select! {
-            biased;
-            Ok(permit) = self.common_bytes.clone().acquire_many_owned(more) => {
-                match &mut claim.common {
-                    Some(held) => held.merge(permit),
-                    None => claim.common = Some(permit),
-                }
-            }
-            Ok(permit) = self.reserve_pieces.clone().acquire_owned() => {
-                claim.common = None;
-                claim.reserve = Some(permit);
-            }
-            // In a block, so that no timer is made unless there is a wait.
-            () = async { tokio::time::sleep(self.patience).await } => return Err(Exhausted),
-        }
-        Ok(())
     }
 }
 
 impl Default for Budget {
     fn default() -> Self {
         Self::new(256 << 20, Duration::from_secs(30))
+    }
+}
+
+impl Claimant {
+    /// `bytes` is at most a piece.
+    pub fn try_claim(&self, bytes: usize) -> Option<Claim> {
+        let take = |from: Arc<Semaphore>| from.try_acquire_many_owned(bytes as u32).ok();
+        Some(Claim {
+            share: take(self.share())?,
+            node: take(self.budget.node.clone())?,
+        })
+    }
+
+    /// Only for a caller that has no claim to keep meanwhile, or all could wait for one another.
+    /// The share comes first, so that an account's crowd queues behind itself alone.
+    pub async fn claim(&self, bytes: usize) -> Option<Claim> {
+        let take = |from: Arc<Semaphore>| from.acquire_many_owned(bytes as u32);
+        let both = async {
+            Some(Claim {
+                share: take(self.share()).await.ok()?,
+                node: take(self.budget.node.clone()).await.ok()?,
+            })
+        };
+        timeout(self.budget.patience, both).await.ok()?
+    }
+
+    /// A share lives as long as somebody has a claim on it, or waits for one.
+    fn share(&self) -> Arc<Semaphore> {
+        let mut shares = self.budget.shares.lock();
+        if let Some(share) = shares.get(&self.holder).and_then(Weak::upgrade) {
+            return share;
+        }
+        if shares.len() == shares.capacity() {
+            shares.retain(|_, share| share.strong_count() > 0);
+        }
+        let share = Arc::new(Semaphore::new(self.budget.share_bytes));
+        shares.insert(self.holder.clone(), Arc::downgrade(&share));
+        share
+    }
+}
+
+impl Claim {
+    pub fn bytes(&self) -> usize {
+        self.node.num_permits()
+    }
+
+    /// Both are of the same claimant.
+    pub fn merge(&mut self, other: Self) {
+        self.share.merge(other.share);
+        self.node.merge(other.node);
     }
 }

@@ -16,6 +16,7 @@ use candor_mime::Scanner;
 use crate::{MailService, pace};
 pub use batch::Batch;
 pub use budget::Budget;
+use deliveries::Deliveries;
 use pieces::Pieces;
 
 const SCANNED_AT_ONCE_BYTES: usize = 16 * 1024;
@@ -53,11 +54,13 @@ pub struct Intake<S: MailService> {
 }
 
 impl<S: MailService> Intake<S> {
+    /// There is at least one target. The memory counts against the first one's account.
     pub fn new(service: S, budget: Budget, targets: Vec<Target>) -> Self {
+        let claimant = budget.claimant(&targets[0]);
         Self {
             scanner: Scanner::new(),
             targets: targets.len(),
-            pieces: Pieces::new(service, budget, targets),
+            pieces: Pieces::new(claimant, Deliveries::new(service, targets)),
         }
     }
 
@@ -74,7 +77,7 @@ impl<S: MailService> Intake<S> {
         }
     }
 
-    /// Waits for more from the client, and gives back the message's memory if that takes long.
+    /// Every wait for the client must go through this, which frees the message's memory in time.
     pub fn wait_for<T>(&mut self, client: impl Future<Output = T>) -> impl Future<Output = T> {
         self.pieces.wait_for(client)
     }

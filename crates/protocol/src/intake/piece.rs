@@ -3,42 +3,51 @@ use std::mem;
 use bytes::Bytes;
 use candor_mail::PIECE_BYTES;
 
-use super::budget::{Budget, Claim, Exhausted};
+use super::budget::{Claim, Claimant};
 
 const FIRST_CAPACITY: usize = 4096;
+/// No more than any open connection may cost. Short mail never waits for memory.
+const UNCLAIMED_BYTES: usize = 16 * 1024;
+/// A piece that had to wait may get no more, and should still be worth its commit.
+const LEAST_AWAITED_BYTES: usize = PIECE_BYTES / 4;
 
-/// The piece of a message that is being filled. All of its capacity is claimed from the budget.
+/// The piece of a message that is being filled. Unless it is small, all of its capacity is claimed
+/// from the budget. It claims as it grows, so a client that has sent little holds little.
 pub(super) struct Piece {
-    budget: Budget,
+    claimant: Claimant,
     bytes: Vec<u8>,
-    claim: Claim,
+    claim: Option<Claim>,
+}
+
+pub(super) enum NoRoom {
+    /// It is full, or can't grow without waiting.
+    MustGo,
+    /// No memory came free in time.
+    Exhausted,
 }
 
 impl Piece {
-    pub fn new(budget: Budget) -> Self {
+    pub fn new(claimant: Claimant) -> Self {
         Self {
-            budget,
+            claimant,
             bytes: Vec::new(),
-            claim: Claim::default(),
+            claim: None,
         }
     }
 
-    pub fn filled_bytes(&self) -> usize {
-        self.bytes.len()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.bytes.len() == PIECE_BYTES
+    pub fn has_claim(&self) -> bool {
+        self.claim.is_some()
     }
 
     /// Takes as many of the bytes as fit, and tells how many.
-    pub async fn fill(&mut self, bytes: &[u8]) -> Result<usize, Exhausted> {
+    pub async fn fill(&mut self, bytes: &[u8]) -> Result<usize, NoRoom> {
+        if self.bytes.len() == PIECE_BYTES {
+            return Err(NoRoom::MustGo);
+        }
         let taken = bytes.len().min(PIECE_BYTES - self.bytes.len());
         let needed = self.bytes.len() + taken;
         if needed > self.bytes.capacity() {
-            let doubled = (2 * self.bytes.capacity()).clamp(FIRST_CAPACITY, PIECE_BYTES);
-            let capacity = doubled.max(needed);
-            self.budget.grow(&mut self.claim, capacity).await?;
+            let capacity = self.claim_room(needed).await?;
             self.bytes.reserve_exact(capacity - self.bytes.len());
         }
         self.bytes.extend_from_slice(&bytes[..taken]);
@@ -46,8 +55,26 @@ impl Piece {
     }
 
     /// Starts afresh. Keep the claim for as long as the bytes.
-    pub fn take(&mut self) -> (Bytes, Claim) {
-        let bytes = mem::take(&mut self.bytes);
-        (bytes.into(), mem::take(&mut self.claim))
+    pub fn take(&mut self) -> (Bytes, Option<Claim>) {
+        (mem::take(&mut self.bytes).into(), self.claim.take())
+    }
+
+    /// Gives the capacity that the piece may now have.
+    async fn claim_room(&mut self, needed: usize) -> Result<usize, NoRoom> {
+        let capacity = (needed.next_power_of_two()).clamp(FIRST_CAPACITY, PIECE_BYTES);
+        if capacity <= UNCLAIMED_BYTES {
+            return Ok(capacity);
+        }
+        if let Some(claim) = &mut self.claim {
+            let more = self.claimant.try_claim(capacity - claim.bytes());
+            claim.merge(more.ok_or(NoRoom::MustGo)?);
+            return Ok(capacity);
+        }
+        let claim = match self.claimant.try_claim(capacity) {
+            Some(claim) => claim,
+            None => (self.claimant.claim(capacity.max(LEAST_AWAITED_BYTES)).await)
+                .ok_or(NoRoom::Exhausted)?,
+        };
+        Ok(self.claim.insert(claim).bytes())
     }
 }

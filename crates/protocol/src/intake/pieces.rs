@@ -1,4 +1,7 @@
 //! Sends a stream of bytes to its targets a piece at a time.
+//!
+//! Invariant: memory of the budget is kept for long only in waiting for the store. A piece that has
+//! some goes as it is, rather than wait for more memory at all, or for its client over a second.
 
 use std::mem;
 use std::pin::pin;
@@ -9,20 +12,19 @@ use candor_mail::Refusal;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
-use super::budget::Claim;
+use super::budget::{Claim, Claimant};
 use super::deliveries::Deliveries;
-use super::piece::Piece;
-use super::{Budget, Target};
+use super::piece::{NoRoom, Piece};
 use crate::MailService;
 
-/// A piece that has had this much for this long goes as it is, so slow clients hold little memory.
-const EARLY_BYTES: usize = 32 * 1024;
-const EARLY_AFTER: Duration = Duration::from_secs(1);
+const CLIENT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Holds two pieces at most: one that fills, and one on its way to the targets.
 pub(super) struct Pieces<S: MailService> {
     piece: Piece,
+    /// When the piece goes, however little the client has added by then.
     due: Option<Instant>,
+    written_bytes: u64,
     stage: Stage<S>,
 }
 
@@ -38,30 +40,37 @@ enum Stage<S: MailService> {
 pub(super) struct Rest<S: MailService> {
     pub deliveries: Deliveries<S>,
     pub last_piece: Bytes,
-    pub _claim: Claim,
+    pub _claim: Option<Claim>,
 }
 
 impl<S: MailService> Pieces<S> {
-    pub fn new(service: S, budget: Budget, targets: Vec<Target>) -> Self {
+    pub fn new(claimant: Claimant, deliveries: Deliveries<S>) -> Self {
         Self {
-            piece: Piece::new(budget),
+            piece: Piece::new(claimant),
             due: None,
-            stage: Stage::Ready(Deliveries::new(service, targets)),
+            written_bytes: 0,
+            stage: Stage::Ready(deliveries),
         }
     }
 
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    /// The last of the bytes stays in the piece.
     pub async fn write(&mut self, mut bytes: &[u8]) {
+        self.written_bytes += bytes.len() as u64;
         while !bytes.is_empty() && self.is_wanted() {
-            if self.piece.is_full() {
-                self.upload_piece().await;
-            } else if let Ok(taken) = self.piece.fill(bytes).await {
-                bytes = &bytes[taken..];
-            } else {
-                tracing::warn!("no memory came free for an incoming message; it is put off");
-                self.piece.take();
-                if let Some(mut deliveries) = self.take_deliveries().await {
-                    deliveries.refuse_the_rest(Refusal::Unavailable);
-                    self.stage = Stage::Ready(deliveries);
+            match self.piece.fill(bytes).await {
+                Ok(taken) => bytes = &bytes[taken..],
+                Err(NoRoom::MustGo) => self.release_memory().await,
+                Err(NoRoom::Exhausted) => {
+                    tracing::warn!("no memory came free for an incoming message; it is put off");
+                    self.piece.take();
+                    if let Some(mut deliveries) = self.take_deliveries().await {
+                        deliveries.refuse_the_rest(Refusal::Unavailable);
+                        self.stage = Stage::Ready(deliveries);
+                    }
                 }
             }
         }
@@ -69,12 +78,14 @@ impl<S: MailService> Pieces<S> {
 
     pub async fn wait_for<T>(&mut self, client: impl Future<Output = T>) -> T {
         let mut client = pin!(client);
-        if self.piece.filled_bytes() >= EARLY_BYTES {
-            let due = *self.due.get_or_insert_with(|| Instant::now() + EARLY_AFTER);
+        if self.piece.has_claim() {
+            let due = *self
+                .due
+                .get_or_insert_with(|| Instant::now() + CLIENT_PATIENCE);
             if let Ok(sent) = timeout_at(due, &mut client).await {
                 return sent;
             }
-            self.upload_piece().await;
+            self.release_memory().await;
         }
         client.await
     }
@@ -98,7 +109,11 @@ impl<S: MailService> Pieces<S> {
         }
     }
 
-    async fn upload_piece(&mut self) {
+    /// Sends the piece on its way, if it has memory of the budget.
+    pub async fn release_memory(&mut self) {
+        if !self.piece.has_claim() {
+            return;
+        }
         self.due = None;
         let deliveries = self.take_deliveries().await;
         let (piece, claim) = self.piece.take();

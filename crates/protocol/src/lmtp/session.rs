@@ -250,7 +250,11 @@ impl<T: Transport, S: MailService> Session<T, S> {
             // Counting what is left over keeps the buffer from growing.
             let room = MESSAGE_READ_BYTES - input.len();
             let deadline = message_deadline.min(Instant::now() + self.settings.idle_timeout);
-            self.connection.fill(room, deadline).await?;
+            let more = self.connection.fill(room, deadline);
+            match &mut intake {
+                Some(intake) => intake.wait_for(more).await?,
+                None => more.await?,
+            }
         }
     }
 

@@ -3,6 +3,7 @@ use std::time::Duration;
 use candor_mail::*;
 use candor_protocol::intake::{Budget, Intake, Saved, Target};
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use crate::service::{Service, message, settle, user};
 
@@ -125,15 +126,35 @@ async fn a_dropped_intake_saves_nothing_and_frees_everything() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stalled_sender_holds_only_about_what_is_not_yet_uploaded() {
-    let (service, budget) = (Service::with_users(1), Budget::default());
-    let free = budget.free_bytes();
-    for bytes in [100, PIECE_BYTES + 100] {
+async fn a_stalled_sender_soon_holds_nothing() {
+    for (bytes, uploads) in [(100, 0), (20_000, 1), (PIECE_BYTES + 100, 1)] {
+        let (service, budget) = (Service::with_users(1), Budget::default());
+        let free = budget.free_bytes();
         let mut intake = intake(&service, &budget, 0..1);
         intake.write(&message(bytes)).await;
-        settle().await;
-        assert_eq!(free - budget.free_bytes(), 4096);
+        intake.wait_for(sleep(Duration::from_secs(2))).await;
+        assert_eq!(budget.free_bytes(), free);
+        assert_eq!(service.changes(0).len(), uploads);
+        assert!(intake.finish().await[0].is_ok() && holds(&service, 0, &message(bytes)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_account_takes_only_its_share_and_another_does_not_wait() {
+    let service = Service::with_users(2);
+    let budget = Budget::new(64 * PIECE_BYTES, Duration::from_secs(30));
+    let mut crowd = JoinSet::new();
+    for _ in 0..100 {
+        let mut intake = intake(&service, &budget, 0..1);
+        crowd.spawn(async move {
+            intake.write(&message(PIECE_BYTES)).await;
+            std::future::pending::<()>().await;
+        });
+    }
+    settle().await;
+    assert_eq!(budget.free_bytes(), 60 * PIECE_BYTES);
+    let results = save(intake(&service, &budget, 1..2), &message(3 * PIECE_BYTES)).await;
+    assert!(results[0].is_ok());
 }
 
 #[tokio::test(start_paused = true)]

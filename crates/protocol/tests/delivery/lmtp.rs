@@ -373,3 +373,16 @@ async fn a_declared_size_that_cannot_fit_is_refused_before_the_message_is_sent()
     let codes = codes(&service, Settings::default(), input).await;
     assert_eq!(codes, "250, 552 5.2.2, 250, 250, 250, 250");
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_a_stalled_client_has_sent_goes_to_the_store_meanwhile() {
+    let (service, text) = (Service::with_users(1), "a line\r\n".repeat(10_000));
+    let (mut client, session) = connect(&service, Settings::default(), 100_000);
+    let start = format!("{HELLO}{TO_DATA}{text}");
+    client.write_all(start.as_bytes()).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(service.changes(0), ["upload"]);
+    client.write_all(b".\r\nQUIT\r\n").await.unwrap();
+    session.await.unwrap();
+    assert_eq!(received(&service, 0), [text.as_bytes()]);
+}

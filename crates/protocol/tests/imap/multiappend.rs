@@ -1,6 +1,8 @@
 use std::collections::BTreeSet;
 
-use candor_mail::{Change, MAX_BATCH_MESSAGES, Operation, PIECE_BYTES, Refusal};
+use candor_mail::{
+    Change, MAX_BATCH_MESSAGES, MAX_SPOOLED_MESSAGE_BYTES, Operation, PIECE_BYTES, Refusal,
+};
 
 use crate::support::*;
 
@@ -48,7 +50,7 @@ async fn each_message_keeps_its_own_bytes_flags_and_date() {
         .check("SEARCH ON 2-Jan-2020", &["* SEARCH 3", "a OK"])
         .await;
     assert_eq!(client.section(3, "[TEXT]").await, "body 3\r\n");
-    assert_eq!(uploads(&world).await.map(|it| it.len()), [2, 0]);
+    assert_eq!(uploads(&world).await.map(|it| it.len()), [4, 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -76,7 +78,7 @@ async fn a_batch_that_fails_saves_nothing_and_abandons_every_upload() {
         .await;
     drop(client);
     let [begun, abandoned] = uploads(&world).await;
-    assert!(begun.len() == 3 && begun == abandoned);
+    assert!(begun.len() == 2 && begun == abandoned);
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,4 +117,42 @@ async fn what_a_stalled_client_has_sent_goes_to_the_store_meanwhile() {
     client.send(rest).await;
     assert!(client.responses().await.ends_with(" 1:2] Done\r\n"));
     assert!(client.section(1, "[]").await == message);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_holds_no_memory_wherever_it_stalls() {
+    let (world, mut client) = World::with_messages(0).await;
+    let free = world.budget.free_bytes();
+    let messages = [
+        64,
+        70_000,
+        500_000,
+        600_000,
+        64,
+        3 * PIECE_BYTES / 2,
+        90_000,
+    ]
+    .map(filler);
+    client.send("a APPEND INBOX").await;
+    for message in &messages {
+        for stretch in literal(message).as_bytes().chunks(60_000) {
+            client.send(stretch).await;
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            assert_eq!(world.budget.free_bytes(), free);
+        }
+    }
+    client.send("\r\n").await;
+    assert!(client.responses().await.ends_with(" 1:7] Done\r\n"));
+    for (number, message) in (1..).zip(&messages) {
+        assert!(client.section(number, "[]").await == *message);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_longest_spooled_message_may_be_all_bare_line_feeds() {
+    let (_, mut client) = World::with_messages(0).await;
+    let bytes = MAX_SPOOLED_MESSAGE_BYTES as usize;
+    let command = format!("APPEND INBOX{}", literal(&"\n".repeat(bytes)).repeat(2));
+    assert!(client.run(&command).await.ends_with(" 1:2] Done\r\n"));
+    assert!(client.section(2, "[]").await == "\r\n".repeat(bytes));
 }

@@ -195,3 +195,22 @@ async fn long_chains_of_keys_count_to_the_last() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_search_ends_soon_after_its_client_has_gone() {
+    let (mut world, mut client) = World::with_messages(0).await;
+    for _ in 0..40 {
+        client.append("INBOX", &filler(600_000)).await;
+    }
+    world.delay = std::time::Duration::from_secs(1);
+    let mut client = world.selected().await;
+    world.take_calls();
+    let text = client.run("SEARCH TEXT absent").await;
+    assert!(text.contains("* OK Still") && text.ends_with("* SEARCH\r\na OK Done\r\n"));
+    assert!(world.take_calls().len() >= 20);
+
+    client.send("a SEARCH TEXT absent\r\n").await;
+    drop(client);
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    assert!((1..=7).contains(&world.take_calls().len()));
+}

@@ -24,6 +24,9 @@ pub struct World {
     changes: watch::Sender<()>,
     /// In the sessions that start afterwards, no change is ever answered.
     pub stalls_changes: bool,
+    /// How long each call takes, in the sessions that start afterwards.
+    pub delay: Duration,
+    pub budget: Budget,
 }
 
 pub struct WorldLookout(World, watch::Receiver<()>);
@@ -36,6 +39,8 @@ impl World {
             meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
             changes: watch::Sender::new(()),
             stalls_changes: false,
+            delay: Duration::ZERO,
+            budget: Budget::default(),
         };
         world.create_account();
         world
@@ -103,7 +108,7 @@ impl World {
             settings,
             service,
             login,
-            Budget::default(),
+            self.budget.clone(),
         ))
     }
 
@@ -131,6 +136,9 @@ impl MailService for World {
         let is_change = matches!(request.operation, Operation::Change(_));
         if is_change && self.stalls_changes {
             std::future::pending::<()>().await;
+        }
+        if !self.delay.is_zero() {
+            tokio::time::sleep(self.delay).await;
         }
         let result = self.meddler.lock().unwrap()(&self.mail, request);
         if is_change {

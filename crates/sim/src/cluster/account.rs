@@ -243,7 +243,7 @@ fn batch(place: Place, mails: &[Mail], marks: Marks) -> Change {
     };
     let spooled = mails
         .iter()
-        .flat_map(|it| [it.structure(), it.content(0, it.bytes)]);
+        .flat_map(|it| [it.content(0, it.bytes), it.structure()]);
     let batch = NewBatch {
         messages: mails.iter().map(describe).collect(),
         spool: (UploadId(u128::from(mails[0].number).to_le_bytes()), 0),

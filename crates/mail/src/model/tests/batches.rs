@@ -61,6 +61,29 @@ fn the_largest_batch_is_hidden_until_a_later_active_has_finished_it() {
 }
 
 #[test]
+fn a_batch_can_claim_an_upload_for_every_message_too_long_for_its_spool() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    let count = 1 + (MAX_BATCH_BYTES / MAX_SPOOLED_MESSAGE_BYTES) as usize;
+    let mut sent = messages(count, 0);
+    for (number, message) in sent.iter_mut().enumerate() {
+        let upload = UploadId((u128::MAX - number as u128).to_be_bytes());
+        let (offset, piece) = (0, text(number as u8, 20_000));
+        lone.must(
+            ANN,
+            Change::Upload {
+                upload,
+                offset,
+                piece,
+            },
+        );
+        message.uploaded = Some((upload, 20_000));
+    }
+    let change = lone.spool(ANN, INBOX, &sent);
+    lone.must(ANN, change);
+    assert!(lone.content(ANN, inbox, count as u32, 0) == text((count - 1) as u8, 20_000));
+}
+
+#[test]
 fn a_refused_batch_adds_nothing_and_its_spool_is_reclaimed() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let bytes = Some(2_999_999);

@@ -110,8 +110,8 @@ impl PlainAccount {
                         flags: message.flags.clone(),
                         date: message.date,
                         bytes: message.bytes(),
-                        structure: spool.split_to(message.structure_bytes as usize),
                         content: spool.split_to(message.last_piece_bytes as usize),
+                        structure: spool.split_to(message.structure_bytes as usize),
                     });
                 }
                 return Ok(Answer::Appended { uid_validity, uid });

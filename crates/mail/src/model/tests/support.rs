@@ -248,7 +248,7 @@ impl Lone {
         let upload = UploadId(u128::from(self.next_id().number).to_be_bytes());
         let spooled = messages
             .iter()
-            .flat_map(|it| [&it.structure[..], &it.last_piece]);
+            .flat_map(|it| [&it.last_piece[..], &it.structure]);
         let (mut rest, mut offset) = (Bytes::from(Vec::from_iter(spooled).concat()), 0);
         while rest.len() > PIECE_BYTES {
             let piece = rest.split_to(PIECE_BYTES);

@@ -34,20 +34,19 @@ pub async fn append(
         date: message.date.unwrap_or(now),
         watch: view.as_deref().map(View::watch),
     };
-    let new_intake = || Intake::new(user.service.clone(), budget.clone(), vec![target.clone()]);
-    let mut intake = new_intake();
-    let mut next = receive(connection, &message, &mut intake, true).await?;
+    let mut intake = Intake::new(user.service.clone(), budget.clone(), vec![target.clone()]);
+    let mut next = receive(connection, &message, &mut intake).await?;
     let (result, count) = if next.is_none() {
         (intake.finish().await.pop().expect("there is one target"), 1)
     } else {
-        let mut batch = Batch::new(user.service.clone(), budget.clone(), target.clone());
+        let mut batch = Batch::new(user.service.clone(), budget, target, intake);
         loop {
             let date = message.date.unwrap_or(now);
-            batch.add(intake, message.flags, date).await?;
+            batch.end_message(message.flags, date).await?;
             let Some(announced) = next else { break };
-            (message, intake) = (announced, new_intake());
-            batch.check_room(message.literal.bytes, &message.flags)?;
-            next = receive(connection, &message, &mut intake, false).await?;
+            message = announced;
+            let intake = batch.begin_message(message.literal.bytes, &message.flags);
+            next = receive(connection, &message, intake.await?).await?;
         }
         let count = batch.count() as u32;
         (batch.finish().await, count)
@@ -68,7 +67,6 @@ async fn receive(
     connection: &mut Connection<impl Stream>,
     message: &Announced,
     intake: &mut Intake<impl MailService>,
-    is_first: bool,
 ) -> Result<Option<Announced>, Failure> {
     if message.literal.bytes > connection.settings.max_message_bytes {
         return Err(Failure::No("TOOBIG", "The message is too large"));
@@ -79,7 +77,7 @@ async fn receive(
     }
     if message.is_binary {
         let (mut encoder, mut encoded) = (Box::<Encoder>::default(), Vec::new());
-        while let Some(piece) = wait_for(connection.read_message(), intake, is_first).await? {
+        while let Some(piece) = intake.wait_for(connection.read_message()).await? {
             pace::spend(piece.len()).await;
             encoder.feed(&piece, &mut encoded);
             intake.write(&encoded).await;
@@ -89,27 +87,15 @@ async fn receive(
         intake.write(&encoded).await;
     } else {
         let mut last_byte = 0;
-        while let Some(piece) = wait_for(connection.read_message(), intake, is_first).await? {
+        while let Some(piece) = intake.wait_for(connection.read_message()).await? {
             intake
                 .write(&with_whole_line_breaks(piece, &mut last_byte))
                 .await;
         }
     }
     Ok(Announced::after_message(
-        &wait_for(connection.read_end_of_message(), intake, is_first).await?,
+        &intake.wait_for(connection.read_end_of_message()).await?,
     )?)
-}
-
-/// A batch can claim only so many uploads, so its later messages keep their pieces while they wait.
-async fn wait_for<T>(
-    client: impl Future<Output = T>,
-    intake: &mut Intake<impl MailService>,
-    is_first: bool,
-) -> T {
-    match is_first {
-        true => intake.wait_for(client).await,
-        false => client.await,
-    }
 }
 
 /// IMAP's lines end in CRLF. Tools that upload files often send a bare LF.

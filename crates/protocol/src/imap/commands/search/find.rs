@@ -82,6 +82,7 @@ pub async fn find(
         }
         while let Some(messages) = pace.wait_for(rows.next(selection)).await? {
             for mut message in messages {
+                pace.check_client(selection.connection).await?;
                 let text = match read(selection, &mut message, depth, strings, pace).await {
                     Err(Failure::Refused(Refusal::NoSuchMessage)) => continue,
                     text => text?,
@@ -178,6 +179,7 @@ pub async fn read_each(
 ) -> Result<(), Failure> {
     let mut rows = Rows::of(uids, depth.extras()).in_batches_of(BATCH_MESSAGES);
     while let Some(messages) = pace.wait_for(rows.next(selection)).await? {
+        pace.check_client(selection.connection).await?;
         for message in messages {
             visit(message)?;
             pace.step().await?;
