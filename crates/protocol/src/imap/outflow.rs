@@ -21,6 +21,8 @@ use tokio::time::timeout;
 
 /// An account's further reads wait here, and not in front of other accounts' at the database.
 const READS_PER_ACCOUNT: usize = 8;
+/// With this many reads under way on the node, an account has one at a time.
+const CROWDED_READS: usize = 64;
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
 /// With more reads under way than this, the next ones bring only so much of any message. Nearly
 /// all mail still comes whole.
@@ -217,11 +219,16 @@ impl Reader {
         query: &mut Query,
         held_bytes: usize,
     ) -> Result<Turn<'_>, Refusal> {
-        let permit = match self.turns.try_acquire() {
+        let reads = &self.outflow.0.reads;
+        let turns = match reads.load(Relaxed) {
+            ..CROWDED_READS => 1,
+            _ => READS_PER_ACCOUNT as u32,
+        };
+        let permit = match self.turns.try_acquire_many(turns) {
             Ok(permit) => permit,
             Err(_) => {
                 // Boxed, because an idle session is as large as its largest future.
-                let mut turn = Box::pin(timeout(TURN_PATIENCE, self.turns.acquire()));
+                let mut turn = Box::pin(timeout(TURN_PATIENCE, self.turns.acquire_many(turns)));
                 match self
                     .outflow
                     .watch(turn.as_mut(), Some(self), held_bytes)
@@ -232,7 +239,6 @@ impl Reader {
                 }
             }
         };
-        let reads = &self.outflow.0.reads;
         let others = reads.fetch_add(1, Relaxed);
         let is_short = others >= MAX_MODEST_READS || self.outflow.is_tight();
         let limit = |bytes: &mut u64, messages: u64| {
@@ -302,5 +308,21 @@ mod tests {
         assert_eq!(ended, [&[true; 25][..], &[false; 15]].concat());
         drop(greedy);
         assert!(outflow.0.readers.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn on_a_crowded_node_an_account_has_one_read_at_a_time() {
+        let outflow = Outflow::default();
+        let reader = |number| outflow.reader(&format!("u{number}@x.test").parse().unwrap());
+        let (readers, mut turns) = (Vec::from_iter((0..20).map(reader)), Vec::new());
+        for reader in &readers {
+            for _ in 0..READS_PER_ACCOUNT {
+                let query = &mut Query::Nothing;
+                let turn = futures_util::future::poll_immediate(reader.admit(query, 0)).await;
+                turns.extend(turn.map(Result::unwrap));
+            }
+        }
+        let later_accounts = readers.len() - CROWDED_READS / READS_PER_ACCOUNT;
+        assert_eq!(turns.len(), CROWDED_READS + later_accounts);
     }
 }

@@ -50,7 +50,7 @@ async fn each_message_keeps_its_own_bytes_flags_and_date() {
         .check("SEARCH ON 2-Jan-2020", &["* SEARCH 3", "a OK"])
         .await;
     assert_eq!(client.section(3, "[TEXT]").await, "body 3\r\n");
-    assert_eq!(uploads(&world).await.map(|it| it.len()), [4, 0]);
+    assert_eq!(uploads(&world).await.map(|it| it.len()), [3, 0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -195,7 +195,7 @@ impl<'r> World<'r> {
         }));
         let spooled = messages
             .iter()
-            .flat_map(|it| [&it.structure[..], &it.last_piece]);
+            .flat_map(|it| [&it.last_piece[..], &it.structure]);
         let mut uploaded = Vec::from_iter(spooled).concat();
         uploaded.truncate((uploaded.len() - 1) / PIECE_BYTES * PIECE_BYTES);
         (self.lone.spool(PEOPLE[person], folder, &messages), uploaded)
