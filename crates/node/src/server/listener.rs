@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::seldom::Seldom;
@@ -17,6 +18,12 @@ const BACKLOG: u32 = 16_384;
 /// Or the kernel would keep megabytes for each client that does not read.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 128 * 1024;
+/// Sooner than firewalls and load balancers commonly forget a silent connection. A client that has
+/// vanished loses its seat after five minutes.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(180))
+    .with_interval(Duration::from_secs(30))
+    .with_retries(4);
 const PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Default)]
@@ -54,6 +61,8 @@ fn try_bind(address: SocketAddr) -> io::Result<TcpListener> {
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
     socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit it.
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -66,9 +75,7 @@ impl Door {
     {
         // Accepted sockets inherit it.
         #[cfg(target_os = "linux")]
-        if let Err(error) =
-            socket2::SockRef::from(&self.listener).set_tcp_notsent_lowat(UNSENT_BYTES)
-        {
+        if let Err(error) = SockRef::from(&self.listener).set_tcp_notsent_lowat(UNSENT_BYTES) {
             tracing::warn!(%error, "cannot limit what the kernel keeps for slow clients");
         }
         let warning = Seldom::new();
@@ -117,6 +124,19 @@ mod tests {
         let mut word = [0; 4];
         stream.read_exact(&mut word).await.unwrap();
         (stream, word)
+    }
+
+    #[tokio::test]
+    async fn a_silent_client_is_probed_and_given_up_within_five_minutes() {
+        let listener = bind(([127, 0, 0, 1], 0).into(), "tests").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let (stream, _) = listener.accept().await.unwrap();
+        let socket = SockRef::from(&stream);
+        assert!(socket.keepalive().unwrap());
+        let probing =
+            socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
+        let patience = socket.tcp_keepalive_time().unwrap() + probing;
+        assert_eq!(patience, Duration::from_secs(5 * 60));
     }
 
     #[tokio::test]
