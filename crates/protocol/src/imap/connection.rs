@@ -126,7 +126,12 @@ impl<T: Stream> Connection<T> {
     pub async fn read_continuation(&mut self, deadline: Instant) -> Result<Bytes, Failure> {
         self.input.shrink();
         self.out.shrink();
-        let line = self.read_line(Limits::of_a_short_line(deadline)).await?;
+        self.take_line(Limits::of_a_short_line(deadline)).await
+    }
+
+    /// Leaves unread any literal that the line announces.
+    async fn take_line(&mut self, limits: Limits) -> Result<Bytes, Failure> {
+        let line = self.read_line(limits).await?;
         self.unread = line.literal;
         Ok(self.input.take_command(&line))
     }
@@ -167,9 +172,7 @@ impl<T: Stream> Connection<T> {
                 let piece = self.input.stream(&mut self.stream, left, limits.deadline);
                 left -= piece.await?.len() as u64;
             }
-            let line = self.read_line(limits).await?;
-            self.unread = line.literal;
-            self.input.take_command(&line);
+            self.take_line(limits).await?;
             self.input.shrink();
         }
         Ok(())
@@ -199,9 +202,7 @@ impl<T: Stream> Connection<T> {
             command_bytes: MAX_ANNOUNCEMENT_BYTES,
             ..Limits::of_a_short_line(Instant::now() + self.settings.transfer_timeout)
         };
-        let line = self.read_line(limits).await?;
-        self.unread = line.literal;
-        Ok(self.input.take_command(&line))
+        self.take_line(limits).await
     }
 
     /// Tells how much mail the command keeps in memory from now on, and for which account.

@@ -17,13 +17,14 @@ mod names;
 mod outcome;
 mod outflow;
 mod output;
-mod pace;
 mod progress;
 mod recent;
 mod rows;
+mod search_budget;
 mod selection;
 mod session;
 mod syntax;
+mod untold;
 mod user;
 mod view;
 
@@ -35,7 +36,7 @@ use crate::intake::Budget;
 use crate::{Login, Push, Transport};
 use connection::Connection;
 pub use outflow::Outflow;
-pub use pace::SearchBudget;
+pub use search_budget::SearchBudget;
 use session::Session;
 
 #[derive(Clone, Debug)]
@@ -45,7 +46,7 @@ pub struct Settings {
     pub requires_tls: bool,
     /// From the greeting until the client has logged in.
     pub login_timeout: Duration,
-    /// From the end of one command until the whole of the next has come, apart from a message.
+    /// From when a reply is ready until the whole of the next command has come, but for a message.
     pub idle_timeout: Duration,
     /// For any progress in sending a response, or in receiving a message.
     pub transfer_timeout: Duration,

@@ -19,17 +19,10 @@ pub fn stored_name(Name(spelled): &Name, enabled: Enabled) -> Result<String, Fai
 }
 
 pub fn put_name(out: &mut Output, name: &str) {
-    if !out.enabled.rev2 {
-        return put_ascii(out, &utf7::encode(name));
-    }
-    if name.is_ascii() || name.contains(char::is_control) {
-        return put_ascii(out, name);
-    }
-    let escaped = name.replace('\\', "\\\\").replace('"', "\\\"");
-    out.put("\"").put(escaped).put("\"");
-}
-
-fn put_ascii(out: &mut Output, name: &str) {
+    let name = match out.enabled.rev2 {
+        true => name,
+        false => &utf7::encode(name),
+    };
     // Some clients would take a bare NIL for the absence of a name.
     match name.eq_ignore_ascii_case("NIL") {
         true => out.string(name),

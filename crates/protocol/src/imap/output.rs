@@ -148,15 +148,23 @@ impl Output {
 
     /// Spells as many of a set's ranges as suit one line, and gives the last number in them.
     pub fn start_of_set(&mut self, uids: &UidSet) -> u32 {
+        self.ranges(uids, MAX_RANGES_IN_A_LINE)
+    }
+
+    fn ranges(&mut self, uids: &UidSet, most: usize) -> u32 {
         let (mut iterator, mut gap, mut last) = (uids.iter(), "", 0);
-        for range in std::iter::from_fn(|| iterator.next_range()).take(MAX_RANGES_IN_A_LINE) {
-            self.put(gap).number(*range.start());
+        for range in std::iter::from_fn(|| iterator.next_range()).take(most) {
+            self.put(gap).range(*range.start(), *range.end());
             (gap, last) = (",", *range.end());
-            if last > *range.start() {
-                self.put(":").number(last);
-            }
         }
         last
+    }
+
+    pub fn range(&mut self, first: u32, last: u32) -> &mut Self {
+        match first == last {
+            true => self.number(first),
+            false => self.number(first).put(":").number(last),
+        }
     }
 
     pub fn mark(&self) -> Mark {
@@ -237,13 +245,7 @@ async fn write_all(
 
 /// Spells a set as ranges: `1:3,7`.
 pub fn spell_set(uids: &UidSet) -> String {
-    let mut ranges = Vec::new();
-    let mut iterator = uids.iter();
-    while let Some(range) = iterator.next_range() {
-        ranges.push(match range.into_inner() {
-            (first, last) if first == last => first.to_string(),
-            (first, last) => format!("{first}:{last}"),
-        });
-    }
-    ranges.join(",")
+    let mut out = Output::default();
+    out.ranges(uids, usize::MAX);
+    String::from_utf8(out.text).expect("ranges are spelled in ASCII")
 }

@@ -8,7 +8,8 @@ use super::selection::Selection;
 use super::view::{Telling, View};
 use crate::MailService;
 
-const MAX_UNTOLD_FLAG_CHANGES: usize = 4096;
+/// Changes of flags wait, in case a response of the command can stand in for them, up to this.
+const MAX_UNTOLD_BYTES: usize = 256 * 1024;
 
 /// What to read besides a message's flags, date and size, and which messages to leave out.
 #[derive(Clone, Copy, Default)]
@@ -79,7 +80,7 @@ impl Rows {
         if self.unread.is_empty() {
             return Ok(None);
         }
-        if selection.view.untold_flag_changes() > MAX_UNTOLD_FLAG_CHANGES {
+        if selection.view.untold_flags_bytes() > MAX_UNTOLD_BYTES {
             selection.tell_flag_changes().await?;
         }
         selection.connection.make_room().await?;

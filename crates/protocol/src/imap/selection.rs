@@ -12,6 +12,8 @@ use crate::MailService;
 /// A folder that changes faster than its news can be read must not hold a command for ever.
 const MAX_NEWS_ROUNDS: usize = 4096;
 const MAX_SETTLING_TRIES: usize = 4;
+/// Less is not worth looking up the account's share.
+const LEAST_HELD_BYTES: usize = 16 * 1024;
 
 pub const OUT_OF_RANGE: Failure = Failure::Bad("No message has that sequence number");
 
@@ -105,6 +107,14 @@ impl<T: Stream, S: MailService> Selection<'_, T, S> {
         Ok(self.view.resolve(target) | self.view.lookahead_for(&target.set))
     }
 
+    /// Tells how much the command keeps in memory from now on, should its client be slow to read.
+    pub fn hold(&mut self, bytes: usize) {
+        match bytes {
+            ..LEAST_HELD_BYTES => self.connection.hold_nothing(),
+            _ => self.connection.hold(bytes, self.user.reader()),
+        }
+    }
+
     pub async fn tell_flag_changes(&mut self) -> Result<(), Failure> {
         self.tell_some_flag_changes(|_, _| Telling::InFull).await
     }
@@ -115,10 +125,12 @@ impl<T: Stream, S: MailService> Selection<'_, T, S> {
     ) -> Result<(), Failure> {
         (self.view.settle_recent(self.user, &mut self.connection.out)).await;
         while let Some((uid, modseq, flags)) = self.view.next_flag_change() {
+            self.hold(self.view.untold_flags_bytes());
             self.connection.make_room().await?;
             let out = &mut self.connection.out;
             (self.view).tell_flags(uid, modseq, &flags, telling(uid, modseq), out);
         }
+        self.connection.hold_nothing();
         Ok(())
     }
 

@@ -81,8 +81,11 @@ impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
         self.put_capabilities();
         self.connection.out.put("] Candor ready\r\n");
         while !self.has_logged_out {
+            // Before the reply goes: once the client has it, all time that passes must count, even
+            // if this machine is suspended before the session runs again.
+            let limits = self.limits();
             self.connection.send().await?;
-            let frame = self.connection.read_command(self.limits()).await?;
+            let frame = self.connection.read_command(limits).await?;
             self.answer(frame).await?;
             if std::mem::take(&mut self.is_starting_tls) {
                 Box::pin(self.connection.start_tls()).await?;

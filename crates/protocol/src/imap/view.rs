@@ -3,7 +3,6 @@
 //! The view gives messages their sequence numbers. It never answers for the store.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
 use std::mem::take;
 
 use candor_mail::{Expunged, Flags, FolderId, Message, ModSeq, News, Opened, Uid, UidSet, Watch};
@@ -15,6 +14,7 @@ use super::output::Output;
 use super::progress::Progress;
 use super::recent::Recent;
 use super::syntax::{Numbering, SequenceSet, Target};
+use super::untold::UntoldFlags;
 use super::user::User;
 use crate::MailService;
 
@@ -43,7 +43,7 @@ pub struct View {
     numbered: UidSet,
     /// Those of them that are gone, but keep their numbers until the client may be told.
     expunged: UidSet,
-    untold_flags: BTreeMap<Uid, (ModSeq, Flags)>,
+    untold_flags: UntoldFlags,
     /// Those that have been announced, in the order of [`without_case`].
     keywords: Vec<String>,
     recent: Recent,
@@ -68,7 +68,7 @@ impl View {
             bookmarks: None,
             numbered: uids,
             expunged: UidSet::new(),
-            untold_flags: BTreeMap::new(),
+            untold_flags: UntoldFlags::default(),
             keywords,
             recent,
             progress: Progress::new(opened.folder.highest_modseq, enabled),
@@ -217,25 +217,26 @@ impl View {
             self.numbered |= changes.added;
             self.tell_count(out);
         }
-        let flags = changes.flags.into_iter();
-        (self.untold_flags).extend(flags.map(|(uid, modseq, flags)| (uid, (modseq, flags))));
+        for (uid, modseq, flags) in changes.flags {
+            self.untold_flags.insert(uid, modseq, flags);
+        }
     }
 
     pub fn tell_count(&self, out: &mut Output) {
         out.put("* ").number(self.count()).put(" EXISTS\r\n");
     }
 
-    pub fn untold_flag_changes(&self) -> usize {
-        self.untold_flags.len()
+    pub fn untold_flags_bytes(&self) -> usize {
+        self.untold_flags.held_bytes()
     }
 
     pub fn has_untold_flags(&self, uid: Uid) -> bool {
-        self.untold_flags.contains_key(&uid)
+        self.untold_flags.get(uid).is_some()
     }
 
     /// Gives `message` the flags from the news, if those are later than its own.
     pub fn freshen(&self, message: &mut Message) {
-        if let Some((modseq, flags)) = self.untold_flags.get(&message.uid)
+        if let Some((modseq, flags)) = self.untold_flags.get(message.uid)
             && *modseq > message.modseq
         {
             message.modseq = *modseq;
@@ -245,13 +246,13 @@ impl View {
 
     /// The client has been given the message's latest flags in another way.
     pub fn note_flags_told(&mut self, uid: Uid) {
-        self.untold_flags.remove(&uid);
+        self.untold_flags.remove(uid);
     }
 
     /// Takes the next change of flags that the client must hear of.
     pub fn next_flag_change(&mut self) -> Option<(Uid, ModSeq, Flags)> {
         loop {
-            let (uid, (modseq, flags)) = self.untold_flags.pop_first()?;
+            let (uid, modseq, flags) = self.untold_flags.pop_first()?;
             if self.numbered.contains(uid.0) && !self.expunged.contains(uid.0) {
                 return Some((uid, modseq, flags));
             }

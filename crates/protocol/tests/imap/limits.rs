@@ -5,7 +5,7 @@ use std::time::Duration;
 use candor_protocol::imap::Settings;
 use proptest::prelude::*;
 
-use crate::support::{World, filler};
+use crate::support::{Client, World, filler};
 
 #[tokio::test(start_paused = true)]
 async fn a_stranger_who_always_has_more_to_say_still_runs_out_of_time() {
@@ -218,4 +218,26 @@ proptest! {
             }
         });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_time_counts_from_before_the_last_reply_was_sent() {
+    let (near, far) = tokio::io::duplex(16);
+    let mut client = Client::greeted(near, World::new().serve(far, Settings::default())).await;
+    client.log_in().await;
+    let began = tokio::time::Instant::now();
+    client.send("a CAPABILITY\r\n").await;
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    client.responses().await;
+    assert_eq!(client.line().await, "* BYE Idle for too long\r\n");
+    assert_eq!(began.elapsed(), Settings::default().idle_timeout);
+}
+
+/// Each is looked for among a message's thousands of keywords, with no pause between them.
+#[tokio::test]
+async fn a_search_names_no_more_keywords_than_a_store_may() {
+    let (_, mut client) = World::with_messages(1).await;
+    let search = |count| format!("SEARCH{}", " UNKEYWORD x".repeat(count));
+    client.check(&search(256), &["* SEARCH 1", "a OK"]).await;
+    client.check(&search(257), &["a BAD"]).await;
 }

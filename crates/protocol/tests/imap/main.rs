@@ -4,6 +4,7 @@ mod accounts;
 mod binary;
 mod changes;
 mod costs;
+mod crossings;
 mod failures;
 mod fetch;
 mod folders;

@@ -5,8 +5,16 @@ use candor_protocol::imap::{Outflow, Settings};
 use crate::support::*;
 
 const LIMIT_BYTES: usize = 8 << 20;
+/// What the responses themselves may take, while they wait.
+const MOST_OUTPUT_BYTES: usize = 256 * 1024;
+const KEYWORDS: usize = 1024;
 
 async fn begin_download(world: &World, outflow: &Outflow) -> Client {
+    stall(world, outflow, "NOOP", "FETCH 1 BODY[]").await
+}
+
+/// Sends a command whose responses it does not read. Another session runs `before` just before.
+async fn stall(world: &World, outflow: &Outflow, before: &str, command: &str) -> Client {
     let settings = Settings {
         outflow: outflow.clone(),
         ..Settings::default()
@@ -14,7 +22,8 @@ async fn begin_download(world: &World, outflow: &Outflow) -> Client {
     let mut client = world.connect(settings).await;
     client.log_in().await;
     client.run("EXAMINE INBOX").await;
-    client.send("a FETCH 1 BODY[]\r\n").await;
+    world.selected().await.run(before).await;
+    client.send(format!("a {command}\r\n")).await;
     tokio::time::sleep(Duration::from_millis(1)).await;
     client
 }
@@ -38,4 +47,55 @@ async fn readers_that_never_read_share_a_bound_and_the_oldest_are_dropped() {
     drop(stalled);
     tokio::time::sleep(Duration::from_millis(1)).await;
     assert_eq!(outflow.held_bytes(), 0);
+}
+
+/// A folder of `1 << doublings` messages, whose keywords take far more memory than they take bytes.
+async fn many_keywords(doublings: u32) -> (World, Client) {
+    let (world, mut client) = World::with_messages(1).await;
+    for first in (0..KEYWORDS).step_by(256) {
+        let keywords: Vec<_> = (first..first + 256).map(|it| format!("{it:x}")).collect();
+        let store = format!("STORE 1 +FLAGS.SILENT {}", keywords.join(" "));
+        client.run(&store).await;
+    }
+    for _ in 0..doublings {
+        client.run("COPY 1:* INBOX").await;
+    }
+    (world, client)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_keywords_that_wait_for_a_stalled_reader_are_counted() {
+    let (world, _) = many_keywords(6).await;
+    for (before, command) in [
+        ("NOOP", "FETCH 1:* FLAGS"),
+        (r"STORE 1:* +FLAGS.SILENT \Seen", "NOOP"),
+    ] {
+        let outflow = Outflow::default();
+        let _stalled = stall(&world, &outflow, before, command).await;
+        let held = outflow.held_bytes();
+        assert!(held > 2 * MOST_OUTPUT_BYTES, "{command}: {held}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn news_of_many_keywords_does_not_pile_up_behind_a_long_fetch() {
+    let (world, mut other) = many_keywords(5).await;
+    for _ in 0..3 {
+        other.append("INBOX", &filler(1 << 20)).await;
+    }
+    let mut client = world.selected().await;
+    other.run(r"STORE 1:32 +FLAGS.SILENT \Seen").await;
+    let text = client.run("FETCH 33:35 BODY.PEEK[]").await;
+    assert!(text.find("* 1 FETCH").unwrap() < text.find("* 34 FETCH").unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_result_that_waits_for_a_stalled_reader_is_counted() {
+    let (world, mut client) = World::with_messages(1).await;
+    for _ in 0..17 {
+        client.run("COPY 1:* INBOX").await;
+    }
+    let outflow = Outflow::default();
+    let _stalled = stall(&world, &outflow, "NOOP", "SEARCH ALL").await;
+    assert!(outflow.held_bytes() >= size_of::<u32>() << 17);
 }

@@ -59,8 +59,10 @@ async fn push_until_line(
         };
         selection.connection.send().await?;
         let request = request(&selection);
+        let is_behind = selection.view.is_behind();
         let next_reply = async {
             match retry {
+                None if is_behind => {}
                 Some(pause) => _ = Box::pin(timeout(pause, lookout.stirred())).await,
                 None => lookout.stirred().await,
             }
@@ -79,6 +81,7 @@ fn request(selection: &Selection<'_, impl Stream, impl Push>) -> Request {
     selection.user.request(query, Some(selection.view))
 }
 
+/// One reply's worth of news.
 async fn tell(
     selection: &mut Selection<'_, impl Stream, impl Push>,
     reply: Result<Reply, Refusal>,
@@ -91,6 +94,8 @@ async fn tell(
     }
     // Word of new mail does not wait for the commit that claims it as recent.
     selection.connection.send().await?;
-    selection.catch_up().await?;
-    selection.tell_expunges().await
+    // No tagged response follows, so the client may resume from any MODSEQ that it has seen. None
+    // may take it past an expunge.
+    selection.tell_expunges().await?;
+    selection.tell_flag_changes().await
 }

@@ -1,3 +1,5 @@
+//! STORE, with CONDSTORE's UNCHANGEDSINCE.
+
 use candor_mail::{Answer, Change, FlagEdit, Uid, UidSet};
 
 use crate::MailService;

@@ -3,7 +3,9 @@ use candor_mail::Flags;
 use super::cursor::Cursor;
 use super::{Malformed, Parsed};
 
-const MAX_KEYWORDS: usize = 256;
+/// In one list of flags, or in one search.
+pub(super) const MAX_KEYWORDS: usize = 256;
+pub(super) const TOO_MANY_KEYWORDS: Malformed = Malformed("Too many keywords");
 
 pub const SYSTEM: [(u8, &str); 5] = [
     (Flags::ANSWERED, "\\Answered"),
@@ -35,7 +37,7 @@ fn add_flag(cursor: &mut Cursor, flags: &mut Flags) -> Parsed<()> {
     let name = cursor.atom()?;
     if !is_system {
         if flags.keywords.len() == MAX_KEYWORDS {
-            return Err(Malformed("Too many keywords"));
+            return Err(TOO_MANY_KEYWORDS);
         }
         if !has_keyword(&flags.keywords, name) {
             flags.keywords.push(name.to_owned());

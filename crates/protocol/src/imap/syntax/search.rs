@@ -4,6 +4,7 @@ use candor_mail::{Flags, ModSeq};
 
 use super::cursor::Cursor;
 use super::date::{self, Day};
+use super::flags::{MAX_KEYWORDS, TOO_MANY_KEYWORDS};
 use super::{Malformed, Numbering, Parsed, SequenceSet, Target};
 
 /// A chain of `OR` counts as one level, since clients use it to ask for many things at once.
@@ -102,6 +103,7 @@ impl Criteria {
 #[derive(Default)]
 struct KeyParser {
     keys: usize,
+    keywords: usize,
     strings: Vec<(Place, Vec<u8>)>,
 }
 
@@ -156,8 +158,8 @@ impl KeyParser {
             b"OR" => self.disjunction(cursor, depth + 1)?,
             b"MODSEQ" => changed(cursor)?,
             b"UID" => among(cursor, Numbering::Uid)?,
-            b"KEYWORD" => Key::Keyword(cursor.atom()?.to_owned()),
-            b"UNKEYWORD" => Key::Keyword(cursor.atom()?.to_owned()).negated(),
+            b"KEYWORD" => self.keyword(cursor)?,
+            b"UNKEYWORD" => self.keyword(cursor)?.negated(),
             b"LARGER" => Key::Larger(cursor.number()?),
             b"SMALLER" => Key::Smaller(cursor.number()?),
             b"BEFORE" => Key::Arrived(Relation::Before, date::day(cursor)?),
@@ -180,6 +182,15 @@ impl KeyParser {
             }
             _ => return Err(Malformed("Unknown search key")),
         })
+    }
+
+    /// A message may have thousands to compare each with, and judging one message can't pause.
+    fn keyword(&mut self, cursor: &mut Cursor) -> Parsed<Key> {
+        self.keywords += 1;
+        if self.keywords > MAX_KEYWORDS {
+            return Err(TOO_MANY_KEYWORDS);
+        }
+        Ok(Key::Keyword(cursor.atom()?.to_owned()))
     }
 
     fn contains(&mut self, cursor: &mut Cursor, place: Place) -> Parsed<Key> {

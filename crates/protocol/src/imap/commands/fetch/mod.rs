@@ -1,3 +1,5 @@
+//! FETCH. A batch of rows is read, marked seen if need be, and answered message by message.
+
 mod binary;
 mod excerpt;
 mod structure;
@@ -14,6 +16,7 @@ use crate::imap::output::Output;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::{OUT_OF_RANGE, Selection};
 use crate::imap::syntax::{Attribute, Fetch, Numbering, date};
+use crate::imap::untold::keywords_bytes;
 use crate::imap::view::View;
 use crate::{MailService, pace};
 
@@ -78,11 +81,13 @@ pub async fn fetch(
             false => UidSet::new(),
         };
         for message in messages {
+            queued_bytes -= held_bytes(&message);
             if extras.structure || !command.excerpts.is_empty() {
-                queued_bytes -= held_bytes(&message);
                 let bytes = queued_bytes + DECODED_GROWTH * message.structure.len();
                 selection.connection.hold(bytes, selection.user.reader());
                 pace::spend(message.structure.len()).await;
+            } else {
+                selection.hold(queued_bytes);
             }
             let is_newly_seen = newly_seen.contains(message.uid.0);
             if respond(selection, command, extras, message, is_newly_seen).await? {
@@ -99,7 +104,8 @@ pub async fn fetch(
 }
 
 fn held_bytes(message: &Message) -> usize {
-    size_of_val(message) + message.structure.len() + message.content.len()
+    let stored = message.structure.len() + message.content.len();
+    size_of_val(message) + keywords_bytes(&message.flags) + stored
 }
 
 fn extras(command: &Fetch) -> Extras {

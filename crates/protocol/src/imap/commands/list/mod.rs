@@ -19,7 +19,7 @@ use crate::imap::enabled::Enabled;
 use crate::imap::names::{put_listed, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
-use crate::imap::pace::Pace;
+use crate::imap::search_budget::Pace;
 use crate::imap::syntax::{List, ListForm, Name};
 use crate::imap::user::User;
 use crate::imap::view::View;

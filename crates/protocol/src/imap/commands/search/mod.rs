@@ -1,5 +1,5 @@
 //! SEARCH, SORT and THREAD. `find` picks the messages, `sort` or `thread` arranges them, and
-//! `report` tells the client. The session's `pace` sees to it that other users don't notice.
+//! `report` tells the client. A `Pace` sees to it that other users don't notice.
 
 mod bounds;
 mod envelope;
@@ -16,7 +16,7 @@ use candor_mime::Charset;
 use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::outcome::{Done, Failure, Outcome};
-use crate::imap::pace::Pace;
+use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Arrangement, Key, Returns, Search};
 use find::{Depth, find, read_each};
@@ -35,6 +35,7 @@ pub async fn search(
     command: &Search,
 ) -> Outcome {
     let result = answer(selection, command).await;
+    selection.connection.hold_nothing();
     // Or the commands that the client has sent after it would work on an older search's messages.
     if command.returns.is_some_and(|returns| returns.save)
         && matches!(result, Err(Failure::No(..) | Failure::Refused(_)))
@@ -74,6 +75,7 @@ async fn answer(
         Arrangement::Sorted(keys) => sort::sort(selection, found, keys, pace).await?,
         Arrangement::Threaded(threading) => {
             let tokens = thread::thread(selection, found, *threading, pace).await?;
+            selection.hold(size_of_val(&tokens[..]));
             return report(selection, command).threads(&tokens).await;
         }
     };
@@ -89,6 +91,7 @@ async fn answer(
     if returns.is_some_and(|returns| returns.save) {
         selection.view.saved = returned(&uids, returns);
     }
+    selection.hold(size_of_val(&uids[..]));
     let report = report(selection, command);
     match returns {
         _ if is_silent => Ok(()),

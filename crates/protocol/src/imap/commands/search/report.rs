@@ -7,6 +7,7 @@ use crate::imap::connection::{Connection, Stream};
 use crate::imap::outcome::Failure;
 use crate::imap::syntax::{Arrangement, Numbering, Returns, Search};
 use crate::imap::view::View;
+use crate::pace;
 
 pub struct Report<'a, T> {
     pub connection: &'a mut Connection<T>,
@@ -81,10 +82,7 @@ impl<T: Stream> Report<'_, T> {
                     run = Some((first, last + 1));
                     continue;
                 }
-                let out = self.connection.out.put(gap).number(first);
-                if last > first {
-                    out.put(":").number(last);
-                }
+                self.connection.out.put(gap).range(first, last);
                 gap = ",";
             }
             run = number.map(|number| (number, number));
@@ -116,7 +114,7 @@ impl<T: Stream> Report<'_, T> {
     /// Also makes room for it, and lets other sessions run.
     async fn number(&mut self, uid: Uid) -> Result<u32, Failure> {
         self.connection.make_room().await?;
-        tokio::task::coop::consume_budget().await;
+        pace::spend(size_of_val(&uid)).await;
         Ok(match self.command.numbering {
             Numbering::Uid => uid.0,
             Numbering::Sequence => self.view.sequence_number(uid),

@@ -11,7 +11,7 @@ use crate::MailService;
 use crate::imap::connection::Stream;
 use crate::imap::content::structure_of;
 use crate::imap::outcome::Failure;
-use crate::imap::pace::Pace;
+use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Direction, SortKey};
 

@@ -13,7 +13,7 @@ use crate::MailService;
 use crate::imap::content::Content;
 use crate::imap::header::{Block, Blocks};
 use crate::imap::outcome::Failure;
-use crate::imap::pace::Pace;
+use crate::imap::search_budget::Pace;
 use crate::imap::syntax::{EnvelopeField, Place};
 
 const PIECE_BYTES: usize = 32 * 1024;

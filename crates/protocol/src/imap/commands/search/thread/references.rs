@@ -7,7 +7,7 @@ use candor_mime::MessageId;
 use super::Summary;
 use super::forest::{Forest, Node};
 use crate::imap::outcome::Failure;
-use crate::imap::pace::Memory;
+use crate::imap::search_budget::Memory;
 
 /// An identifier's place in a table and two vectors, all of which grow by doubling.
 const IDENTIFIER_BYTES: usize = 128;

@@ -4,7 +4,7 @@ use candor_mime::MessageId;
 use super::{Summary, Token, first_id, references};
 use crate::imap::SearchBudget;
 use crate::imap::outcome::Failure;
-use crate::imap::pace::Pace;
+use crate::imap::search_budget::Pace;
 
 const LENGTH: u32 = 100_000;
 
