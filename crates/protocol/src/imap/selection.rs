@@ -7,7 +7,7 @@ use super::outcome::Failure;
 use super::syntax::Target;
 use super::user::User;
 use super::view::{Telling, View};
-use crate::MailService;
+use crate::{MailService, pace};
 
 /// A folder that changes faster than its news can be read must not hold a command for ever.
 const MAX_NEWS_ROUNDS: usize = 4096;
@@ -136,6 +136,8 @@ impl<T: Stream, S: MailService> Selection<'_, T, S> {
 
     pub async fn tell_expunges(&mut self) -> Result<(), Failure> {
         while self.view.tell_some_expunges(&mut self.connection.out) {
+            // There may be a million, and a client that reads fast never makes the session wait.
+            pace::spend(size_of::<Uid>()).await;
             self.connection.make_room().await?;
         }
         // The count of recent messages may have fallen.

@@ -241,3 +241,24 @@ async fn a_search_names_no_more_keywords_than_a_store_may() {
     client.check(&search(256), &["* SEARCH 1", "a OK"]).await;
     client.check(&search(257), &["a BAD"]).await;
 }
+
+#[tokio::test]
+async fn other_tasks_get_turns_while_a_fast_reader_is_told_of_many_expunges() {
+    let (world, mut other) = World::with_messages(1).await;
+    other.run(r"STORE 1 FLAGS \Deleted").await;
+    for _ in 0..16 {
+        other.run("COPY 1:* INBOX").await;
+    }
+    let (near, far) = tokio::io::duplex(16 << 20);
+    let mut client = Client::greeted(near, world.serve(far, Settings::default())).await;
+    client.log_in().await;
+    client.run("SELECT INBOX").await;
+    client.send("a EXPUNGE\r\na LOGOUT\r\n").await;
+    let mut turns = 0;
+    while !client.session.is_finished() {
+        tokio::task::yield_now().await;
+        turns += 1;
+    }
+    assert_eq!(client.responses().await.matches("EXPUNGE").count(), 1 << 16);
+    assert!(turns > 100, "{turns}");
+}
