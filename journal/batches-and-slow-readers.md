@@ -16,6 +16,9 @@ The first transaction checks everything and claims every upload. After it nothin
 It does not read the spool, though. If every copy has lost a page of that, the batch stops half way, and the
 mailbox is closed to readers too until a source returns. And the spool, with its structures, must fit in the whole quota.
 
+**Bare LF.** For a while APPEND turned it into CRLF, which made every size agree with Dovecot's. That broke an
+older promise, that mail comes back byte for byte, and was undone.
+
 ## Slow writers
 
 800 sessions each send 1 MB of a longer message and stall, while another user gets 3 MB. The node has

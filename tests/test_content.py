@@ -30,6 +30,8 @@ DOVECOT_IS_WRONG = {
     "base64 with junk": ("BINARY", "RFC 2045 6.8: other characters must be ignored"),
     "quoted-printable with flaws": ("BINARY", "RFC 2045 6.7: a flawed escape should be kept"),
 }
+# Dovecot sends a bare LF as CRLF. We promise the bytes that were saved, so sizes and offsets differ.
+HAS_BARE_LF = ("bare LF", "bare LF in parts", "mixed line breaks")
 
 
 def append_many(session, messages, folder="INBOX", end=b"\r\n"):
@@ -62,6 +64,9 @@ class BesideDovecot(ClusterCase):
         for number, name in enumerate(awkward.MESSAGES, 1):
             with self.subTest(name):
                 found = comparison.differences(ours, theirs, number)
+                if name in HAS_BARE_LF:
+                    self.assertTrue(ours.body(number) == awkward.MESSAGES[name])
+                    found = comparison.apart_from_line_breaks(found)
                 excused, _reason = DOVECOT_IS_WRONG.get(name, ((), None))
                 self.assertEqual(bool(found), name in DOVECOT_IS_WRONG, str(found)[:1000])
                 others = {item: it for item, it in found.items() if not f"{item} ".startswith(excused)}

@@ -60,3 +60,17 @@ def differences(ours, theirs, number):
             other[item] = str(len(other[item.replace(".SIZE", "")]))
     pairs = {item: (mine.get(item), other.get(item)) for item in {**mine, **other}}
     return {item: pair for item, pair in pairs.items() if pair[0] != pair[1]}
+
+
+def apart_from_line_breaks(found):
+    """The differences that a CR put before each bare LF does not explain."""
+
+    def plain(answer):
+        if isinstance(answer, list):
+            return [plain(item) for item in answer]
+        if isinstance(answer, bytes):
+            return answer.replace(b"\r\n", b"\n")
+        return "a size" if answer and answer.isdigit() else answer
+
+    wholes = {item: pair for item, pair in found.items() if not item.endswith(">")}
+    return {item: pair for item, pair in wholes.items() if plain(pair[0]) != plain(pair[1])}

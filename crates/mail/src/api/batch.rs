@@ -11,7 +11,7 @@ const MAX_BATCH_KEYWORD_BYTES: usize = 100_000;
 /// It bounds how long a batch closes its mailbox, and how many uploads it claims at once.
 pub const MAX_BATCH_BYTES: u64 = 256 << 20;
 /// Of the messages after the first, only longer ones may have uploads of their own. The others must
-/// fit in a last piece, even if every line break in them has to be mended.
+/// fit in a last piece, even if their binary parts have to be put into base64.
 pub const MAX_SPOOLED_MESSAGE_BYTES: u64 = PIECE_BYTES as u64 / 2;
 
 /// The *spool* is an upload that holds, of each message in turn, its last piece and its structure.

@@ -149,10 +149,12 @@ async fn a_batch_holds_no_memory_wherever_it_stalls() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_longest_spooled_message_may_be_all_bare_line_feeds() {
+async fn the_longest_spooled_message_may_grow_into_base64() {
     let (_, mut client) = World::with_messages(0).await;
-    let bytes = MAX_SPOOLED_MESSAGE_BYTES as usize;
-    let command = format!("APPEND INBOX{}", literal(&"\n".repeat(bytes)).repeat(2));
+    let header = "Content-Transfer-Encoding: binary\r\n\r\n";
+    let body = "\0".repeat(MAX_SPOOLED_MESSAGE_BYTES as usize - header.len());
+    let binary = literal(&[header, &body].concat()).replacen('{', "~{", 1);
+    let command = format!("APPEND INBOX{}", binary.repeat(2));
     assert!(client.run(&command).await.ends_with(" 1:2] Done\r\n"));
-    assert!(client.section(2, "[]").await == "\r\n".repeat(bytes));
+    assert!(client.section(2, "[1]").await.len() > body.len() * 4 / 3);
 }

@@ -86,31 +86,11 @@ async fn receive(
         encoder.finish(&mut encoded);
         intake.write(&encoded).await;
     } else {
-        let mut last_byte = 0;
         while let Some(piece) = intake.wait_for(connection.read_message()).await? {
-            intake
-                .write(&with_whole_line_breaks(piece, &mut last_byte))
-                .await;
+            intake.write(&piece).await;
         }
     }
     Ok(Announced::after_message(
         &intake.wait_for(connection.read_end_of_message()).await?,
     )?)
-}
-
-/// IMAP's lines end in CRLF. Tools that upload files often send a bare LF.
-fn with_whole_line_breaks(piece: Bytes, last_byte: &mut u8) -> Bytes {
-    let before = std::mem::replace(last_byte, piece.last().copied().unwrap_or_default());
-    let is_bare = |&at: &usize| at.checked_sub(1).map_or(before, |at| piece[at]) != b'\r';
-    let (mut mended, mut done) = (Vec::new(), 0);
-    for line_feed in memchr::memchr_iter(b'\n', &piece).filter(is_bare) {
-        mended.extend_from_slice(&piece[done..line_feed]);
-        mended.push(b'\r');
-        done = line_feed;
-    }
-    if mended.is_empty() {
-        return piece;
-    }
-    mended.extend_from_slice(&piece[done..]);
-    mended.into()
 }
