@@ -168,10 +168,7 @@ class Limits(BystanderCase):
         # RFC 9051 grants a user who has logged in 30 minutes.
         let_pass(19 * 60)
         member.ok("CAPABILITY")
-        # In steps: the node starts its timer after it has answered, and might miss a single leap.
-        for _ in range(9):
-            time.sleep(0.2)
-            let_pass(10 * 60)
+        let_pass(90 * 60)
         self.assertRegex(member.line(), rb"^\* BYE .*\w{3}")
         self.assertEqual(lmtp.reply()[0], 421)
 
