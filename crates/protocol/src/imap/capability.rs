@@ -1,8 +1,8 @@
 //! What the server advertises.
 
 use super::Settings;
-use super::connection::{Connection, Stream};
-use crate::Tls;
+use super::connection::Connection;
+use crate::{Tls, Transport};
 
 #[rustfmt::skip]
 const ALWAYS: &[&str] = &[
@@ -50,7 +50,7 @@ pub fn text(settings: &Settings) -> String {
 }
 
 /// As [`text`], with the ways to log in that this connection has now.
-pub fn before_login(connection: &Connection<impl Stream>) -> String {
+pub fn before_login(connection: &Connection<impl Transport>) -> String {
     let mut text = text(&connection.settings);
     if connection.tls() == Tls::Offered {
         text.push_str(" STARTTLS");

@@ -13,9 +13,7 @@ use super::outcome::Failure;
 use super::outflow::Reader;
 use super::output::Output;
 use super::syntax::{self, Literal};
-use crate::Tls;
-
-pub use crate::Transport as Stream;
+use crate::{Tls, Transport};
 
 const FULL_BYTES: usize = 128 * 1024;
 const FULL_BYTES_WHEN_TIGHT: usize = 16 * 1024;
@@ -62,7 +60,7 @@ pub struct Connection<T> {
     pub settings: Arc<Settings>,
 }
 
-impl<T: Stream> Connection<T> {
+impl<T: Transport> Connection<T> {
     pub fn new(stream: T, settings: Arc<Settings>) -> Self {
         Self {
             stream,

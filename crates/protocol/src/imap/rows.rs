@@ -2,11 +2,10 @@
 
 use candor_mail::{Answer, Message, ModSeq, Query, Uid, UidSet};
 
-use super::connection::Stream;
 use super::outcome::Failure;
 use super::selection::Selection;
 use super::view::{Telling, View};
-use crate::MailService;
+use crate::{MailService, Transport};
 
 /// Changes of flags wait, in case a response of the command can stand in for them, up to this.
 const MAX_UNTOLD_BYTES: usize = 256 * 1024;
@@ -47,7 +46,7 @@ impl Rows {
     /// For the messages that `choose` picks once the view is up to date. To need just one round
     /// trip, it asks for what `choose` picks now and for `guess`, and then sees if that was enough.
     pub async fn fresh(
-        selection: &mut Selection<'_, impl Stream, impl MailService>,
+        selection: &mut Selection<'_, impl Transport, impl MailService>,
         choose: impl Fn(&View) -> UidSet,
         guess: UidSet,
         extras: Extras,
@@ -72,7 +71,7 @@ impl Rows {
     /// The next of the messages that still exist, in order. None at the end.
     pub async fn next(
         &mut self,
-        selection: &mut Selection<'_, impl Stream, impl MailService>,
+        selection: &mut Selection<'_, impl Transport, impl MailService>,
     ) -> Result<Option<Vec<Message>>, Failure> {
         if !self.ready.is_empty() {
             return Ok(Some(std::mem::take(&mut self.ready)));
@@ -98,7 +97,7 @@ impl Rows {
     /// Gives the client the flags of each message.
     pub async fn tell_flags(
         mut self,
-        selection: &mut Selection<'_, impl Stream, impl MailService>,
+        selection: &mut Selection<'_, impl Transport, impl MailService>,
     ) -> Result<(), Failure> {
         while let Some(messages) = self.next(selection).await? {
             let (view, out) = (&mut *selection.view, &mut selection.connection.out);

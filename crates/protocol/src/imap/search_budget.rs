@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout_at;
 
-use crate::imap::connection::{Connection, Stream};
+use crate::Transport;
+use crate::imap::connection::Connection;
 use crate::imap::outcome::Failure;
 
 const STRETCH: Duration = Duration::from_micros(500);
@@ -132,7 +133,7 @@ impl<'a> Pace<'a> {
     /// would not tell: a client may close its own half, and still wait for the answer.
     pub async fn check_client(
         &mut self,
-        connection: &mut Connection<impl Stream>,
+        connection: &mut Connection<impl Transport>,
     ) -> Result<(), Failure> {
         if self.silent_since.elapsed() >= LONGEST_SILENCE {
             connection.out.put("* OK Still searching\r\n");

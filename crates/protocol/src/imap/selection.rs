@@ -2,12 +2,12 @@
 
 use candor_mail::{Answer, Change, ModSeq, Operation, Query, Refusal, Uid, UidSet};
 
-use super::connection::{Connection, Stream};
+use super::connection::Connection;
 use super::outcome::Failure;
 use super::syntax::Target;
 use super::user::User;
 use super::view::{Telling, View};
-use crate::{MailService, pace};
+use crate::{MailService, Transport, pace};
 
 /// A folder that changes faster than its news can be read must not hold a command for ever.
 const MAX_NEWS_ROUNDS: usize = 4096;
@@ -23,7 +23,7 @@ pub struct Selection<'a, T, S> {
     pub view: &'a mut View,
 }
 
-impl<T: Stream, S: MailService> Selection<'_, T, S> {
+impl<T: Transport, S: MailService> Selection<'_, T, S> {
     /// Asks about the selected folder, and takes in its news.
     pub async fn query(&mut self, query: Query) -> Result<Answer, Failure> {
         match self.ask(Operation::Query(query)).await {

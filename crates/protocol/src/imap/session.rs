@@ -8,7 +8,7 @@ use super::commands::{
     append, copy, expunge, fetch, folders, id, idle, list, login, quota, search, select, status,
     store,
 };
-use super::connection::{Connection, Frame, Limits, Stream};
+use super::connection::{Connection, Frame, Limits};
 use super::outcome::{Done, Failure, Outcome, put_completion};
 use super::selection::Selection;
 use super::syntax::{self, Command, Credentials, Key, Numbering};
@@ -16,7 +16,7 @@ use super::user::User;
 use super::view::View;
 use super::{capability, enabled};
 use crate::intake::Budget;
-use crate::{Denial, Login, Push, Tls};
+use crate::{Denial, Login, Push, Tls, Transport};
 
 const MAX_BAD_COMMANDS_IN_A_ROW: u32 = 20;
 const MAX_FAILED_LOGINS: u32 = 5;
@@ -37,7 +37,7 @@ pub struct Session<T, S, L> {
     is_starting_tls: bool,
 }
 
-impl<T: Stream, S: Push, L: Login> Session<T, S, L> {
+impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
     pub fn new(
         connection: Connection<T>,
         peer: SocketAddr,

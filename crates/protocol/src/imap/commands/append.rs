@@ -4,17 +4,17 @@ use bytes::Bytes;
 use candor_mail::InternalDate;
 use candor_mime::Encoder;
 
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::names::stored_name;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::syntax::{Announced, Append};
 use crate::imap::user::User;
 use crate::imap::view::View;
 use crate::intake::{Batch, Budget, Intake, Target};
-use crate::{MailService, pace};
+use crate::{MailService, Transport, pace};
 
 pub async fn append(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     user: &User<impl MailService>,
     view: Option<&mut View>,
     budget: Budget,
@@ -64,7 +64,7 @@ pub async fn append(
 
 /// Reads the message and the rest of its line, which may announce another.
 async fn receive(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     message: &Announced,
     intake: &mut Intake<impl MailService>,
 ) -> Result<Option<Announced>, Failure> {

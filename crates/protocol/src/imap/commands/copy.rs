@@ -2,16 +2,15 @@
 
 use candor_mail::{Answer, Change, Refusal};
 
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::names::stored_name;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::spell_set;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Name, Target};
+use crate::{MailService, Transport};
 
 pub async fn copy(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     target: Target,
     to: Name,
 ) -> Outcome {
@@ -20,7 +19,7 @@ pub async fn copy(
 }
 
 pub async fn move_to(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     target: Target,
     to: Name,
 ) -> Outcome {
@@ -43,7 +42,7 @@ pub async fn move_to(
 
 /// Gives the COPYUID code, unless there was nothing to copy.
 async fn transfer(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     target: &Target,
     to: &Name,
     remove: bool,

@@ -2,17 +2,16 @@
 
 use candor_mail::{Change, Operation, Refusal};
 
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Target;
 use crate::imap::user::User;
 use crate::imap::view::View;
+use crate::{MailService, Transport};
 
 /// The EXPUNGE responses come from the news, like those for any other session's expunges.
 pub async fn expunge(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     target: Option<Target>,
 ) -> Outcome {
     if selection.view.is_read_only {

@@ -6,18 +6,18 @@ use bytes::Bytes;
 use candor_mail::{Operation, Query, Refusal, Reply, Request};
 use tokio::time::{Instant, timeout};
 
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::selection::Selection;
 use crate::imap::user::User;
 use crate::imap::view::View;
-use crate::{Lookout, Push};
+use crate::{Lookout, Push, Transport};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(8);
 
 pub async fn idle(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     user: &User<impl Push>,
     view: Option<&mut View>,
 ) -> Outcome {
@@ -44,7 +44,7 @@ pub async fn idle(
 
 /// What is needed only now and then is boxed, since thousands of sessions wait here.
 async fn push_until_line(
-    mut selection: Selection<'_, impl Stream, impl Push>,
+    mut selection: Selection<'_, impl Transport, impl Push>,
     deadline: Instant,
 ) -> Result<Bytes, Failure> {
     let mut lookout = selection.user.service.lookout(&selection.user.account);
@@ -76,14 +76,14 @@ async fn push_until_line(
     }
 }
 
-fn request(selection: &Selection<'_, impl Stream, impl Push>) -> Request {
+fn request(selection: &Selection<'_, impl Transport, impl Push>) -> Request {
     let query = Operation::Query(Query::Nothing);
     selection.user.request(query, Some(selection.view))
 }
 
 /// One reply's worth of news.
 async fn tell(
-    selection: &mut Selection<'_, impl Stream, impl Push>,
+    selection: &mut Selection<'_, impl Transport, impl Push>,
     reply: Result<Reply, Refusal>,
 ) -> Result<(), Failure> {
     if let Some(news) = reply?.news {

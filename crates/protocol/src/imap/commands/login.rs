@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use candor_mail::{Address, Incarnation, Refusal};
 
-use crate::imap::connection::{Connection, Limits, Stream};
+use crate::imap::connection::{Connection, Limits};
 use crate::imap::outcome::Failure;
 use crate::imap::syntax::Credentials;
-use crate::{Denial, Login};
+use crate::{Denial, Login, Transport};
 
 /// Who the client says that it is.
 pub struct Claim {
@@ -18,7 +18,7 @@ pub struct Claim {
 }
 
 pub async fn read_claim(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     limits: Limits,
     credentials: Credentials,
 ) -> Result<Claim, Failure> {

@@ -2,19 +2,18 @@
 
 use candor_mail::{Answer, ModSeq, Query};
 
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::outcome::Failure;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Cache, Samples, SequenceSet};
 use crate::imap::view::View;
+use crate::{MailService, Transport};
 
 pub const NOT_ENABLED: Failure = Failure::Bad("QRESYNC has not been enabled");
 
 /// For a folder that has just been opened.
 pub async fn update(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     cache: &Cache,
     last_expunge: ModSeq,
 ) -> Result<(), Failure> {
@@ -31,7 +30,7 @@ pub async fn update(
 
 /// Leaves out those that still have sequence numbers. They are told in the usual way, later.
 pub async fn tell_vanished(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     among: &SequenceSet,
     after: ModSeq,
     samples: Option<&Samples>,

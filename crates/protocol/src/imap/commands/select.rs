@@ -3,17 +3,17 @@
 use candor_mail::{Answer, Operation, Query};
 
 use super::resync;
-use crate::MailService;
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::names::{announce, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Select;
 use crate::imap::user::User;
 use crate::imap::view::View;
+use crate::{MailService, Transport};
 
 pub async fn select(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     user: &User<impl MailService>,
     selected: &mut Option<View>,
     command: Select,

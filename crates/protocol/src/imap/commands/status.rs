@@ -2,18 +2,18 @@
 
 use candor_mail::{Answer, Folder, Operation, Query};
 
-use crate::MailService;
 use crate::imap::Settings;
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::names::{put_name, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
 use crate::imap::syntax::{Name, StatusItem};
 use crate::imap::user::User;
 use crate::imap::view::View;
+use crate::{MailService, Transport};
 
 pub async fn status(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     user: &User<impl MailService>,
     view: Option<&mut View>,
     name: Name,

@@ -2,17 +2,16 @@
 
 use candor_mail::{Answer, Change, FlagEdit, Uid, UidSet};
 
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::spell_set;
 use crate::imap::rows::{Extras, Rows};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Store, Target};
 use crate::imap::view::{Telling, View};
+use crate::{MailService, Transport};
 
 pub async fn store(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: Store,
 ) -> Outcome {
     let is_conditional = command.unchanged_since.is_some();

@@ -5,12 +5,12 @@ use std::ops::Range;
 use candor_mail::Message;
 use candor_mime::Structure;
 
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::content::{Content, structure_of};
 use crate::imap::decoded::{Bookmarks, Decoded};
 use crate::imap::outcome::Failure;
 use crate::imap::syntax::{Excerpt, Label, Partial};
-use crate::{MailService, pace};
+use crate::{MailService, Transport, pace};
 
 pub const UNKNOWN_ENCODING: Failure =
     Failure::No("UNKNOWN-CTE", "A part has an unknown transfer encoding");
@@ -37,7 +37,7 @@ pub async fn drop_undecodable(
 }
 
 pub async fn put(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     content: &mut Content<'_, impl MailService>,
     bookmarks: &mut Option<Box<Bookmarks>>,
     excerpt: &Excerpt,
@@ -60,7 +60,7 @@ pub async fn put(
 }
 
 async fn put_bytes(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     part: &mut Decoded<'_, '_, impl MailService>,
     mut wanted: Range<u64>,
 ) -> Result<(), Failure> {

@@ -7,14 +7,14 @@ use candor_mail::PIECE_BYTES;
 use candor_mime::Structure;
 
 use super::binary;
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES};
 use crate::imap::decoded::Bookmarks;
 use crate::imap::header::{Block, Blocks};
 use crate::imap::outcome::Failure;
 use crate::imap::output::Output;
 use crate::imap::syntax::{Excerpt, Label, Partial, Section, SectionText};
-use crate::{MailService, pace};
+use crate::{MailService, Transport, pace};
 
 /// Where a part lies is not known before the structure is. This much holds most messages' text.
 const LIKELY_PART_REACH: u64 = 64 * 1024;
@@ -64,7 +64,7 @@ fn locate(excerpt: &Excerpt, structure: Option<&Structure>, size: u64) -> Range<
 }
 
 pub async fn put(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     content: &mut Content<'_, impl MailService>,
     bookmarks: &mut Option<Box<Bookmarks>>,
     excerpt: &Excerpt,
@@ -121,7 +121,7 @@ fn narrow(range: Range<u64>, partial: Option<Partial>) -> Range<u64> {
 }
 
 async fn put_fields<'a>(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     content: &mut Content<'_, impl MailService>,
     fields: impl Fn() -> ChosenFields<'a>,
     partial: Option<Partial>,

@@ -8,7 +8,6 @@ use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refus
 use candor_mime::Structure;
 
 use super::resync;
-use crate::imap::connection::Stream;
 use crate::imap::content::{Content, structure_of};
 use crate::imap::enabled::Enabled;
 use crate::imap::outcome::{Done, Failure, Outcome};
@@ -18,13 +17,13 @@ use crate::imap::selection::{OUT_OF_RANGE, Selection};
 use crate::imap::syntax::{Attribute, Fetch, Numbering, date};
 use crate::imap::untold::keywords_bytes;
 use crate::imap::view::View;
-use crate::{MailService, pace};
+use crate::{MailService, Transport, pace};
 
 /// About how many times larger a structure is in memory than it is stored.
 const DECODED_GROWTH: usize = 10;
 
 pub async fn fetch(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
 ) -> Outcome {
     let target = &command.target;
@@ -124,7 +123,7 @@ fn extras(command: &Fetch) -> Extras {
 /// Only the messages that are about to be sent are marked, so that a download that breaks off
 /// leaves the others unread. Gives those that were unseen.
 async fn mark_seen(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     messages: &[Message],
 ) -> Result<UidSet, Failure> {
     let unseen = messages.iter().filter(|it| !it.flags.has(Flags::SEEN));
@@ -154,7 +153,7 @@ async fn mark_seen(
 
 /// Puts one whole response, or none. False if the message was expunged meanwhile.
 async fn respond(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
     extras: Extras,
     mut message: Message,

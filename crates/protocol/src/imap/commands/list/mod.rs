@@ -13,8 +13,7 @@ use candor_mail::{Answer, Folder, ListedName, MAX_DESCRIBED, Operation, Query};
 use tokio::time::sleep;
 
 use super::status::put_status;
-use crate::MailService;
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::enabled::Enabled;
 use crate::imap::names::{put_listed, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
@@ -23,6 +22,7 @@ use crate::imap::search_budget::Pace;
 use crate::imap::syntax::{List, ListForm, Name};
 use crate::imap::user::User;
 use crate::imap::view::View;
+use crate::{MailService, Transport};
 use outline::Row;
 use pattern::{MAX_PATTERN_BYTES, Patterns};
 
@@ -31,7 +31,7 @@ use pattern::{MAX_PATTERN_BYTES, Patterns};
 const REST_FOR_A_NAME: Duration = Duration::from_micros(2);
 
 pub async fn list(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     user: &User<impl MailService>,
     view: Option<&mut View>,
     command: List,
@@ -109,7 +109,7 @@ fn compile(command: &List, enabled: Enabled) -> Result<Patterns, Failure> {
 }
 
 async fn respond(
-    connection: &mut Connection<impl Stream>,
+    connection: &mut Connection<impl Transport>,
     user: &User<impl MailService>,
     command: &List,
     rows: &[Row],

@@ -6,8 +6,6 @@ use candor_mail::{Answer, Message, ModSeq, PIECE_BYTES, Query, Refusal, UidSet};
 use super::bounds::{Bounds, Marks};
 use super::text::Strings;
 use super::verdict::{Facts, Stars, Text};
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::content::{Content, LIKELY_HEADER_BYTES, structure_of};
 use crate::imap::outcome::Failure;
 use crate::imap::rows::{Extras, Rows};
@@ -15,6 +13,7 @@ use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Criteria, Key, Place};
 use crate::imap::view::View;
+use crate::{MailService, Transport};
 
 /// Few enough that nobody notices waiting behind them at the store.
 const BATCH_MESSAGES: u32 = 128;
@@ -57,7 +56,7 @@ impl Depth {
 }
 
 pub async fn find(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     criteria: &Criteria,
     strings: &Strings<'_>,
     pace: &mut Pace<'_>,
@@ -112,7 +111,7 @@ pub async fn find(
 
 /// Brings the view up to date. Gives the messages that surely match, and the rows of the doubtful.
 async fn start(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     key: &Key,
     depth: Option<Depth>,
 ) -> Result<(UidSet, Rows), Failure> {
@@ -153,7 +152,7 @@ fn all_changed_since(key: &Key) -> ModSeq {
 }
 
 async fn read(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     message: &mut Message,
     depth: Depth,
     strings: &Strings<'_>,
@@ -171,7 +170,7 @@ async fn read(
 
 /// Shows `visit` each of the messages that still exists, in order.
 pub async fn read_each(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     uids: UidSet,
     depth: Depth,
     pace: &mut Pace<'_>,

@@ -13,12 +13,11 @@ mod verdict;
 use candor_mail::{ModSeq, Uid, UidSet};
 use candor_mime::Charset;
 
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Arrangement, Key, Returns, Search};
+use crate::{MailService, Transport};
 use find::{Depth, find, read_each};
 use report::Report;
 use text::Strings;
@@ -31,7 +30,7 @@ const BAD_CHARSET: Failure = Failure::No(
 );
 
 pub async fn search(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Search,
 ) -> Outcome {
     let result = answer(selection, command).await;
@@ -47,7 +46,7 @@ pub async fn search(
 
 /// Nothing is said until all is known, so that a failure can't pass for a shorter result.
 async fn answer(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Search,
 ) -> Result<(), Failure> {
     let (settings, account) = (
@@ -121,7 +120,7 @@ fn returned(uids: &[Uid], returns: Option<Returns>) -> UidSet {
 }
 
 async fn highest_modseq(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     uids: UidSet,
     mut pace: Pace<'_>,
 ) -> Result<Option<ModSeq>, Failure> {

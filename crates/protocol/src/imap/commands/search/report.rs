@@ -3,11 +3,11 @@
 use candor_mail::{ModSeq, Uid};
 
 use super::thread::Token;
-use crate::imap::connection::{Connection, Stream};
+use crate::imap::connection::Connection;
 use crate::imap::outcome::Failure;
 use crate::imap::syntax::{Arrangement, Numbering, Returns, Search};
 use crate::imap::view::View;
-use crate::pace;
+use crate::{Transport, pace};
 
 pub struct Report<'a, T> {
     pub connection: &'a mut Connection<T>,
@@ -15,7 +15,7 @@ pub struct Report<'a, T> {
     pub command: &'a Search,
 }
 
-impl<T: Stream> Report<'_, T> {
+impl<T: Transport> Report<'_, T> {
     pub async fn classic(mut self, uids: &[Uid], modseq: Option<ModSeq>) -> Result<(), Failure> {
         self.connection.out.put(match self.command.arrangement {
             Arrangement::Plain => "* SEARCH",

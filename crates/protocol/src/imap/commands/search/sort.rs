@@ -7,13 +7,12 @@ use super::envelope::{
     address_spec, base_subject, display_name, local_part, sent_or_arrived_seconds,
 };
 use super::find::{Depth, read_each};
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::content::structure_of;
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::{Direction, SortKey};
+use crate::{MailService, Transport};
 
 /// Texts that agree this far count as equal.
 const MAX_TEXT_BYTES: usize = 512;
@@ -21,7 +20,7 @@ const MAX_TEXT_BYTES: usize = 512;
 const ENTRY_BYTES: usize = 64;
 
 pub async fn sort(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     uids: UidSet,
     keys: &[(SortKey, Direction)],
     mut pace: Pace<'_>,

@@ -13,13 +13,12 @@ use candor_mime::{Envelope, MessageId};
 
 use super::envelope::{base_subject, sent_or_arrived_seconds};
 use super::find::{Depth, read_each};
-use crate::MailService;
-use crate::imap::connection::Stream;
 use crate::imap::content::structure_of;
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Threading;
+use crate::{MailService, Transport};
 pub use forest::Token;
 
 /// A message's summary, and its share of the forest, the table of subjects and the result.
@@ -38,7 +37,7 @@ struct Summary {
 }
 
 pub async fn thread(
-    selection: &mut Selection<'_, impl Stream, impl MailService>,
+    selection: &mut Selection<'_, impl Transport, impl MailService>,
     uids: UidSet,
     threading: Threading,
     mut pace: Pace<'_>,
