@@ -66,7 +66,7 @@ class BesideDovecot(ClusterCase):
                 found = comparison.differences(ours, theirs, number)
                 if name in HAS_BARE_LF:
                     self.assertTrue(ours.body(number) == awkward.MESSAGES[name])
-                    found = comparison.apart_from_line_breaks(found)
+                    found = comparison.apart_from_line_breaks(ours, number, found)
                 excused, _reason = DOVECOT_IS_WRONG.get(name, ((), None))
                 self.assertEqual(bool(found), name in DOVECOT_IS_WRONG, str(found)[:1000])
                 others = {item: it for item, it in found.items() if not f"{item} ".startswith(excused)}

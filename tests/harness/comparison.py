@@ -62,15 +62,39 @@ def differences(ours, theirs, number):
     return {item: pair for item, pair in pairs.items() if pair[0] != pair[1]}
 
 
-def apart_from_line_breaks(found):
-    """The differences that a CR put before each bare LF does not explain."""
+def apart_from_line_breaks(ours, number, found):
+    """The differences that a CR put before each bare LF does not explain.
 
-    def plain(answer):
-        if isinstance(answer, list):
-            return [plain(item) for item in answer]
-        if isinstance(answer, bytes):
-            return answer.replace(b"\r\n", b"\n")
-        return "a size" if answer and answer.isdigit() else answer
+    Sizes and offsets cannot agree with the other server's, so they are held to our own sections.
+    """
 
-    wholes = {item: pair for item, pair in found.items() if not item.endswith(">")}
-    return {item: pair for item, pair in wholes.items() if plain(pair[0]) != plain(pair[1])}
+    def section(name):
+        [fetched] = ours.ok(f"FETCH {number} {name.replace('[', '.PEEK[', 1)}").fetched()
+        return fetched[name]
+
+    def sized(body, size_of, path=(), is_message=True):
+        """The BODY with each part's size replaced by `size_of(its number)`."""
+        if isinstance(body[0], list):
+            count = [isinstance(item, list) for item in body].index(False)
+            inner = enumerate(body[:count], 1)
+            return [sized(part, size_of, (*path, at), False) for at, part in inner] + body[count:]
+        path = (*path, 1) if is_message else path
+        body = [*body[:6], size_of(".".join(map(str, path))), *body[7:]]
+        if [body[0].lower(), body[1].lower()] == [b"message", b"rfc822"]:
+            body[8] = sized(body[8], size_of, path)
+        return body
+
+    def is_explained(item, mine, other):
+        if item in ("BODY", "BODYSTRUCTURE"):
+            return mine == sized(other, lambda part: str(len(section(f"BODY[{part}]"))))
+        if "SIZE" in item:
+            whole = "BODY[]" if item == "RFC822.SIZE" else item.replace(".SIZE", "")
+            return int(mine) == len(section(whole))
+        if item.endswith(">"):
+            whole, _, offset = item[:-1].rpartition("<")
+            [length] = [it[:-1].split(".")[1] for it in PARTIALS if it.startswith(f"<{offset}.")]
+            return mine == section(whole)[int(offset) :][: int(length)]
+        is_text = isinstance(mine, bytes) and isinstance(other, bytes)
+        return is_text and mine.replace(b"\r\n", b"\n") == other.replace(b"\r\n", b"\n")
+
+    return {item: pair for item, pair in found.items() if not is_explained(item, *pair)}

@@ -55,7 +55,7 @@ impl<S: MailService> Batch<S> {
         self.messages.len()
     }
 
-    /// Gives the intake for the next message, which mending may make up to twice as long as `bytes`.
+    /// Gives the intake for the next message, which base64 may make longer than `bytes`.
     pub async fn begin_message(
         &mut self,
         bytes: u64,

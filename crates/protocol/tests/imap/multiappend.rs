@@ -10,6 +10,18 @@ fn literal(message: &str) -> String {
     format!(" {{{}+}}\r\n{message}", message.len())
 }
 
+/// Five messages. Two have uploads of their own, and the others fill a piece of the spool.
+fn two_uploads_and_a_spool() -> String {
+    literal(&filler(PIECE_BYTES + 800_000)).repeat(2) + &literal(&filler(500_000)).repeat(3)
+}
+
+fn is_part_of_a_batch(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Change(Change::Upload { .. } | Change::AppendBatch { .. })
+    )
+}
+
 /// The uploads that were begun, and those that were abandoned.
 async fn uploads(world: &World) -> [BTreeSet<[u8; 16]>; 2] {
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
@@ -56,8 +68,8 @@ async fn each_message_keeps_its_own_bytes_flags_and_date() {
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_fails_saves_nothing_and_abandons_every_upload() {
     let (world, mut client) = World::with_messages(0).await;
-    let start = literal(&filler(PIECE_BYTES + 800_000)).repeat(2);
-    let many = literal("a").repeat(MAX_BATCH_MESSAGES - 1);
+    let start = two_uploads_and_a_spool();
+    let many = literal("a").repeat(MAX_BATCH_MESSAGES - 4);
     for (folder, end, reply) in [
         ("INBOX", " {0+}\r\n", "a NO [CANNOT]"),
         ("INBOX", " {99999999}", "a NO [TOOBIG]"),
@@ -71,30 +83,32 @@ async fn a_batch_that_fails_saves_nothing_and_abandons_every_upload() {
             .await;
         client.check("SEARCH ALL", &["* SEARCH", "a OK"]).await;
         let [begun, abandoned] = uploads(&world).await;
-        assert!(begun.len() >= 2 && begun == abandoned, "{reply}");
+        assert!(begun.len() == 3 && begun == abandoned, "{reply}");
     }
     client
         .send(format!("a APPEND INBOX{start} {{5+}}\r\nab"))
         .await;
     drop(client);
     let [begun, abandoned] = uploads(&world).await;
-    assert!(begun.len() == 2 && begun == abandoned);
+    assert!(begun.len() == 3 && begun == abandoned);
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_refused_piece_refuses_the_batch() {
     let (world, mut client) = World::with_messages(0).await;
-    let command = format!(
-        "APPEND INBOX{}",
-        literal(&filler(PIECE_BYTES + 800_000)).repeat(3)
-    );
-    for refused in 0..6 {
+    let messages = two_uploads_and_a_spool();
+    client.check("CREATE Trial", &["a OK"]).await;
+    client
+        .check(&format!("APPEND Trial{messages}"), &["a OK"])
+        .await;
+    let calls = world.take_calls();
+    let parts = calls.iter().filter(|it| is_part_of_a_batch(it)).count();
+    assert!(parts >= 6);
+    let command = format!("APPEND INBOX{messages}");
+    for refused in 0..parts {
         let mut changes = 0;
         world.meddle(move |mail, request| {
-            changes += usize::from(matches!(
-                request.operation,
-                Operation::Change(Change::Upload { .. } | Change::AppendBatch { .. })
-            ));
+            changes += usize::from(is_part_of_a_batch(&request.operation));
             match changes == refused + 1 && matches!(request.operation, Operation::Change(_)) {
                 true => Err(Refusal::Unavailable),
                 false => mail.call(request),
@@ -156,5 +170,7 @@ async fn the_longest_spooled_message_may_grow_into_base64() {
     let binary = literal(&[header, &body].concat()).replacen('{', "~{", 1);
     let command = format!("APPEND INBOX{}", binary.repeat(2));
     assert!(client.run(&command).await.ends_with(" 1:2] Done\r\n"));
-    assert!(client.section(2, "[1]").await.len() > body.len() * 4 / 3);
+    let encoded = client.section(2, "[1]").await.replace("\r\n", "");
+    assert_eq!(encoded.len(), body.len().div_ceil(3) * 4);
+    assert!(encoded.trim_end_matches('=').bytes().all(|it| it == b'A'));
 }
