@@ -40,7 +40,9 @@ impl Leader {
 
 impl Store {
     /// Appends the record that opens `epoch`. Transactions run once that record is committed.
-    /// The caller must never use an epoch twice, on this copy or another.
+    ///
+    /// A restored coordinator can let two copies open one epoch, though only one goes further.
+    /// Logs are compared by their epochs, so this record holds nothing that differs between copies.
     pub fn lead(&mut self, epoch: Epoch) -> Result<(), LogError> {
         let end = self.end();
         if self.failure.is_some() || self.leader.is_some() {
@@ -53,7 +55,7 @@ impl Store {
             let (end, committed) = (end.position, self.known_commit);
             return Err(LogError::LostTail { end, committed });
         }
-        self.push_empty(end, epoch)?;
+        self.push_empty(end, epoch, Position::START)?;
         self.leader = Some(Leader {
             epoch,
             opened: self.end().position,
@@ -68,12 +70,16 @@ impl Store {
     pub fn mark(&mut self, mark: u64) -> Result<(), LogError> {
         let leader = self.leader.as_ref().filter(|_| self.failure.is_none());
         let epoch = leader.ok_or(LogError::NotLeading)?.epoch;
-        self.push_empty(LogPoint { mark, ..self.end() }, epoch)
+        self.push_empty(LogPoint { mark, ..self.end() }, epoch, self.committed)
     }
 
-    fn push_empty(&mut self, after: LogPoint, epoch: Epoch) -> Result<(), LogError> {
-        let record =
-            RecordBuilder::new(after, epoch, 0).finish(self.config.identity, self.committed);
+    fn push_empty(
+        &mut self,
+        after: LogPoint,
+        epoch: Epoch,
+        commit: Position,
+    ) -> Result<(), LogError> {
+        let record = RecordBuilder::new(after, epoch, 0).finish(self.config.identity, commit);
         if !self.fits_in_ring(&record) {
             return Err(LogError::NoRoom);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use candor_disk::{Disk, FileDisk, FileKind};
-use candor_store::{MIN_LOG_BYTES, PAGE_BYTES, PageCache, PageId};
+use candor_store::{Epoch, MIN_LOG_BYTES, PAGE_BYTES, PageCache, PageId};
 use candor_tree::{Tree, TreeError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -85,4 +85,19 @@ fn a_follower_ends_the_same_on_real_files_with_a_small_shared_cache() {
     assert!(leader.end().position.0 > 2 * MIN_LOG_BYTES);
     assert_eq!(leader.disk.length(file(FileKind::Log)), Ok(MIN_LOG_BYTES));
     assert!(leader.cache.resident_bytes() > CACHE_BYTES / 2);
+}
+
+/// A restored coordinator can give out an epoch twice, and copies compare their logs by epochs.
+#[test]
+fn two_copies_that_open_one_epoch_on_the_same_log_write_the_same_record() {
+    let mut knowing = Node::leader();
+    let mut unknowing = knowing.peer();
+    knowing.edit(3, 1);
+    let last = knowing.history.last().unwrap().clone();
+    unknowing.append(last).unwrap();
+    assert!(unknowing.committed() < knowing.committed());
+    knowing.follow();
+    knowing.lead(Epoch(2)).unwrap();
+    unknowing.lead(Epoch(2)).unwrap();
+    assert_eq!(knowing.end(), unknowing.end());
 }
