@@ -77,6 +77,6 @@ class LoadCommand(ClusterCase):
         self.assertIn("started", self.begin("--seconds=5"))
         time.sleep(3)
         session = self.cluster.living().imap(user)
-        for command in ("SELECT INBOX", r"STORE 1:* +FLAGS (\Deleted)", "EXPUNGE"):
+        for command in ("SELECT INBOX", r"UID STORE 1:* +FLAGS (\Deleted)", "EXPUNGE"):
             session.ok(command)
         self.assert_ends(1, "lost or stale")

@@ -1,5 +1,6 @@
 """The base class of the tests in which disks lie while their nodes run."""
 
+import contextlib
 import json
 import re
 from dataclasses import dataclass, replace
@@ -89,6 +90,9 @@ class LyingCase(FaultCase):
         self.cluster.checkpoint()
         before = pages.all()
         subjects = self.load.fill([user], count, size)
+        # The first SELECT takes \Recent off new mail. Later, that would change the index again.
+        with contextlib.closing(self.cluster.living().imap(user)) as session:
+            session.ok("SELECT INBOX")
         self.cluster.checkpoint()
         after = pages.all()
         bodies = holding(after, [mail.message(subject, size) for subject in subjects])

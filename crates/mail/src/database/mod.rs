@@ -2,6 +2,7 @@
 //! is committed, anything else until this copy is proven to be still the active.
 
 mod job;
+mod leeway;
 mod sizes;
 mod stopwatch;
 #[cfg(test)]

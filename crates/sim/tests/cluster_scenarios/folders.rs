@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use candor_replica::NodeId;
-use candor_sim::cluster::{Cluster, Path, Reshaping};
+use candor_sim::cluster::{Cluster, NODES, Path, Reshaping};
 
 const ACCOUNT: usize = 40;
 const MESSAGES: usize = 12;
@@ -36,4 +36,20 @@ fn renames_and_deletes_happen_wholly_and_once_whenever_the_active_is_lost() {
         cluster.finish();
     }
     assert!(across_failovers >= SEEDS, "{across_failovers}");
+}
+
+#[test]
+fn a_long_change_on_slow_disks_ends_before_its_client_gives_up() {
+    let mut cluster = Cluster::calm_with_short_steps(0);
+    for _ in 0..300 {
+        assert!(cluster.deliver_to(NodeId(0), ACCOUNT, 1_000).is_some());
+    }
+    for node in NODES {
+        cluster.slow_disk(node, Duration::from_millis(80));
+    }
+    for reshaping in Reshaping::IN_TURN {
+        let is_done = cluster.reshape(NodeId(0), ACCOUNT, reshaping, |_| {});
+        assert!(is_done, "{reshaping:?}");
+    }
+    cluster.finish();
 }
