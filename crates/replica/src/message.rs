@@ -97,6 +97,8 @@ pub enum Message {
     OldLog {
         from: Position,
         records: Vec<Bytes>,
+        /// The next record boundary that the sender knows. If its log starts later, that is where.
+        boundary: Position,
     },
 }
 

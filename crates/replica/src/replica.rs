@@ -102,9 +102,15 @@ impl Replica {
             Message::Pages { id, images, lag } => {
                 self.repair.fetcher.peer_answered(cx, from, id, images, lag);
             }
-            Message::OldLog { from: at, records } => {
+            Message::OldLog {
+                from: at,
+                records,
+                boundary,
+            } => {
                 let records = cx.parse(records).collect();
-                self.repair.log_patrol.peer_answered(cx, from, at, records);
+                self.repair
+                    .log_patrol
+                    .peer_answered(cx, from, at, records, boundary);
             }
             message => self.role.receive(cx, from, message),
         }

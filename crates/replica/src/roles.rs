@@ -250,7 +250,11 @@ impl Role {
                     .collect();
                 let message = match reader {
                     Reader::Peer(_) => Message::Log { from, records },
-                    _ => Message::OldLog { from, records },
+                    _ => Message::OldLog {
+                        from,
+                        records,
+                        boundary: cx.store.log_boundary_after(from),
+                    },
                 };
                 cx.send(node, message);
             }

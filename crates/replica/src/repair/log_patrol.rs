@@ -18,6 +18,8 @@ enum Stage {
     Asking {
         untried: Vec<NodeId>,
         asked: Option<(NodeId, Duration)>,
+        /// Where to go on if none can fill it: the nearest record boundary that any copy knows.
+        resume: Position,
     },
     Mending,
 }
@@ -67,7 +69,11 @@ impl LogPatrol {
     pub fn advance(&mut self, cx: &mut Context) {
         match &mut self.stage {
             Stage::Ready => self.read_on(cx),
-            Stage::Asking { untried, asked } => {
+            Stage::Asking {
+                untried,
+                asked,
+                resume,
+            } => {
                 asked.take_if(|(_, at)| cx.since(*at) > ANSWER_PATIENCE);
                 if asked.is_some() {
                     return;
@@ -78,7 +84,7 @@ impl LogPatrol {
                         cx.send(peer, Message::FetchOldLog { from: self.at });
                     }
                     None => {
-                        self.at = cx.store.log_boundary_after(self.at);
+                        self.at = *resume;
                         self.stage = Stage::Ready;
                     }
                 }
@@ -137,6 +143,7 @@ impl LogPatrol {
                 self.stage = Stage::Asking {
                     untried,
                     asked: None,
+                    resume: cx.store.log_boundary_after(self.at),
                 };
                 self.mend(cx, in_memory);
             }
@@ -149,11 +156,16 @@ impl LogPatrol {
         peer: NodeId,
         from: Position,
         records: Vec<Record>,
+        boundary: Position,
     ) {
-        if let Stage::Asking { asked, .. } = &mut self.stage
+        if let Stage::Asking { asked, resume, .. } = &mut self.stage
             && from == self.at
             && asked.take_if(|(asked, _)| *asked == peer).is_some()
         {
+            // A peer that has not got this far knows none.
+            if boundary > from {
+                *resume = boundary.min(*resume);
+            }
             self.mend(cx, records);
         }
     }

@@ -1,8 +1,8 @@
 //! Damage that no client comes across, and that only the scrubber can find.
 
-use candor_disk::{Disk, FileKind};
+use candor_disk::{BLOCK_BYTES, Disk, FileKind};
 use candor_replica::{NodeId, RepairSettings};
-use candor_sim::cluster::{Cluster, Path};
+use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::{MIN_LOG_BYTES, PAGE_BYTES};
 
 use crate::damage::*;
@@ -69,6 +69,58 @@ fn holes_in_the_log_are_filled_across_the_wrap_and_in_its_last_block() {
             assert_eq!(cluster.count(Path::FileDamageFound), 3);
         });
     }
+}
+
+/// Returns the offset of a block of the log that the delivery's record has to itself.
+fn new_log_block(cluster: &mut Cluster) -> u64 {
+    let (active, start) = (cluster.active().unwrap(), log_end(cluster));
+    cluster.deliver_to(active, COLD, 30_000).unwrap();
+    cluster.run_for(SECOND / 5);
+    (start.0 + BLOCK_BYTES as u64).next_multiple_of(BLOCK_BYTES as u64) % MIN_LOG_BYTES
+}
+
+/// Two holes with no checkpoint between them, of which no peer can fill the first.
+fn assert_second_hole_is_filled(between: fn(&mut Cluster, [NodeId; 3]), spoiled_first: usize) {
+    scenario(|cluster, nodes @ [victim, ..]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        lap_the_ring(cluster);
+        cluster.save(&NODES);
+        let first = new_log_block(cluster);
+        between(cluster, nodes);
+        let second = new_log_block(cluster);
+        stop_clients(cluster);
+        // So that it no longer has the records in memory.
+        restart(cluster, &[victim]);
+        for &node in &nodes[..spoiled_first] {
+            rot(cluster, node, FileKind::Log, first);
+        }
+        rot(cluster, victim, FileKind::Log, second);
+        scrub_once(cluster, victim);
+        let log = cluster.file(FileKind::Log);
+        let left = cluster.disk(victim).ledger().damaged(log);
+        let left: Vec<_> = left.iter().map(|block| block.offset).collect();
+        assert_eq!(left, [first]);
+    });
+}
+
+#[test]
+fn a_hole_is_filled_behind_one_from_before_the_peers_were_seeded() {
+    let seed_peers = |cluster: &mut Cluster, [_, peers @ ..]: [NodeId; 3]| {
+        for peer in peers {
+            cluster.wipe_disk(peer);
+            cluster.start(peer);
+            cluster.run_for(SECOND);
+            cluster.await_health();
+        }
+        assert_eq!(cluster.count(Path::Seeding), 2);
+    };
+    assert_second_hole_is_filled(seed_peers, 1);
+}
+
+#[test]
+fn a_hole_is_filled_behind_one_that_every_copy_has_in_an_earlier_epoch() {
+    assert_second_hole_is_filled(|cluster, [_, heir, _]| make_active(cluster, heir), 3);
 }
 
 #[test]

@@ -123,12 +123,16 @@ impl Store {
         }));
     }
 
-    /// Where to go on after a hole that cannot be filled: the next known record boundary.
+    /// Where to go on after a hole that cannot be filled: the next known record boundary,
+    /// which is a checkpoint or the start of an epoch.
     pub fn log_boundary_after(&self, position: Position) -> Position {
-        let next = self
+        let checkpoint = self
             .retained_boundaries()
-            .find(|&boundary| boundary > position);
-        next.unwrap_or(self.applied().position)
+            .find(|&boundary| boundary > position)
+            .unwrap_or(self.applied().position);
+        let retained = position.max(self.log_start());
+        let runs = self.log.epochs.runs(retained, checkpoint);
+        runs.first().map_or(checkpoint, |run| run.end)
     }
 
     /// Writes applied records, from any source, into their place in the ring again. It takes those
