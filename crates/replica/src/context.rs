@@ -27,7 +27,8 @@ pub(crate) enum Reader {
     Peer(NodeId),
     /// A peer that has a hole in its own log.
     MendingPeer(NodeId),
-    Candidate,
+    /// This copy, to join its own islands to its log.
+    Itself,
 }
 
 pub(crate) struct Context {

@@ -6,6 +6,7 @@
 
 mod active;
 mod assignment;
+mod bridge;
 mod chores;
 mod context;
 mod coordinator;

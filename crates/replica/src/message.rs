@@ -71,6 +71,8 @@ pub enum Message {
         session: Session,
         index: u32,
         part: MapPart,
+        /// The sender cannot supply every page that its map names.
+        lacks_pages: bool,
     },
     SeedTaken {
         session: Session,

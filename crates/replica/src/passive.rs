@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use candor_store::{Epoch, MapBuilder, MapPart, Position, Record};
+use candor_store::{Epoch, MapBuilder, MapImage, MapPart, Position, Record};
 
 use crate::active::WINDOW_BYTES;
+use crate::bridge::Bridge;
 use crate::context::Context;
 use crate::failover::Canvass;
 use crate::message::{Ack, Append, Session};
@@ -36,6 +37,8 @@ enum Stage {
         next: u32,
         map: Box<MapBuilder>,
     },
+    /// Has the whole seed, and gathers what log it can before taking it.
+    Bridging(Session, Box<Bridge>),
     Streaming(Stream),
 }
 
@@ -68,12 +71,12 @@ impl Passive {
         matches!(&self.stage, Stage::Streaming(stream) if stream.ack.caught_up)
     }
 
-    pub fn is_offering(&self) -> bool {
-        matches!(self.stage, Stage::Offered(..))
+    pub fn is_settled(&self) -> bool {
+        !matches!(self.stage, Stage::Offered(..) | Stage::Bridging(..))
     }
 
     pub fn is_seeding(&self) -> bool {
-        matches!(self.stage, Stage::Seeding { .. })
+        matches!(self.stage, Stage::Seeding { .. } | Stage::Bridging(..))
     }
 
     pub fn resume(&mut self, cx: &mut Context, session: Session, at: Position) {
@@ -127,7 +130,14 @@ impl Passive {
         stream.ack.probe = stream.ack.probe.max(append.probe);
     }
 
-    pub fn seed(&mut self, cx: &mut Context, session: Session, index: u32, part: MapPart) {
+    pub fn seed(
+        &mut self,
+        cx: &mut Context,
+        session: Session,
+        index: u32,
+        part: MapPart,
+        lacks_pages: bool,
+    ) {
         // A leader that finds a hole in its own log turns to a seed in the middle of a session.
         let begins = match &self.stage {
             Stage::Offered(offered, _) => *offered == session,
@@ -156,16 +166,28 @@ impl Passive {
         if !is_last {
             return cx.send(self.leader, Message::SeedTaken { session, index });
         }
-        match std::mem::take(&mut **map)
-            .finish()
-            .map(|image| cx.store.seed(image))
-        {
-            Some(Ok(())) => {
-                // The seed may replace records that this copy once acknowledged.
-                cx.trusted = false;
-                self.offer();
-            }
-            _ => self.diverged(cx, session),
+        let Some(image) = std::mem::take(&mut **map).finish() else {
+            return self.diverged(cx, session);
+        };
+        // The seed may replace records that this copy once acknowledged.
+        cx.trusted = false;
+        if lacks_pages && cx.store.align_with(&image).is_ok() {
+            self.stage = Stage::Bridging(session, Box::new(Bridge::new(cx, image)));
+        } else {
+            self.take_seed(cx, session, image);
+        }
+    }
+
+    fn take_seed(&mut self, cx: &mut Context, session: Session, image: MapImage) {
+        match cx.store.seed(image) {
+            Ok(()) => self.offer(),
+            Err(_) => self.diverged(cx, session),
+        }
+    }
+
+    pub fn fetched(&mut self, cx: &Context, source: NodeId, from: Position, records: Vec<Record>) {
+        if let Stage::Bridging(_, bridge) = &mut self.stage {
+            bridge.fetched(cx, source, from, records);
         }
     }
 
@@ -207,6 +229,13 @@ impl Passive {
             }
             &mut Stage::Offered(session, at) if cx.since(at) >= OFFER_AGAIN_AFTER => {
                 self.send_offer(cx, session);
+            }
+            Stage::Bridging(session, bridge) => {
+                let is_done = bridge.advance(cx);
+                if is_done {
+                    let (session, image) = (*session, bridge.seed.clone());
+                    self.take_seed(cx, session, image);
+                }
             }
             Stage::Streaming(stream) => {
                 if cx.append(&mut stream.inbox).is_err() {

@@ -201,7 +201,7 @@ impl Replica {
         let cx = &self.cx;
         let role_is_settled = match &self.role {
             Role::Active(active) => active.is_settled(cx),
-            Role::Passive(passive) => !passive.is_offering(),
+            Role::Passive(passive) => passive.is_settled(),
             Role::Leaderless(_) | Role::Candidate(_) => false,
         };
         let is_idle = self.repair.is_idle(cx) && self.chores.is_idle();

@@ -203,6 +203,9 @@ impl Role {
             (Self::Candidate(candidate), Message::Log { from: at, records }) => {
                 candidate.fetched(from, at, cx.parse(records).collect());
             }
+            (Self::Passive(passive), Message::Log { from: at, records }) => {
+                passive.fetched(cx, from, at, cx.parse(records).collect());
+            }
             (Self::Passive(passive), message) if passive.leader == from => match message {
                 Message::Resume { session, at } => passive.resume(cx, session, at),
                 Message::Append(append) => passive.append(cx, append),
@@ -210,7 +213,8 @@ impl Role {
                     session,
                     index,
                     part,
-                } => passive.seed(cx, session, index, part),
+                    lacks_pages,
+                } => passive.seed(cx, session, index, part, lacks_pages),
                 Message::TakeOver { epoch } if epoch == passive.epoch => {
                     passive.asked_to_take_over = Some(cx.now);
                 }
@@ -259,8 +263,11 @@ impl Role {
                 cx.send(node, message);
             }
             (Reader::Feed(node), Self::Active(active)) => active.log_read(cx, node, id, records),
-            (Reader::Candidate, Self::Candidate(candidate)) => {
+            (Reader::Itself, Self::Candidate(candidate)) => {
                 candidate.fetched(cx.me, from, records.unwrap_or_default());
+            }
+            (Reader::Itself, Self::Passive(passive)) => {
+                passive.fetched(cx, cx.me, from, records.unwrap_or_default());
             }
             _ => {}
         }

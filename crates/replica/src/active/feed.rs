@@ -149,6 +149,7 @@ impl Feed {
                     session,
                     index: *index,
                     part,
+                    lacks_pages: !cx.store.pending().is_empty(),
                 },
             );
             *index += 1;

@@ -194,7 +194,7 @@ impl Candidate {
             return Outcome::Working;
         };
         if source == cx.me {
-            cx.read_log(Reader::Candidate, from);
+            cx.read_log(Reader::Itself, from);
         } else {
             cx.send(source, Message::FetchLog { from });
         }

@@ -9,6 +9,7 @@ mod overlaps;
 mod partitions;
 mod patrols;
 mod restores;
+mod seeds;
 mod sources;
 mod storms;
 

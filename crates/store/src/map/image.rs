@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FlushMap;
 use crate::log::EpochStart;
-use crate::{Damage, LogPoint, MAX_JOB_PAGES, MAX_PAGES, PageId, Position};
+use crate::{Damage, LogPoint, Lsn, MAX_JOB_PAGES, MAX_PAGES, PageId, Position};
 
 /// About 128 KiB on disk, and twice that in memory.
 const SPANS_PER_PART: usize = 1 << 14;
@@ -64,6 +64,11 @@ impl MapImage {
 
     pub fn point(&self) -> LogPoint {
         self.point
+    }
+
+    /// Whether that record is one of those that led to this map.
+    pub fn includes(&self, record: Lsn) -> bool {
+        record.position < self.point.position && self.map.epochs.lsn(record.position) == record
     }
 
     pub fn into_parts(self) -> MapParts {

@@ -173,15 +173,20 @@ impl Store {
         if image.point.position < self.committed {
             return Err(LogError::BadCut(image.point.position));
         }
-        // The seed is committed, and so is as much of this log as led to it. Applying that gets it
-        // into the pages, of which the seed's sender may have no copy.
-        let (end, theirs) = (self.end().position, &image.map.epochs);
-        let shared = (self.log.epochs).shared_end(end, theirs, image.point.position);
-        if self.cut(shared).is_ok() {
-            self.commit(shared);
-        }
+        // Applying the shared log gets it into the pages, of which the seed's sender may have no
+        // copy. A log that cannot be aligned is replaced all the same.
+        _ = self.align_with(&image);
         self.seed = Some(image);
         self.waiting.wake_all(&mut self.out);
+        Ok(())
+    }
+
+    /// A seed is committed, and so is as much of this log as led to it. The rest is cut.
+    pub fn align_with(&mut self, seed: &MapImage) -> Result<(), LogError> {
+        let (end, theirs) = (self.end().position, &seed.map.epochs);
+        let shared = (self.log.epochs).shared_end(end, theirs, seed.point.position);
+        self.cut(shared)?;
+        self.commit(shared);
         Ok(())
     }
 

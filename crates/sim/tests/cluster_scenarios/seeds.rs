@@ -1,0 +1,68 @@
+//! A leader that lacks pages seeds the copies whose logs are all that is left of them.
+
+use std::time::Duration;
+
+use candor_disk::FileKind;
+use candor_replica::RepairSettings;
+use candor_sim::cluster::{NODES, Path};
+use candor_store::MIN_LOG_BYTES;
+
+use crate::damage::*;
+use crate::{PROMPT, SECOND, scenario};
+
+#[test]
+fn logs_with_different_holes_are_joined_before_a_seed_discards_them() {
+    seed_logs_with_holes(Duration::ZERO);
+}
+
+#[test]
+fn records_beyond_a_hole_are_kept_until_the_copy_that_can_fill_it_returns() {
+    seed_logs_with_holes(8 * SECOND);
+}
+
+/// The third copy has a seed and no pages. It comes back with the only unbroken log, and leads.
+fn seed_logs_with_holes(absence: Duration) {
+    scenario(|cluster, [first, second, seeded]| {
+        cluster.set_repair(RepairSettings {
+            exact_patches: false,
+            newer_patches: false,
+            log_rebuilds: false,
+            ..unscrubbed()
+        });
+        stop_clients(cluster);
+        cluster.deliver_to(first, COLD, 1_000).unwrap();
+        cluster.isolate(seeded);
+        lap_the_ring(cluster);
+        cluster.save(&[first, second]);
+        let records = [(); 4].map(|()| {
+            let record = log_end(cluster);
+            cluster.deliver_to(first, COLD, 1_000).unwrap();
+            record
+        });
+        cluster.kill(second);
+        cluster.heal_network();
+        assert!(cluster.run_until(4 * SECOND, |it| it.assignment().ackers == [seeded]));
+        cluster.run_for(PROMPT);
+        assert_eq!(cluster.count(Path::Seeding), 1);
+        assert!(cluster.replica(first).store().checkpoint().position <= records[1]);
+        NODES.into_iter().for_each(|node| cluster.kill(node));
+        for (node, record) in [(first, records[1]), (second, records[2])] {
+            rot(cluster, node, FileKind::Log, record.0 % MIN_LOG_BYTES);
+        }
+
+        cluster.start(seeded);
+        cluster.start(first);
+        if !absence.is_zero() {
+            cluster.run_for(absence);
+            assert!(cluster.count(Path::Seeding) > 1);
+            // Once forgotten, they would last only until new mail took their place in the ring.
+            assert!(!cluster.replica(first).store().islands().is_empty());
+        }
+        cluster.start(second);
+        assert!(cluster.run_until(10 * SECOND, |it| it.is_healthy()));
+        assert!(cluster.count(Path::Seeding) > 1);
+        cluster.set_repair(unscrubbed());
+        cluster.await_health();
+        cluster.read_inbox(first, COLD).unwrap();
+    });
+}
