@@ -9,6 +9,7 @@ use candor_store::{Damage, PAGE_BYTES, PageId, claimed_version};
 
 use super::Path;
 use super::world::{Cluster, NODES, others};
+use crate::store::format::is_whole;
 
 impl Cluster {
     pub fn disk(&self, node: NodeId) -> &FaultyDisk<MemoryDisk> {
@@ -136,7 +137,9 @@ impl Cluster {
         for node in NODES {
             let replica = self.replica(node);
             let wanted = replica.store().version(page);
-            let held = claimed_version(&self.page_on_disk(node, page));
+            // A power cut tears a write without lying, and may leave the new header.
+            let image = self.page_on_disk(node, page);
+            let held = claimed_version(&image).filter(|_| is_whole(&image));
             let is_harmed = self.harmed_pages(node).contains(&page);
             self.story(format_args!(
                 "{node}: lost page {page} at {wanted}: has {held:?}, harmed {is_harmed}, log from {}",

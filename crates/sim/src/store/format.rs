@@ -24,7 +24,7 @@ fn checksum(bytes: &[u8]) -> [u8; 16] {
 }
 
 /// Whether something with a good checksum starts here.
-fn is_whole(bytes: &[u8]) -> bool {
+pub(crate) fn is_whole(bytes: &[u8]) -> bool {
     let whole = bytes.get(..length(bytes).max(LENGTH.end));
     whole.is_some_and(|whole| whole[CHECKSUM] == checksum(whole))
 }

@@ -15,7 +15,7 @@ mod audit;
 mod crash;
 mod device;
 mod evidence;
-mod format;
+pub(crate) mod format;
 mod history;
 mod honest;
 mod jobs;
