@@ -8,7 +8,8 @@ usually takes 1.2 s. The change did happen, once.
 **Cause.** Each of some hundreds of steps waited for its own commit. At 1 ms a sync that is a fair way to give other
 calls their turn. That run's syncs took about 30 ms, judged by its failovers, and hard disks are no faster.
 
-**Fix.** Time spent waiting earns steps that share a commit, up to eight (`database/leeway.rs`). On a quick disk
-nothing changes. A change of a million messages on a slow disk can still get "try again", and then finishes by itself.
+**Fix.** Time spent waiting earns steps that share a commit, up to eight (`database/leeway.rs`). The first version
+counted for each job, so that two jobs earned steps by waiting for each other. Now a database has one count.
+A change of a million messages on a slow disk can still get "try again", and then finishes by itself.
 
 **Test.** `a_long_change_on_slow_disks_ends_before_its_client_gives_up`.

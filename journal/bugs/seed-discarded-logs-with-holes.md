@@ -16,4 +16,7 @@ history as far as its own islands and the other copies' logs go, and applies tha
 While it holds islands of that history, it gives them up only once every copy has said that it cannot
 fill the hole. The database may have to wait for that.
 
+**Left.** The wait is wider than need be: any page that the sender lacks causes it, even one that the islands do
+not touch. And the sender tells only of losses that it has found. Both take more than one harmed copy.
+
 **Tests.** The scenarios in `cluster_scenarios/seeds.rs`.

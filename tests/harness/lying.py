@@ -93,6 +93,7 @@ class LyingCase(FaultCase):
         # The first SELECT takes \Recent off new mail. Later, that would change the index again.
         with contextlib.closing(self.cluster.living().imap(user)) as session:
             session.ok("SELECT INBOX")
+            self.assertIn(b"* 0 RECENT", session.ok("EXAMINE INBOX").lines("RECENT")[0])
         self.cluster.checkpoint()
         after = pages.all()
         bodies = holding(after, [mail.message(subject, size) for subject in subjects])

@@ -6,7 +6,6 @@ use candor_replica::Proof;
 use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
 
-use super::leeway::Leeway;
 use super::sizes::reply_bytes;
 use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
 use crate::model::{self, Stop};
@@ -18,7 +17,6 @@ pub(super) struct Job {
     stage: Stage,
     /// It has begun a long change, whose answer it will find in the receipt.
     has_begun: bool,
-    leeway: Leeway,
     proof: Option<Proof>,
     pub progressed: Duration,
     pub awaited_repair: Option<PageId>,
@@ -47,7 +45,6 @@ impl Job {
             call,
             stage: Stage::Run,
             has_begun: false,
-            leeway: Leeway::default(),
             proof,
             progressed: now,
             awaited_repair: None,
@@ -140,8 +137,7 @@ impl Database {
                 return self.finish(id, Err(Refusal::Unavailable));
             }
         };
-        let waited = now.monotonic.saturating_sub(job.progressed);
-        job.progressed = now.monotonic;
+        let since = std::mem::replace(&mut job.progressed, now.monotonic);
         let new_end = self.replica.store().end().position;
         self.upkeep.wants_tidying |= new_end > end;
         let operation = &job.call.request.operation;
@@ -165,7 +161,7 @@ impl Database {
         let uncommitted = new_end - self.replica.store().applied().position;
         let goes_on = matches!(job.stage, Stage::Resume)
             && new_end > end
-            && job.leeway.allows_step(waited, uncommitted);
+            && self.leeway.allows_step(since, now.monotonic, uncommitted);
         // At once, or new mail would grow the file while large bodies wait to be freed.
         if expunged {
             self.start_tidy(now.monotonic);

@@ -19,6 +19,7 @@ use crate::model::{Stride, Time};
 use crate::quarantine::Quarantine;
 use crate::{AccountKey, Call, Operation, Owner, Refusal, Reply};
 use job::Job;
+use leeway::Leeway;
 use sizes::change_bytes;
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
@@ -64,6 +65,7 @@ pub struct Database {
     epoch: Option<Epoch>,
     /// How long it has served in that epoch.
     served: Stopwatch,
+    leeway: Leeway,
     jobs: BTreeMap<JobId, Job>,
     change_bytes: usize,
     reply_bytes: usize,
@@ -87,6 +89,7 @@ impl Database {
             replica,
             epoch: None,
             served: Stopwatch::default(),
+            leeway: Leeway::default(),
             jobs: BTreeMap::new(),
             change_bytes: 0,
             reply_bytes: 0,
