@@ -20,6 +20,7 @@ const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Passive {
     pub leader: NodeId,
     pub epoch: Epoch,
+    pub began: Duration,
     stage: Stage,
     /// When the leader asked this copy to replace it.
     pub asked_to_take_over: Option<Duration>,
@@ -53,11 +54,12 @@ struct Stream {
 }
 
 impl Passive {
-    pub fn new(leader: NodeId, epoch: Epoch) -> Self {
+    pub fn new(leader: NodeId, epoch: Epoch, now: Duration) -> Self {
         let stage = Stage::Fenced;
         Self {
             leader,
             epoch,
+            began: now,
             stage,
             asked_to_take_over: None,
         }

@@ -19,6 +19,8 @@ use crate::{Assignment, Message, NodeId, Notice};
 
 /// After a failed activation, the other copies get this long to try.
 const UNWILLING_FOR: Duration = Duration::from_secs(2);
+/// What a leader said before it led has arrived by then. If not, it costs a new session.
+const STRAGGLERS_END_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) enum Role {
     Leaderless(Canvass),
@@ -153,7 +155,7 @@ impl Role {
             return None;
         }
         if !matches!(self, Self::Passive(passive) if passive.epoch == epoch) {
-            let passive = Self::Passive(Passive::new(leader, epoch));
+            let passive = Self::Passive(Passive::new(leader, epoch, cx.now));
             self.change(cx, passive, "another copy has fenced it");
         }
         match self {
@@ -218,8 +220,11 @@ impl Role {
                 Message::TakeOver { epoch } if epoch == passive.epoch => {
                     passive.asked_to_take_over = Some(cx.now);
                 }
-                // One from before it claimed this epoch says nothing about now.
-                Message::Leaderless(standing) if standing.promised < passive.epoch => {}
+                // One from before it claimed this epoch says nothing about now. But if they keep
+                // coming, it has restarted, and a restored coordinator has let it forget the epoch.
+                Message::Leaderless(standing)
+                    if standing.promised < passive.epoch
+                        && cx.since(passive.began) < STRAGGLERS_END_AFTER => {}
                 Message::Leaderless(_) | Message::Closed => {
                     self.resign(cx, "its leader has stepped down");
                     self.receive_in_role(cx, from, message);
@@ -277,6 +282,7 @@ impl Role {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::standing::Standing;
 
     #[test]
     fn a_candidate_that_is_refused_does_not_claim_again_at_once() {
@@ -291,5 +297,24 @@ mod tests {
         assert!(!cx.standing().willing);
         cx.now += UNWILLING_FOR;
         assert!(cx.standing().willing);
+    }
+
+    #[test]
+    fn a_passive_leaves_a_leader_that_keeps_saying_that_it_never_led() {
+        let (mut cx, leader) = (Context::of_new_copy(), NodeId(1));
+        cx.up.insert(leader);
+        let mut role = Role::Leaderless(Canvass::new(&cx));
+        role.receive(&mut cx, leader, Message::Lead { epoch: Epoch(17) });
+        let forgetful = || {
+            Message::Leaderless(Standing {
+                promised: Epoch(15),
+                ..Standing::default()
+            })
+        };
+        role.receive(&mut cx, leader, forgetful());
+        assert!(matches!(role, Role::Passive(_)));
+        cx.now += STRAGGLERS_END_AFTER;
+        role.receive(&mut cx, leader, forgetful());
+        assert!(matches!(role, Role::Leaderless(_)));
     }
 }
