@@ -1,5 +1,6 @@
 //! The part of one node's admin API that the benchmarks use.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub struct CopyStatus {
 
 #[derive(Deserialize)]
 pub struct Ledger {
+    /// By the name of the fault.
+    pub injected: BTreeMap<String, u64>,
     pub pages_at_stake: u64,
     pub damaged_pages: u64,
 }

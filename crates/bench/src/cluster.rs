@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{
+    Pid, Resource, Signal, getrlimit, kill_process, kill_process_group, setrlimit,
+};
 use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -84,13 +86,29 @@ pub struct Site {
     candor: Option<PathBuf>,
 }
 
+impl Site {
+    /// A new one, which is deleted when dropped.
+    pub fn folder(&self) -> anyhow::Result<TempDir> {
+        let parent = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+        std::fs::create_dir_all(&parent)?;
+        Ok(TempDir::with_prefix_in("candor-bench-", parent)?)
+    }
+}
+
+/// As many as the system allows. Servers that are started later inherit the limit.
+pub fn allow_many_connections() -> anyhow::Result<()> {
+    let mut files = getrlimit(Resource::Nofile);
+    files.current = files.maximum;
+    setrlimit(Resource::Nofile, files).context("cannot allow enough connections")
+}
+
 pub struct Cluster {
     pub nodes: Vec<Node>,
     /// Present if the cluster uses TLS.
     pub ca_file: Option<PathBuf>,
     admins: Vec<Admin>,
     group: ProcessGroup,
-    _folder: TempDir,
+    pub folder: TempDir,
 }
 
 /// `candor dev` and all the nodes. Its leader is never reaped, so the id stays this group's.
@@ -110,9 +128,7 @@ impl Cluster {
     pub async fn start(site: &Site, options: &str) -> anyhow::Result<Self> {
         let beside = std::env::current_exe()?.with_file_name("candor");
         let program = site.candor.as_ref().unwrap_or(&beside);
-        let parent = site.dir.clone().unwrap_or_else(std::env::temp_dir);
-        std::fs::create_dir_all(&parent)?;
-        let folder = TempDir::with_prefix_in("candor-bench-", parent)?;
+        let folder = site.folder()?;
         let mut dev = Command::new(program)
             .args(["dev", "--password", PASSWORD, "--dir"])
             .arg(folder.path())
@@ -146,7 +162,7 @@ impl Cluster {
             nodes,
             ca_file,
             group,
-            _folder: folder,
+            folder,
         })
     }
 

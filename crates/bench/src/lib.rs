@@ -1,6 +1,6 @@
 //! Benchmarks from the outside. They know only LMTP, IMAP and the admin API, and check every answer.
 //!
-//! - [`load`] works against any mail server.
+//! - [`load`] and [`mixes`] work against any mail server.
 //! - [`admin`], [`cluster`], [`folders`], [`idle`], [`logins`] and [`storm`] are about Candor.
 
 pub mod admin;
@@ -10,4 +10,5 @@ pub mod folders;
 pub mod idle;
 pub mod load;
 pub mod logins;
+pub mod mixes;
 pub mod storm;

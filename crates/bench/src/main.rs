@@ -1,13 +1,15 @@
 use std::process::ExitCode;
 
 use anyhow::bail;
-use candor_bench::{folders, idle, logins, storm};
+use candor_bench::{folders, idle, logins, mixes, storm};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Benchmarks of a real Candor cluster on this machine
+/// Benchmarks of real mail servers on this machine
 #[derive(Parser)]
 enum Command {
+    /// Everyday work against Candor or any other server: its cost, its latency and its highest rate
+    Mix(mixes::Options),
     /// Lose many pages at once under load, and time the mail and the repair
     Storm(storm::Options),
     /// Compare what everyday commands cost in a large folder and in a small one
@@ -22,6 +24,7 @@ enum Command {
 async fn main() -> anyhow::Result<ExitCode> {
     let run = async {
         match Command::parse() {
+            Command::Mix(options) => mixes::run(options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
             Command::Idle(options) => idle::run(options).await,

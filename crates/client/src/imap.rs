@@ -12,6 +12,14 @@ pub struct Imap {
     exists: u32,
 }
 
+/// One untagged response.
+#[derive(Debug, Default)]
+pub struct Response {
+    /// With `{length}` in the place of each literal.
+    pub text: String,
+    pub literals: Vec<Vec<u8>>,
+}
+
 impl Imap {
     pub async fn open_inbox(
         server: SocketAddr,
@@ -34,6 +42,11 @@ impl Imap {
         let (user, password) = (quoted(user), quoted(password));
         session.command(&format!("LOGIN {user} {password}")).await?;
         Ok(session)
+    }
+
+    /// How many messages the server has said that there are.
+    pub fn exists(&self) -> u32 {
+        self.exists
     }
 
     /// Asks how many messages there are now.
@@ -87,20 +100,37 @@ impl Imap {
 
     /// Returns the last literal of the answer.
     async fn command(&mut self, command: &str) -> anyhow::Result<Option<Vec<u8>>> {
+        let responses = self.exchange(command).await?;
+        Ok(responses.into_iter().flat_map(|it| it.literals).last())
+    }
+
+    /// For a command that must succeed. Returns all that came before the `OK`.
+    pub async fn exchange(&mut self, command: &str) -> anyhow::Result<Vec<Response>> {
         let request = format!("b {command}\r\n");
         self.connection.send(request.as_bytes()).await?;
-        let mut literal = None;
+        let mut responses = Vec::new();
         loop {
-            let line = self.connection.line().await?;
-            if let Some(outcome) = line.strip_prefix("b ") {
+            let mut text = self.connection.line().await?;
+            if let Some(outcome) = text.strip_prefix("b ") {
                 ensure!(outcome.starts_with("OK"), "IMAP answered: {outcome}");
-                return Ok(literal);
+                return Ok(responses);
             }
-            if let Some((_, length)) = line.strip_suffix('}').and_then(|it| it.rsplit_once('{')) {
-                literal = Some(self.connection.literal(length.parse()?).await?);
-            } else if let Some(count) = exists(&line)? {
+            let mut literals = Vec::new();
+            while let Some((_, length)) = text.strip_suffix('}').and_then(|it| it.rsplit_once('{'))
+            {
+                literals.push(self.connection.literal(length.parse()?).await?);
+                let rest = self.connection.line().await?;
+                if rest.is_empty() {
+                    break;
+                }
+                text += &rest;
+            }
+            if let Some(count) = exists(&text)? {
                 self.exists = count;
+            } else if text.ends_with(" EXPUNGE") {
+                self.exists = (self.exists.checked_sub(1)).context("EXPUNGE in an empty folder")?;
             }
+            responses.push(Response { text, literals });
         }
     }
 }

@@ -3,7 +3,10 @@
 
 mod connection;
 pub mod imap;
+pub mod letter;
 pub mod lmtp;
 pub mod message;
+mod quick_ack;
 
 pub use connection::{Stream, connect};
+pub use quick_ack::QuickAck;

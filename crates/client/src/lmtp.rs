@@ -4,13 +4,17 @@ use std::net::SocketAddr;
 
 use anyhow::ensure;
 
-use crate::connection::{Connection, connect};
+use crate::connection::{Connection, Stream, connect};
 
 pub struct Lmtp(Connection);
 
 impl Lmtp {
     pub async fn connect(server: SocketAddr) -> anyhow::Result<Self> {
-        let mut client = Self(Connection::over(connect(server).await?));
+        Self::greet(connect(server).await?).await
+    }
+
+    pub async fn greet(stream: impl Stream) -> anyhow::Result<Self> {
+        let mut client = Self(Connection::over(stream));
         client.expect("220").await?;
         client.0.send(b"LHLO bench.example.test\r\n").await?;
         client.expect("250").await?;
@@ -19,14 +23,30 @@ impl Lmtp {
 
     /// `Ok` means saved. The message must end with CRLF.
     pub async fn deliver(&mut self, recipient: &str, message: &[u8]) -> anyhow::Result<()> {
-        let envelope =
-            format!("MAIL FROM:<bench@example.test>\r\nRCPT TO:<{recipient}>\r\nDATA\r\n");
-        self.0.send(envelope.as_bytes()).await?;
-        for code in ["250", "250", "354"] {
-            self.expect(code).await?;
+        self.deliver_to_all(&[recipient], message).await
+    }
+
+    /// One transaction. After an error, any of the recipients may have the message.
+    pub async fn deliver_to_all(
+        &mut self,
+        recipients: &[&str],
+        message: &[u8],
+    ) -> anyhow::Result<()> {
+        let mut envelope = String::from("MAIL FROM:<bench@example.test>\r\n");
+        for recipient in recipients {
+            envelope.extend(["RCPT TO:<", recipient, ">\r\n"]);
         }
+        envelope.push_str("DATA\r\n");
+        self.0.send(envelope.as_bytes()).await?;
+        for _ in 0..=recipients.len() {
+            self.expect("250").await?;
+        }
+        self.expect("354").await?;
         self.0.send(&stuffed(message)).await?;
-        self.expect("250").await
+        for _ in recipients {
+            self.expect("250").await?;
+        }
+        Ok(())
     }
 
     async fn expect(&mut self, code: &str) -> anyhow::Result<()> {

@@ -16,8 +16,13 @@ pub struct Zipf(Vec<(f64, UserId)>);
 impl Zipf {
     /// Takes at least one user, the busiest first.
     pub fn new(users: impl Iterator<Item = UserId>) -> Self {
+        Self::with_exponent(users, 1.0)
+    }
+
+    /// In proportion to `1 / n^exponent` instead.
+    pub fn with_exponent(users: impl Iterator<Item = UserId>, exponent: f64) -> Self {
         let sums = users.zip(1..).scan(0.0, |sum, (user, rank)| {
-            *sum += 1.0 / f64::from(rank);
+            *sum += 1.0 / f64::from(rank).powf(exponent);
             Some((*sum, user))
         });
         Self(sums.collect())

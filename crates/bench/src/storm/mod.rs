@@ -12,12 +12,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::future::try_join_all;
-use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::bottleneck::Bottleneck;
-use crate::cluster::{Cluster, Site};
+use crate::cluster::{Cluster, Site, allow_many_connections};
 use report::Run;
 use traffic::Traffic;
 use watch::Watch;
@@ -93,9 +92,7 @@ fn active_for(database: u32) -> u32 {
 
 /// Prints the report, and returns whether every limit was met.
 pub async fn run(options: Options) -> anyhow::Result<bool> {
-    let mut files = getrlimit(Resource::Nofile);
-    files.current = files.maximum;
-    setrlimit(Resource::Nofile, files).context("cannot allow enough connections")?;
+    allow_many_connections()?;
     let run = measure(&options).await?;
     if let Some(file) = &options.csv {
         std::fs::write(file, run.csv()).with_context(|| format!("cannot write {file:?}"))?;

@@ -1,0 +1,100 @@
+//! Connections to the server, which are kept for the next operation, and patience with its refusals.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use candor_client::QuickAck;
+use candor_client::imap::Imap;
+use candor_client::lmtp::Lmtp;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::cluster::PASSWORD;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const REFUSALS_TO_SHOW: u64 = 3;
+
+/// One way into the server.
+#[derive(Clone, Copy)]
+pub struct Door {
+    pub imap: SocketAddr,
+    pub lmtp: SocketAddr,
+}
+
+pub struct Pool<T> {
+    idle: Mutex<Vec<T>>,
+    turns: Semaphore,
+}
+
+impl<T> Pool<T> {
+    pub fn new(limit: usize) -> Self {
+        Self {
+            idle: Mutex::default(),
+            turns: Semaphore::new(limit),
+        }
+    }
+
+    /// The right to use one connection. Waiting for it counts toward latency.
+    pub async fn turn(&self) -> SemaphorePermit<'_> {
+        self.turns.acquire().await.expect("it is never closed")
+    }
+
+    pub fn take(&self) -> Option<T> {
+        self.idle.lock().pop()
+    }
+
+    pub fn keep(&self, connection: T) {
+        self.idle.lock().push(connection);
+    }
+
+    pub fn close_idle(&self) {
+        self.idle.lock().clear();
+    }
+}
+
+pub struct Doors {
+    all: Vec<Door>,
+    retries: AtomicU64,
+}
+
+impl Doors {
+    pub fn new(all: Vec<Door>) -> Self {
+        Self {
+            all,
+            retries: AtomicU64::new(0),
+        }
+    }
+
+    pub async fn sender(&self, door: usize) -> anyhow::Result<Lmtp> {
+        Lmtp::greet(self.connect(door, |it| it.lmtp).await?).await
+    }
+
+    /// With INBOX selected.
+    pub async fn session(&self, door: usize, address: &str) -> anyhow::Result<Imap> {
+        let stream = self.connect(door, |it| it.imap).await?;
+        let mut session = Imap::log_in(stream, address, PASSWORD).await?;
+        session.exchange("SELECT INBOX").await?;
+        Ok(session)
+    }
+
+    /// Takes the next door if that one is shut, as a load balancer would.
+    async fn connect(&self, door: usize, port: fn(Door) -> SocketAddr) -> anyhow::Result<QuickAck> {
+        match QuickAck::connect(port(self.all[door])).await {
+            Ok(stream) => Ok(stream),
+            Err(_) => QuickAck::connect(port(self.all[(door + 1) % self.all.len()])).await,
+        }
+    }
+
+    /// A refusal or a broken connection is no wrong answer. Clients try again, and we count that.
+    pub async fn pause_after(&self, error: anyhow::Error) {
+        if self.retries.fetch_add(1, Relaxed) < REFUSALS_TO_SHOW {
+            eprintln!("trying again: {error:#}");
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+
+    pub fn retries(&self) -> u64 {
+        self.retries.load(Relaxed)
+    }
+}

@@ -1,0 +1,216 @@
+//! The server under test: a `candor dev` cluster, or whatever a command starts.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
+use rustix::process::{Signal, kill_process};
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use super::connections::Door;
+use super::{meter, users};
+use crate::cluster::{Cluster, PASSWORD, Site};
+use crate::load::UserId;
+
+/// A server that uses less of a core than this, for a whole second, has no work left.
+const IDLE_CORES: f64 = 0.1;
+const MIN_FREE_BYTES: u64 = 2 << 30;
+
+#[derive(clap::Args)]
+#[group(id = "server")]
+#[command(next_help_heading = "The server")]
+pub struct Options {
+    /// A shell command that starts another server than Candor, and returns when it is ready. It must
+    /// keep its mail under $DIR, and have $USERS accounts from user0@example.test up, with $PASSWORD.
+    /// $PORT is the base port. All the processes that it leaves behind are measured
+    #[arg(long, value_name = "COMMAND")]
+    start: Option<String>,
+    /// Stops that server. Any process that remains is killed
+    #[arg(long, value_name = "COMMAND", requires = "start")]
+    stop: Option<String>,
+    /// Where that server takes IMAP [default: the base port]
+    #[arg(long, requires = "start")]
+    imap: Option<SocketAddr>,
+    /// Where that server takes LMTP [default: the port after it]
+    #[arg(long, requires = "start")]
+    lmtp: Option<SocketAddr>,
+    /// More options for `candor dev`, such as "--cache-mib 512"
+    #[arg(
+        long,
+        default_value = "",
+        allow_hyphen_values = true,
+        conflicts_with = "start"
+    )]
+    dev: String,
+    /// Connect each user to the active node of their database, and not to any node
+    #[arg(long, conflicts_with = "start")]
+    direct: bool,
+    #[command(flatten)]
+    site: Site,
+}
+
+pub enum Server {
+    Candor(Cluster),
+    Other(Other),
+}
+
+/// Dropping it ends its processes and deletes its data.
+pub struct Other {
+    door: Door,
+    stop: Option<Command>,
+    folder: TempDir,
+}
+
+impl Drop for Other {
+    fn drop(&mut self) {
+        if let Some(stop) = &mut self.stop {
+            let _ = stop.status();
+        }
+        for process in meter::server_processes() {
+            let _ = kill_process(process.id, Signal::KILL);
+        }
+    }
+}
+
+impl Server {
+    pub async fn start(
+        options: &Options,
+        users: usize,
+        with_faulty_disks: bool,
+    ) -> anyhow::Result<Self> {
+        meter::adopt_orphans()?;
+        let Some(start) = &options.start else {
+            let faulty = if with_faulty_disks {
+                "--faulty-disks"
+            } else {
+                ""
+            };
+            let dev = format!("--users {users} {faulty} {}", options.dev);
+            let cluster = Cluster::start(&options.site, &dev).await?;
+            cluster.await_health().await?;
+            return Ok(Self::Candor(cluster));
+        };
+        let (folder, port) = (options.site.folder()?, options.site.base_port);
+        let shell = |script: &String| {
+            let mut command = Command::new("sh");
+            command.args(["-c", script]).stdout(std::io::stderr());
+            command
+                .env("DIR", folder.path())
+                .env("PORT", port.to_string());
+            command
+                .env("USERS", users.to_string())
+                .env("PASSWORD", PASSWORD);
+            command
+        };
+        let local = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let (start, stop) = (shell(start), options.stop.as_ref().map(shell));
+        let door = Door {
+            imap: options.imap.unwrap_or(local(port)),
+            lmtp: options.lmtp.unwrap_or(local(port + 1)),
+        };
+        let server = Other { door, stop, folder };
+        let status = tokio::process::Command::from(start).status().await?;
+        ensure!(status.success(), "the server did not start: {status}");
+        ensure!(
+            !meter::server_processes().is_empty(),
+            "the command left no process to measure"
+        );
+        Ok(Self::Other(server))
+    }
+
+    pub fn folder(&self) -> &Path {
+        match self {
+            Self::Candor(cluster) => cluster.folder.path(),
+            Self::Other(other) => other.folder.path(),
+        }
+    }
+
+    pub fn doors(&self) -> Vec<Door> {
+        match self {
+            Self::Candor(cluster) => (cluster.nodes.iter())
+                .map(|it| Door {
+                    imap: it.imap,
+                    lmtp: it.lmtp,
+                })
+                .collect(),
+            Self::Other(other) => vec![other.door],
+        }
+    }
+
+    /// For each user.
+    pub async fn assign_doors(
+        &self,
+        options: &Options,
+        users: usize,
+    ) -> anyhow::Result<Vec<usize>> {
+        match self {
+            Self::Candor(cluster) if options.direct => {
+                let homes = homes(cluster, users).await?;
+                Ok(homes.iter().map(|home| home.node as usize - 1).collect())
+            }
+            _ => Ok((0..self.doors().len()).cycle().take(users).collect()),
+        }
+    }
+
+    /// Lets the server do the work that it has put off, such as writing pages or feeding a replica.
+    /// Returns whether it then fell idle in time.
+    pub async fn settle(&self, patience: Duration) -> anyhow::Result<bool> {
+        let deadline = Instant::now() + patience;
+        if let Self::Candor(cluster) = self {
+            let admin = cluster.admin(1);
+            let databases = admin.status().await?.databases;
+            try_join_all(databases.iter().map(|it| admin.checkpoint(it.id))).await?;
+        }
+        let mut is_idle = false;
+        while !is_idle && Instant::now() < deadline {
+            let before = meter::server_cpu_seconds();
+            sleep(Duration::from_secs(1)).await;
+            is_idle = meter::server_cpu_seconds() - before < IDLE_CORES;
+        }
+        let folder = std::fs::File::open(self.folder())?;
+        spawn_blocking(move || rustix::fs::syncfs(folder)).await??;
+        Ok(is_idle)
+    }
+
+    /// Ends only with an error, before the disk is full.
+    pub async fn watch_space<T>(&self) -> anyhow::Result<T> {
+        loop {
+            let disk = rustix::fs::statvfs(self.folder())?;
+            ensure!(
+                disk.f_bavail * disk.f_frsize > MIN_FREE_BYTES,
+                "the disk is nearly full: give fewer --seconds, or another --dir"
+            );
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Home {
+    pub database: u32,
+    /// Where that is active.
+    pub node: u32,
+}
+
+/// For each user.
+pub async fn homes(cluster: &Cluster, users: usize) -> anyhow::Result<Vec<Home>> {
+    let (admin, mut homes) = (cluster.admin(1), Vec::new());
+    let databases = admin.status().await?.databases;
+    for user in (0..users).map(UserId) {
+        let database = admin.database_of(&users::address(user)).await?;
+        let active = databases
+            .iter()
+            .find(|it| it.id == database)
+            .and_then(|it| it.active);
+        homes.push(Home {
+            database,
+            node: active.context("a database has no active copy")?,
+        });
+    }
+    Ok(homes)
+}
