@@ -23,11 +23,12 @@ const WORDS_A_LINE: usize = 10;
 const BASE64_COLUMNS: usize = 76;
 const ID_START: &str = "<letter.";
 const FIRST_FIELD: &[u8] = b"Message-ID: <letter.";
-const TRACE_FIELDS: [&str; 6] = [
+const TRACE_FIELDS: [&str; 7] = [
     "Return-Path:",
     "Delivered-To:",
     "Received:",
     "X-Cyrus-Session-Id:",
+    "X-Sieve:",
     "\t",
     " ",
 ];
