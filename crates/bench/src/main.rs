@@ -9,7 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 #[derive(Parser)]
 enum Command {
     /// Everyday work against Candor or any other server: its cost, its latency and its highest rate
-    Mix(mixes::Options),
+    Mix(Box<mixes::Options>),
     /// Lose many pages at once under load, and time the mail and the repair
     Storm(storm::Options),
     /// Compare what everyday commands cost in a large folder and in a small one
@@ -24,7 +24,7 @@ enum Command {
 async fn main() -> anyhow::Result<ExitCode> {
     let run = async {
         match Command::parse() {
-            Command::Mix(options) => mixes::run(options).await,
+            Command::Mix(options) => mixes::run(*options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
             Command::Idle(options) => idle::run(options).await,

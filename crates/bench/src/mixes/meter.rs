@@ -19,6 +19,8 @@ pub fn adopt_orphans() -> anyhow::Result<()> {
 
 pub struct Process {
     pub id: Pid,
+    /// Until then it may hold ports and files.
+    pub has_ended: bool,
     parent: i32,
     own_seconds: f64,
     children_seconds: f64,
@@ -27,9 +29,12 @@ pub struct Process {
 impl Process {
     fn read(id: Pid) -> Option<Self> {
         let text = read_to_string(format!("/proc/{}/stat", id.as_raw_nonzero())).ok()?;
-        let fields = numbers(text.rsplit_once(')')?.1);
+        let (_, text) = text.rsplit_once(") ")?;
+        let fields = numbers(text);
         Some(Self {
             id,
+            // A process is shown as a zombie while its other threads are still ending.
+            has_ended: text.starts_with('Z') && *fields.get(17)? <= 1.0,
             parent: *fields.get(1)? as i32,
             own_seconds: seconds(fields.get(11..13)?.iter().sum()),
             children_seconds: seconds(fields.get(13..15)?.iter().sum()),

@@ -117,7 +117,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
         full = server.watch_space() => full?,
     };
     drop(run);
-    drop(server);
+    server.stop().await?;
     if let Some(file) = &options.json {
         let text = serde_json::to_string_pretty(&report)?;
         std::fs::write(file, text).with_context(|| format!("cannot write {file:?}"))?;

@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use rustix::process::{Signal, kill_process};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::connections::Door;
 use super::{meter, users};
@@ -19,6 +19,7 @@ use crate::load::UserId;
 
 /// A server that uses less of a core than this, for a whole second, has no work left.
 const IDLE_CORES: f64 = 0.1;
+const STOP_PATIENCE: Duration = Duration::from_secs(120);
 const MIN_FREE_BYTES: u64 = 2 << 30;
 
 #[derive(clap::Args)]
@@ -121,6 +122,17 @@ impl Server {
             "the command left no process to measure"
         );
         Ok(Self::Other(server))
+    }
+
+    /// Returns once the next run could have its ports.
+    pub async fn stop(self) -> anyhow::Result<()> {
+        drop(self);
+        let ended = async {
+            while !meter::server_processes().iter().all(|it| it.has_ended) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        (timeout(STOP_PATIENCE, ended).await).context("the server's processes did not end")
     }
 
     pub fn folder(&self) -> &Path {
