@@ -8,20 +8,21 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 
 | search | what only it sees | bugs found | that could lose mail, or show it wrongly |
 |---|---|---|---|
-| named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 4 | 0 |
+| named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 5 | 0 |
 | all those faults mixed at random (`tests/soak`) | what an operator would be told | 5 | 0 |
-| the cluster simulation | rare timings, with the real state machines | 3 | 3 |
+| the cluster simulation | rare timings, with the real state machines | 7 | 4 |
 | the model | every order of events, in a small world | 2 | 1 |
 | fuzzers, with checksums made right again | what lies behind a checksum | 6 | 0 |
-| reading the code as an adversary | what no test was aimed at | 8 | 3 |
+| reading the code as an adversary | what no test was aimed at | 9 | 3 |
 
 **What we learned.**
 
 - Real processes found no lost mail at all, only stalls and false accusations. The searches from inside found
   all the losses. Neither kind could replace the other.
-- Two of the three losses of mail needed a restored coordinator. It is the weakest part of the design, because a copy
+- Two of the losses of mail, a fork and a hang needed a restored coordinator. It is the weakest part of the design, because a copy
   that restarts has only the coordinator to remind it of its promises.
-- The forked log and the doubled message each came once in 30,000 seeds or more. The 1,000 that CI runs guard against regressions, no more.
+- The simulation has not run dry. The last 320,000 seeds found four more bugs, each under several faults at once.
+  The 1,500 that CI runs guard against regressions, no more.
 - Defences hide each other. With the sync or the distrust of restarted disks switched off, the commit positions
   noted in etcd still stopped the loss, so those sabotage tests take etcd down first.
 

@@ -21,5 +21,7 @@ servers' CPU, from `candor-bench folders` on a busy machine, through a node that
 into its members. It can copy a whole container's worth as it is. With a cold cache the cost was reading
 the set's pages one after another, and running the job again for each. Now they are loaded together.
 
-**Left.** The last row's cold SELECT took 5.3 ms against 1.6, and 2.5 times the CPU. It has 140 KB to
-read and to send, and only the second option would change that.
+On a quiet machine, three runs stayed within the limit: at worst 1.5 warm, and 2.7 cold (the last row's SELECT, in
+CPU; 2.1 in latency).
+
+**Left.** That SELECT has 140 KB to read and to send, and only the second option would change that.
