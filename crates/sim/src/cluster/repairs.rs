@@ -9,7 +9,7 @@ use candor_store::{Damage, PAGE_BYTES, PageId, claimed_version};
 
 use super::Path;
 use super::world::{Cluster, NODES, others};
-use crate::store::format::is_whole;
+use crate::store::format::is_torn;
 
 impl Cluster {
     pub fn disk(&self, node: NodeId) -> &FaultyDisk<MemoryDisk> {
@@ -139,7 +139,7 @@ impl Cluster {
             let wanted = replica.store().version(page);
             // A power cut tears a write without lying, and may leave the new header.
             let image = self.page_on_disk(node, page);
-            let held = claimed_version(&image).filter(|_| is_whole(&image));
+            let held = claimed_version(&image).filter(|_| !is_torn(&image));
             let is_harmed = self.harmed_pages(node).contains(&page);
             self.story(format_args!(
                 "{node}: lost page {page} at {wanted}: has {held:?}, harmed {is_harmed}, log from {}",

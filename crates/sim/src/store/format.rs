@@ -24,7 +24,7 @@ fn checksum(bytes: &[u8]) -> [u8; 16] {
 }
 
 /// Whether something with a good checksum starts here.
-pub(crate) fn is_whole(bytes: &[u8]) -> bool {
+fn is_whole(bytes: &[u8]) -> bool {
     let whole = bytes.get(..length(bytes).max(LENGTH.end));
     whole.is_some_and(|whole| whole[CHECKSUM] == checksum(whole))
 }
@@ -46,7 +46,7 @@ pub(super) fn chain_break(meant: &[u8], found: &[u8]) -> usize {
     }
 }
 
-pub(super) fn is_torn(page: &[u8]) -> bool {
+pub(crate) fn is_torn(page: &[u8]) -> bool {
     !is_whole(page) && page.iter().any(|&byte| byte != 0)
 }
 
