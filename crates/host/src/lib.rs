@@ -7,6 +7,7 @@ mod disk_pool;
 mod host;
 mod incidents;
 mod lifecycle;
+mod opening;
 mod peers;
 mod push;
 mod relays;

@@ -10,14 +10,15 @@ use candor_store::{Config, Damage, OpenMode, Store, StoreError};
 
 use crate::Host;
 use crate::copy::{HostedCopy, Need, Work};
+use crate::opening::{self, Doubt};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(8);
 
 pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
-    let mut retry = FIRST_RETRY;
+    let (mut retry, mut doubt) = (FIRST_RETRY, Doubt::default());
     loop {
-        match open(&host, &copy).await {
+        match open(&host, &copy, &mut doubt).await {
             Ok(store) => {
                 let replica = Replica::new(host.me(), store, host.0.pacer.clone(), crate::random());
                 copy.open(&host, Database::new(replica));
@@ -37,7 +38,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     }
 }
 
-async fn open(host: &Host, copy: &HostedCopy) -> Result<Store, StoreError> {
+async fn open(host: &Host, copy: &HostedCopy, doubt: &mut Doubt) -> Result<Store, StoreError> {
     let config = Config {
         log_bytes: host.layout().log_bytes,
         reads_back: true,
@@ -45,9 +46,9 @@ async fn open(host: &Host, copy: &HostedCopy) -> Result<Store, StoreError> {
     };
     let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
-    let opening = move || Store::open(config, cache, OpenMode::Salvage).finish(&*disk);
+    let opening = move || opening::finish(Store::open(config, cache, OpenMode::Salvage), &*disk);
     match tokio::task::spawn_blocking(opening).await {
-        Ok(result) => result,
+        Ok(opened) => doubt.judge(opened, host.now().monotonic),
         // The process is shutting down.
         Err(_) => std::future::pending().await,
     }

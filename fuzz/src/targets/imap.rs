@@ -102,7 +102,10 @@ impl Client {
     async fn is_invited(&mut self, tag: &str) -> Option<bool> {
         loop {
             let response = self.response().await;
-            assert!(!response.contains("BYE Idle"), "a command has no response");
+            assert!(
+                !response.starts_with("* BYE Idle"),
+                "a command has no response"
+            );
             match response.split_at_checked(2) {
                 Some(("+ ", _)) => return Some(true),
                 Some(("* ", rest)) if rest.starts_with("BYE") => return None,

@@ -92,7 +92,7 @@ fn follow(input: &[u8], replies: &str) -> Inboxes {
 
 /// The last account that the path names, since a source route may name another before it.
 fn recipient(command: &str) -> &'static str {
-    let path = command.replace(['"', '\\'], "");
+    let path = without_details(&command.replace(['"', '\\'], ""));
     let path = path
         .split('>')
         .find(|part| part.contains(ANN) || part.contains(BOB));
@@ -102,6 +102,21 @@ fn recipient(command: &str) -> &'static str {
     } else {
         BOB
     }
+}
+
+/// As in `ann+detail@x.test`.
+fn without_details(path: &str) -> String {
+    let parts: Vec<_> = path.split('>').map(without_detail).collect();
+    parts.join(">")
+}
+
+fn without_detail(path: &str) -> String {
+    let Some((local, domain)) = path.rsplit_once('@') else {
+        return path.to_owned();
+    };
+    let end = ["ann+", "bob+"].iter().filter_map(|name| local.find(name));
+    let end = end.min().map_or(local.len(), |start| start + "ann".len());
+    format!("{}@{domain}", &local[..end])
 }
 
 fn take_message(input: &mut &[u8]) -> Option<Vec<u8>> {

@@ -142,6 +142,10 @@ fn forge(pages: &mut Pages, step: Step) -> Result<(), TreeError> {
     Ok(())
 }
 
+/// Puts a leaf's keys out of order, which once made deleting a folder spin.
+const DISORDER: &[u8] = b"\x02\xff\xff\xff\xff\xff\xff\xff\xff\x7f\x04\x60\x05\x9e\x05\xaa\x00\x00\
+    \x00\xff\xff\xff\xff\xff\xff\x04\x00\x00\x04\x32\x01\x00\x00\x4f\x02\x31\x31";
+
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut firsts = Vec::new();
     for (number, edit) in (0..).zip([0, 1, 2, -1].into_iter().flat_map(Edit::examples)) {
@@ -167,5 +171,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let edits = Edit::extremes(starts.map(|at| at as i16));
         firsts.extend(edits.map(|edit| Step::EditValue { record, edit }));
     }
-    firsts.iter().map(|first| script([first])).collect()
+    let scripts = firsts.iter().map(|first| script([first]));
+    scripts.chain([DISORDER.to_vec()]).collect()
 }

@@ -61,6 +61,16 @@ pub(super) fn delete(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Resu
     Ok(())
 }
 
+/// For a key that a cursor has just given. In a tree that is out of order it may not be found
+/// again, and a loop that deletes the first key would never end.
+pub(super) fn delete_listed(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Result<()> {
+    free_spilled(pages, tree, key)?;
+    match tree.delete(pages, key)? {
+        true => Ok(()),
+        false => Err(Stop::broken("a key is out of order")),
+    }
+}
+
 /// The first `limit` keys of the range.
 pub(super) fn keys(
     pages: &mut dyn ReadPages,

@@ -46,7 +46,7 @@ pub(super) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Resu
         let entry: Entry = records::require(pages, tree, &key)?;
         pages.charge(entry.work() + CHANGE_WORK);
         stored::release(pages, tree, entry.stored)?;
-        records::delete(pages, tree, &key)?;
+        records::delete_listed(pages, tree, &key)?;
     }
     let index = keys::History::Changes.after(folder, Default::default());
     while tree
@@ -65,7 +65,7 @@ pub(super) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Resu
                 return Ok(Progress::More);
             }
             pages.charge(CHANGE_WORK);
-            records::delete(pages, tree, &key)?;
+            records::delete_listed(pages, tree, &key)?;
         }
     }
     Ok(Progress::Done)
