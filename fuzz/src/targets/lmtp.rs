@@ -90,33 +90,22 @@ fn follow(input: &[u8], replies: &str) -> Inboxes {
     saved
 }
 
-/// The last account that the path names, since a source route may name another before it.
+/// Whose the path is, without its source route, its quoting and its detail.
 fn recipient(command: &str) -> &'static str {
-    let path = without_details(&command.replace(['"', '\\'], ""));
-    let path = path
-        .split('>')
-        .find(|part| part.contains(ANN) || part.contains(BOB));
-    let path = path.expect("a recipient that has no account");
-    if path.rfind(ANN) > path.rfind(BOB) {
-        ANN
-    } else {
-        BOB
-    }
-}
-
-/// As in `ann+detail@x.test`.
-fn without_details(path: &str) -> String {
-    let parts: Vec<_> = path.split('>').map(without_detail).collect();
-    parts.join(">")
-}
-
-fn without_detail(path: &str) -> String {
-    let Some((local, domain)) = path.rsplit_once('@') else {
-        return path.to_owned();
+    let path = command.replace(['"', '\\'], "");
+    let (_, path) = path.split_once(':').expect("a path follows TO:");
+    let path = path.trim_start().trim_start_matches('<');
+    let mailbox = match path.strip_prefix('@') {
+        Some(routed) => routed.split_once(':').expect("a route ends").1,
+        None => path,
     };
-    let end = ["ann+", "bob+"].iter().filter_map(|name| local.find(name));
-    let end = end.min().map_or(local.len(), |start| start + "ann".len());
-    format!("{}@{domain}", &local[..end])
+    let is_its = |account: &&str| {
+        let (name, domain) = account.split_once('@').expect("it is an address");
+        let rest = mailbox.strip_prefix(name).unwrap_or_default();
+        let end = format!("@{domain}");
+        rest.starts_with(&end) || (rest.starts_with('+') && rest.contains(&end))
+    };
+    ([ANN, BOB].into_iter().find(is_its)).expect("a recipient that has no account")
 }
 
 fn take_message(input: &mut &[u8]) -> Option<Vec<u8>> {
