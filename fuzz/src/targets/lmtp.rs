@@ -65,11 +65,11 @@ fn follow(input: &[u8], replies: &str) -> Inboxes {
     let mut codes = last_lines.skip(1).map(|line| &line[..3]);
     let (mut rest, mut recipients, mut saved) = (input, Vec::new(), Inboxes::new());
     while let Some(end) = memchr::memchr(b'\n', rest) {
-        let command = String::from_utf8_lossy(&rest[..end]).to_lowercase();
+        let command = String::from_utf8_lossy(&rest[..end]);
         rest = &rest[end + 1..];
         match (
             codes.next().expect("a command has no reply"),
-            command.get(..4),
+            command.to_lowercase().get(..4),
         ) {
             ("221" | "421", _) => break,
             ("250", Some("mail")) => recipients.clear(),
@@ -79,7 +79,8 @@ fn follow(input: &[u8], replies: &str) -> Inboxes {
                     break;
                 };
                 let mut is_saved = || codes.next().expect("a recipient has no reply") == "250";
-                for account in BTreeSet::from_iter(recipients.drain(..).filter(|_| is_saved())) {
+                for (account, _) in BTreeSet::from_iter(recipients.drain(..).filter(|_| is_saved()))
+                {
                     saved.entry(account).or_default().push(message.clone());
                 }
             }
@@ -90,22 +91,30 @@ fn follow(input: &[u8], replies: &str) -> Inboxes {
     saved
 }
 
-/// Whose the path is, without its source route, its quoting and its detail.
-fn recipient(command: &str) -> &'static str {
-    let path = command.replace(['"', '\\'], "");
-    let (_, path) = path.split_once(':').expect("a path follows TO:");
-    let path = path.trim_start().trim_start_matches('<');
+/// The account and the detail. An account gets one copy for each detail.
+fn recipient(command: &str) -> (&'static str, Option<String>) {
+    let (_, path) = command.split_once('<').expect("a path begins");
+    let (path, _) = path.rsplit_once('>').expect("a path ends");
     let mailbox = match path.strip_prefix('@') {
         Some(routed) => routed.split_once(':').expect("a route ends").1,
         None => path,
     };
-    let is_its = |account: &&str| {
-        let (name, domain) = account.split_once('@').expect("it is an address");
-        let rest = mailbox.strip_prefix(name).unwrap_or_default();
-        let end = format!("@{domain}");
-        rest.starts_with(&end) || (rest.starts_with('+') && rest.contains(&end))
+    let quoted = mailbox.strip_prefix('"');
+    let mailbox = match quoted.and_then(|it| it.rsplit_once("\"@")) {
+        Some((user, domain)) => {
+            let pieces: Vec<_> = user.split(r"\\").map(|it| it.replace('\\', "")).collect();
+            format!("{}@{domain}", pieces.join(r"\"))
+        }
+        None => mailbox.to_owned(),
     };
-    ([ANN, BOB].into_iter().find(is_its)).expect("a recipient that has no account")
+    let (user, domain) = mailbox.rsplit_once('@').expect("it is an address");
+    let (user, detail) = match user.split_once('+') {
+        Some((user, detail)) => (user, Some(detail.to_owned())),
+        None => (user, None),
+    };
+    let address = format!("{user}@{domain}").to_lowercase();
+    let account = [ANN, BOB].into_iter().find(|it| *it == address);
+    (account.expect("a recipient that has no account"), detail)
 }
 
 fn take_message(input: &mut &[u8]) -> Option<Vec<u8>> {
