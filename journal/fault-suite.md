@@ -9,16 +9,16 @@ documents, without sight of the code. Each bug is in [bugs/](bugs/).
 | search | what only it sees | bugs found | that could lose mail, or show it wrongly |
 |---|---|---|---|
 | named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 5 | 0 |
-| all those faults mixed at random (`tests/soak`) | what an operator would be told | 5 | 0 |
+| all those faults mixed at random (`tests/soak`) | what an operator would be told | 6 | 1 |
 | the cluster simulation | rare timings, with the real state machines | 7 | 4 |
 | the model | every order of events, in a small world | 2 | 1 |
-| fuzzers, with checksums made right again | what lies behind a checksum | 6 | 0 |
+| fuzzers, with checksums made right again | what lies behind a checksum | 7 | 0 |
 | reading the code as an adversary | what no test was aimed at | 9 | 3 |
 
 **What we learned.**
 
-- Real processes found no lost mail at all, only stalls and false accusations. The searches from inside found
-  all the losses. Neither kind could replace the other.
+- Real processes found mostly stalls and false accusations. The searches from inside found all the losses but
+  one. Neither kind could replace the other.
 - Two of the losses of mail, a fork and a hang needed a restored coordinator. It is the weakest part of the design, because a copy
   that restarts has only the coordinator to remind it of its promises.
 - The simulation has not run dry. The last 320,000 seeds found four more bugs, each under several faults at once.

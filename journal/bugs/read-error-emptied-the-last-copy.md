@@ -11,6 +11,7 @@ none. The database rightly waited, for ever.
 **Fix.** The node does not accept an opening that met a read error until errors have lasted 20 seconds
 (`host/src/opening.rs`). A really bad sector in a root, map or recent log delays that copy by about as long.
 
-**Left.** Errors that last longer still count as a harmed copy.
+**Left.** Errors that last longer still count as a harmed copy. The 20 seconds run from the first error, even if
+openings then fail for other reasons. The simulation opens its stores directly, and so never waits.
 
 **Test.** `a_passing_read_error_does_not_empty_a_copy_but_a_lasting_one_does`.
