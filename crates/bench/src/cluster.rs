@@ -59,16 +59,10 @@ impl Node {
         Ok(kib.context("no VmRSS")?.parse::<u64>()? * 1024)
     }
 
-    /// Of the threads that it has now, in the kernel too.
+    /// In the kernel too, and with the threads that have ended.
     pub fn cpu_time(&self) -> anyhow::Result<Duration> {
-        let mut total = Duration::ZERO;
-        for thread in std::fs::read_dir(format!("/proc/{}/task", self.pid))? {
-            // It may just have ended.
-            if let Ok(text) = std::fs::read_to_string(thread?.path().join("schedstat")) {
-                total += Duration::from_nanos(text.split(' ').next().unwrap_or_default().parse()?);
-            }
-        }
-        Ok(total)
+        let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(self.pid))?;
+        Ok(clock.now()?.into())
     }
 }
 

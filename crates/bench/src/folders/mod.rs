@@ -133,7 +133,7 @@ async fn take_turn(
         answers.push(folder.imap.run(&text).await?);
         cost.latencies.push(began.elapsed());
     }
-    (cost.cpu_times).push(cpu_time()?.saturating_sub(cpu_before) / count as u32);
+    (cost.cpu_times).push((cpu_time()? - cpu_before) / count as u32);
     command.check(folder, &answers)
 }
 
