@@ -9,4 +9,5 @@ its database's lock.
 
 **Fix.** That is now an error (`records::delete_listed`), and the call gets "try again".
 
-**Test.** The input is one of that fuzzer's seeds, which the tests run.
+**Test.** `keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever`. The input is also
+one of that fuzzer's seeds.

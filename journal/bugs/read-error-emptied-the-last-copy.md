@@ -11,7 +11,11 @@ none. The database rightly waited, for ever.
 **Fix.** The node does not accept an opening that met a read error until errors have lasted 20 seconds
 (`host/src/opening.rs`). A really bad sector in a root, map or recent log delays that copy by about as long.
 
+A later review found that the 20 seconds ran on through openings that failed for another reason, so two passing
+errors could count as one lasting one. Any opening without a read error now starts them afresh.
+
 **Left.** Errors that last longer still count as a harmed copy. The 20 seconds run from the first error, even if
 openings then fail for other reasons. The simulation opens its stores directly, and so never waits.
 
-**Test.** `a_passing_read_error_does_not_empty_a_copy_but_a_lasting_one_does`.
+**Tests.** `a_passing_read_error_does_not_empty_a_copy_but_a_lasting_one_does`,
+`two_passing_read_errors_with_other_failures_between_are_not_a_lasting_one`.

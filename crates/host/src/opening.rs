@@ -44,6 +44,10 @@ impl Doubt {
         (opened, failed_read): (Result<Store, StoreError>, Option<DiskError>),
         now: Duration,
     ) -> Result<Store, StoreError> {
+        if failed_read.is_none() {
+            // Whatever else may have failed, the read errors have not lasted.
+            self.since = None;
+        }
         let store = opened?;
         if let Some(error) = failed_read
             && now - *self.since.get_or_insert(now) < READ_ERRORS_PASS_WITHIN
@@ -89,5 +93,21 @@ mod tests {
         assert!(open(READ_ERRORS_PASS_WITHIN).is_err());
         let emptied = open(2 * READ_ERRORS_PASS_WITHIN).unwrap();
         assert_eq!(emptied.end().position, Position::START);
+    }
+
+    #[test]
+    fn two_passing_read_errors_with_other_failures_between_are_not_a_lasting_one() {
+        let config = Config::new(DatabaseId(0), Identity([1; 16]));
+        let mut doubt = Doubt::default();
+        let mut open_amid = |fault, now| {
+            let disk = FaultyDisk::new(MemoryDisk::new(), FaultOptions::simulation(0));
+            disk.script(Rule::new(fault, config.file(FileKind::Root)).times(u64::MAX));
+            let opening = Store::open(config, PageCache::new(1 << 20), OpenMode::Salvage);
+            doubt.judge(finish(opening, &disk), now).is_ok()
+        };
+        assert!(!open_amid(Fault::ReadError, Duration::ZERO));
+        assert!(!open_amid(Fault::SyncError, READ_ERRORS_PASS_WITHIN / 2));
+        assert!(!open_amid(Fault::ReadError, READ_ERRORS_PASS_WITHIN));
+        assert!(open_amid(Fault::ReadError, 2 * READ_ERRORS_PASS_WITHIN));
     }
 }

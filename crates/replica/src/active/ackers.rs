@@ -158,3 +158,58 @@ impl Active {
             .then(|| listed.iter().copied().filter(may_stay).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use candor_store::Epoch;
+
+    use super::*;
+
+    /// An active that has been shown the older record returned, and has heard from an acker since.
+    fn with_proof() -> (Context, Active, Assignment) {
+        let (mut cx, epoch) = (Context::of_new_copy(), Epoch(1));
+        let old = Assignment::new([0, 1, 2].map(NodeId).into());
+        let own = Assignment {
+            epoch,
+            published_epoch: epoch,
+            ..old.successor()
+        };
+        cx.store.lead(epoch).unwrap();
+        cx.coordinator.known = Some(own.clone());
+        let mut active = Active::new(&cx, own);
+        assert!(!puts_back(&mut cx, &mut active, &old));
+        active.proven = active.probe;
+        (cx, active, old)
+    }
+
+    fn puts_back(cx: &mut Context, active: &mut Active, shown: &Assignment) -> bool {
+        cx.coordinator.withdraw();
+        cx.coordinator.known = Some(shown.clone());
+        active.revise(cx);
+        cx.coordinator.proposal().is_some()
+    }
+
+    #[track_caller]
+    fn assert_needs_a_new_proof(cx: &mut Context, active: &mut Active, shown: &Assignment) {
+        assert!(!puts_back(cx, active, shown));
+        active.proven = active.probe;
+        assert!(puts_back(cx, active, shown));
+    }
+
+    #[test]
+    fn the_same_old_record_needs_a_new_proof_after_the_own_one_was_put_back() {
+        let (mut cx, mut active, old) = with_proof();
+        assert!(puts_back(&mut cx, &mut active, &old));
+        let put_back = cx.coordinator.proposal().unwrap().clone();
+        active.swapped(&mut cx, put_back);
+        assert_needs_a_new_proof(&mut cx, &mut active, &old);
+    }
+
+    #[test]
+    fn the_same_old_record_needs_a_new_proof_after_the_own_one_came_back_by_itself() {
+        let (mut cx, mut active, old) = with_proof();
+        let own = active.assignment.clone();
+        assert!(!puts_back(&mut cx, &mut active, &own));
+        assert_needs_a_new_proof(&mut cx, &mut active, &old);
+    }
+}

@@ -4,7 +4,8 @@ use super::support::*;
 use crate::model::folders::FolderState;
 use crate::model::mailbox::Mailbox;
 use crate::model::stop::Stop;
-use crate::{ModSeq, Operation};
+use crate::model::{keys, records};
+use crate::{Change, ModSeq, Operation};
 
 #[test]
 fn a_counter_that_would_overflow_breaks_the_call_and_not_the_node() {
@@ -31,4 +32,30 @@ fn a_counter_that_would_overflow_breaks_the_call_and_not_the_node() {
         let call = lone.new_call(ANN, Operation::Change(append(message(10))));
         assert!(matches!(lone.attempt(&call), Err(Stop::Broken(_))));
     }
+}
+
+/// A cursor finds the forged key and a search does not, so deleting the first key gets nowhere.
+#[test]
+fn keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, create_folder("Old"));
+    let (folder, message) = ("Old".into(), message(10));
+    lone.must(ANN, Change::Append { folder, message });
+    let [marks, ..] = keys::records_of(lone.open(ANN, "Old").folder.id);
+    let tree = lone.tree(ANN).unwrap();
+    let forged = lone.write(|pages| {
+        let first = records::first_key(pages, tree, marks.clone())?.unwrap();
+        let leaf = pages.edit(tree.root())?;
+        let at = leaf.windows(first.len()).position(|it| it == first);
+        let mark = at.unwrap() + first.len() - size_of::<u32>() - 1;
+        leaf[mark] = u8::MAX;
+        Ok(())
+    });
+    forged.unwrap();
+    let call = lone.new_call(ANN, Operation::Change(delete_folder("Old")));
+    let result = lone.attempt(&call);
+    assert!(
+        matches!(&result, Err(Stop::Broken(why)) if why.contains("out of order")),
+        "{result:?}"
+    );
 }
