@@ -149,6 +149,26 @@ class Quarantine(LyingCase):
         self.put_back_on(self.roles(0)[1])
         self.await_lifting()
 
+    def test_first_select_of_a_held_mailbox_reads_new_mail_and_leaves_it_recent(self):
+        user = self.lost[0].user
+        [subject] = self.load.fill([user], 1, 2_000)
+        self.cluster.checkpoint()
+        self.lose_on(*self.cluster.nodes)
+        self.await_scrub()
+        self.await_quarantine()
+
+        def recent_at_select():
+            with contextlib.closing(self.cluster.living().imap(user)) as session:
+                [line] = session.ok("SELECT INBOX").lines("RECENT")
+                self.assertIn(subject.encode(), session.body("*"))
+                return int(line.split()[1])
+
+        self.assertEqual([recent_at_select(), recent_at_select()], [0, 0])
+        self.put_back_on(self.roles(0)[1])
+        wait_until(lambda: not self.quarantined(), "the quarantine to lift", pause=0.2)
+        self.assertEqual([recent_at_select(), recent_at_select()], [1, 0])
+        self.await_lifting()
+
     def test_lost_directory_makes_no_user_unknown_and_no_password_wrong(self):
         user = self.load.new_user(0).encode()
         pages = {n: i for n, i in Pages(self.roles(0)[0], 0).all().items() if user in i}
