@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Clock, Database, Output, Ticket};
@@ -27,6 +28,8 @@ pub(crate) struct HostedCopy {
     state: Mutex<State>,
     /// The copy wants ticks again, or has failed.
     pub stirred: Notify,
+    /// The copy has an alarm again.
+    pub alarm_set: Notify,
 }
 
 struct State {
@@ -42,6 +45,7 @@ struct Open {
     askers: FxHashMap<u64, Asker>,
     next_ticket: u64,
     is_ticking: bool,
+    has_alarm: bool,
     was_serving: bool,
     interests: Interests,
     /// The last that the other nodes were told of.
@@ -82,6 +86,7 @@ impl HostedCopy {
             id,
             state: Mutex::new(state),
             stirred: Notify::new(),
+            alarm_set: Notify::new(),
         })
     }
 
@@ -96,6 +101,7 @@ impl HostedCopy {
             askers: FxHashMap::default(),
             next_ticket: 0,
             is_ticking: false,
+            has_alarm: false,
             was_serving: false,
             interests: Interests::default(),
             told_epoch: Epoch(0),
@@ -146,6 +152,15 @@ impl HostedCopy {
             _ if open.is_ticking => Need::Ticks,
             _ => Need::Nothing,
         }
+    }
+
+    /// After `None`, `alarm_set` tells when to ask again.
+    pub fn alarm(&self) -> Option<Duration> {
+        let mut state = self.state.lock();
+        let open = state.open.as_mut().ok()?;
+        let alarm = open.database.replica().alarm();
+        open.has_alarm = alarm.is_some();
+        alarm
     }
 
     /// Work that comes together shares one log write, and one message to each passive.
@@ -217,6 +232,10 @@ impl HostedCopy {
         if !open.is_ticking && open.database.wants_ticks() {
             open.is_ticking = true;
             self.stirred.notify_one();
+        }
+        if !open.has_alarm && open.database.replica().alarm().is_some() {
+            open.has_alarm = true;
+            self.alarm_set.notify_one();
         }
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {

@@ -135,6 +135,7 @@ impl Host {
         host.0.links.start(peer_listener, Arc::new(host.clone()));
         for copy in host.0.copies.values() {
             tokio::spawn(lifecycle::keep_running(host.clone(), copy.clone()));
+            tokio::spawn(lifecycle::ring_alarms(host.clone(), copy.clone()));
         }
         tokio::spawn(background::recheck_coordinator(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));

@@ -1,4 +1,4 @@
-//! Keeps one copy open, and ticking while it wants to be.
+//! Keeps one copy open, and gives it the ticks and alarms that it wants.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -64,6 +64,19 @@ async fn run(host: &Host, copy: &Arc<HostedCopy>) -> String {
                 copy.drive(host, [Work::Input(Input::Tick)]);
             }
             Need::Reopening(why) => return why,
+        }
+    }
+}
+
+pub(crate) async fn ring_alarms(host: Host, copy: Arc<HostedCopy>) {
+    loop {
+        match copy
+            .alarm()
+            .map(|at| at.saturating_sub(host.now().monotonic))
+        {
+            None => copy.alarm_set.notified().await,
+            Some(Duration::ZERO) => copy.drive(&host, []),
+            Some(wait) => tokio::time::sleep(wait).await,
         }
     }
 }

@@ -13,8 +13,8 @@ use crate::{Action, CopyStatus, Input, Message, NodeId, Notice, Pacer, Proof, Ro
 /// One copy of one database, among its peers.
 ///
 /// After any call, [`Replica::poll`] until it returns nothing. Send [`Input::Tick`] every
-/// [`crate::TICK`] while [`Replica::wants_ticks`]. `now` is on a clock that never goes back; it
-/// decides when to give up on others, and never what is true.
+/// [`crate::TICK`] while [`Replica::wants_ticks`], and poll again at [`Replica::alarm`]. `now` is on
+/// a clock that never goes back; it decides when to give up on others, and never what is true.
 pub struct Replica {
     cx: Context,
     role: Role,
@@ -207,6 +207,15 @@ impl Replica {
         let is_idle = self.repair.is_idle(cx) && self.chores.is_idle();
         cx.store.failure().is_none()
             && (cx.store.wants_ticks() || cx.coordinator.has_work() || !role_is_settled || !is_idle)
+    }
+
+    /// When to poll again, if the next tick may be too late. An alarm that is set while another is
+    /// pending is no earlier than that one.
+    pub fn alarm(&self) -> Option<Duration> {
+        match &self.role {
+            Role::Active(active) => active.alarm,
+            _ => None,
+        }
     }
 
     pub fn store(&self) -> &Store {

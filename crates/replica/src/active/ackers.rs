@@ -10,6 +10,7 @@ use candor_store::Position;
 
 use super::{Active, Feed};
 use crate::context::Context;
+use crate::message::Ack;
 use crate::{Assignment, NodeId, Notice, Proof};
 
 #[derive(Default)]
@@ -25,20 +26,24 @@ pub(super) struct Ackers {
     rollback: Option<(Assignment, Proof)>,
 }
 
-impl Active {
+impl Ackers {
     /// The passives that count now, and what they last said.
-    pub(super) fn counted(&self, cx: &Context) -> impl Iterator<Item = crate::message::Ack> {
+    pub fn counted(
+        &self,
+        feeds: &BTreeMap<NodeId, Feed>,
+        cx: &Context,
+    ) -> impl Iterator<Item = (NodeId, Ack)> {
         let proposal = cx.coordinator.proposal();
-        self.ackers.marks.iter().filter_map(move |(node, &mark)| {
+        self.marks.iter().filter_map(move |(node, &mark)| {
             let stays = proposal.is_none_or(|proposal| proposal.ackers.contains(node))
-                && !self.ackers.restarted.contains_key(node);
-            self.feeds
-                .get(node)?
-                .ack
-                .filter(|ack| stays && ack.durable >= mark)
+                && !self.restarted.contains_key(node);
+            let ack = feeds.get(node)?.ack?;
+            (stays && ack.durable >= mark).then_some((*node, ack))
         })
     }
+}
 
+impl Active {
     pub(super) fn note_restart(&mut self, cx: &Context, node: NodeId) {
         let latest = cx.coordinator.proposal().unwrap_or(&self.assignment);
         self.ackers.restarted.insert(node, latest.version);

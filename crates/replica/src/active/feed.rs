@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_store::{Epoch, MapParts, Position, ReadId, Record};
 
+use super::dispatch::GROUP_BYTES;
 use crate::context::{BATCH_BYTES, Context, Reader};
 use crate::message::{Ack, Append, Session};
 use crate::standing::{Standing, common_end};
@@ -15,6 +16,9 @@ use crate::{Message, NodeId, Notice};
 
 /// The most log that a passive may have been sent and not have synced.
 pub(crate) const WINDOW_BYTES: u64 = 8 << 20;
+/// The standby is sent something this often, unless a good deal gathers sooner.
+pub(super) const GATHER_FOR: Duration = Duration::from_millis(25);
+const GATHER_BYTES: u64 = 2 * GROUP_BYTES;
 const GREET_EVERY: Duration = Duration::from_millis(250);
 /// Without an answer for this long, a message may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -49,6 +53,7 @@ struct Stream {
     next: Position,
     reading: Option<ReadId>,
     told: Option<News>,
+    told_at: Duration,
 }
 
 /// What every append tells the passive, beside the records.
@@ -57,6 +62,8 @@ pub(super) struct News {
     pub commit: Position,
     pub published: bool,
     pub probe: u64,
+    /// Later records wait for their group.
+    pub released: Position,
 }
 
 impl Feed {
@@ -118,6 +125,7 @@ impl Feed {
             next: at,
             reading: None,
             told: None,
+            told_at: cx.now,
         });
     }
 
@@ -236,8 +244,14 @@ impl Feed {
             if stream.told.is_some_and(|told| told.commit != news.commit))
     }
 
+    /// Whether there are records or a probe that it has not been sent.
+    pub fn lacks_news(&self, news: News) -> bool {
+        matches!(&self.stage, Stage::Streaming(stream)
+            if stream.next < news.released || stream.lacks_probe(news))
+    }
+
     /// A new commit position rides on the next records, or on the next probe.
-    pub fn advance(&mut self, cx: &mut Context, epoch: Epoch, news: News) {
+    pub fn advance(&mut self, cx: &mut Context, epoch: Epoch, news: News, may_gather: bool) {
         let waited = self.asked_at.map(|at| cx.since(at));
         let had_all = self.durable();
         match &mut self.stage {
@@ -258,11 +272,13 @@ impl Feed {
                         self.asked_at = Some(cx.now);
                     }
                 }
+                // One that is still catching up is not held up.
+                let is_abreast = self.ack.is_some_and(|ack| ack.caught_up);
+                if may_gather && is_abreast && stream.is_gathering(cx, news) {
+                    return;
+                }
                 stream.ship(cx, self.node, had_all.unwrap_or(stream.start), news);
-                let is_news = stream.told.is_none_or(|told| {
-                    (told.probe, told.published) != (news.probe, news.published)
-                });
-                if is_news {
+                if stream.lacks_probe(news) {
                     stream.send(cx, self.node, Vec::new(), news);
                 }
             }
@@ -272,12 +288,21 @@ impl Feed {
 }
 
 impl Stream {
+    /// After a quiet spell nothing waits, so the passives of a quiet database are level.
+    fn is_gathering(&self, cx: &Context, news: News) -> bool {
+        cx.since(self.told_at) < GATHER_FOR && news.released < self.next + GATHER_BYTES
+    }
+
+    fn lacks_probe(&self, news: News) -> bool {
+        (self.told).is_none_or(|told| (told.probe, told.published) != (news.probe, news.published))
+    }
+
     fn ship(&mut self, cx: &mut Context, node: NodeId, durable: Position, news: News) {
         while self.reading.is_none()
-            && self.next < cx.store.end().position
+            && self.next < news.released
             && self.next - durable < WINDOW_BYTES
         {
-            let until = self.next + BATCH_BYTES;
+            let until = news.released.min(self.next + BATCH_BYTES);
             let batch = cx.store.recent_records(self.next).map(|records| {
                 let batch = records.take_while(|record| record.position() < until);
                 batch.map(|record| record.bytes().clone()).collect()
@@ -299,7 +324,7 @@ impl Stream {
                 .iter()
                 .map(|record| record.len() as u64)
                 .sum::<u64>();
-        self.told = Some(news);
+        (self.told, self.told_at) = (Some(news), cx.now);
         let append = Append {
             session: self.session,
             from,

@@ -1,6 +1,7 @@
 //! The copy that leads an epoch: it ships the log, and decides what is committed.
 
 mod ackers;
+mod dispatch;
 mod feed;
 mod lag;
 
@@ -11,8 +12,9 @@ use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, ReadId, Record};
 
 use ackers::Ackers;
+use dispatch::{Dispatch, Progress};
 pub(crate) use feed::WINDOW_BYTES;
-use feed::{Feed, News};
+use feed::{Feed, GATHER_FOR, News};
 use lag::LagClock;
 
 use crate::context::Context;
@@ -35,8 +37,9 @@ pub(crate) struct Active {
     feeds: BTreeMap<NodeId, Feed>,
     ackers: Ackers,
     lag: LagClock,
-    probe: u64,
-    wants_probe: bool,
+    dispatch: Dispatch,
+    /// When something that is held back may have to leave.
+    pub alarm: Option<Duration>,
     /// The highest probe that a counted acker has echoed.
     proven: u64,
     pub tell_commit: bool,
@@ -56,8 +59,8 @@ impl Active {
             feeds: cx.peers().into_iter().map(feed).collect(),
             ackers: Ackers::default(),
             lag: LagClock::new(cx.now),
-            probe: 0,
-            wants_probe: false,
+            dispatch: Dispatch::default(),
+            alarm: None,
             proven: 0,
             tell_commit: false,
             handed_over: None,
@@ -81,8 +84,7 @@ impl Active {
     /// A later active must first have fenced this copy or every acker. So an acker that echoes a
     /// probe shows that there was none when the probe was sent. No clock is involved.
     pub fn request_proof(&mut self) -> Proof {
-        self.wants_probe = true;
-        Proof(self.probe + 1)
+        Proof(self.dispatch.request_probe())
     }
 
     pub fn is_proven(&self, proof: Proof) -> bool {
@@ -93,7 +95,8 @@ impl Active {
         News {
             commit: cx.store.committed(),
             published: self.is_published(),
-            probe: self.probe,
+            probe: self.dispatch.probe(),
+            released: self.dispatch.released(),
         }
     }
 
@@ -131,7 +134,7 @@ impl Active {
                     self.note_restart(cx, from);
                 }
             }
-            Message::Ack(ack) if ack.probe <= self.probe => feed.acknowledged(cx, ack),
+            Message::Ack(ack) if ack.probe <= self.dispatch.probe() => feed.acknowledged(cx, ack),
             Message::SeedTaken { session, index } => feed.seed_taken(cx, session, Some(index)),
             Message::Lost { session } if feed.session() == Some(session) => feed.restart(),
             Message::Leaderless(_) | Message::Closed => feed.restart(),
@@ -195,15 +198,26 @@ impl Active {
 
     /// I6: synced here, and on a passive that counts.
     fn commit(&mut self, cx: &mut Context) {
-        let (mut on_acker, mut proven) = (Position(0), self.proven);
-        for ack in self.counted(cx) {
-            (on_acker, proven) = (on_acker.max(ack.durable), proven.max(ack.probe));
-        }
-        self.proven = proven;
+        let progress = self.progress(cx);
+        self.proven = progress.proven;
+        let mut on_acker = progress.on_acker;
         if Sabotage::AckBeforePassive.is_on() && self.is_published() {
             on_acker = cx.store.durable();
         }
         cx.store.commit(on_acker.min(cx.store.durable()));
+    }
+
+    fn progress(&self, cx: &Context) -> Progress {
+        let (mut on_acker, mut proven) = (Position(0), self.proven);
+        for (_, ack) in self.ackers.counted(&self.feeds, cx) {
+            (on_acker, proven) = (on_acker.max(ack.durable), proven.max(ack.probe));
+        }
+        Progress {
+            end: cx.store.end().position,
+            committed: cx.store.committed(),
+            on_acker,
+            proven,
+        }
     }
 
     fn ship(&mut self, cx: &mut Context) {
@@ -217,13 +231,21 @@ impl Active {
         // A commit position that goes alone needs an answer too: nothing may come after it.
         let tells_commit = std::mem::take(&mut self.tell_commit)
             && self.feeds.values().any(|feed| feed.lacks_commit(news));
-        if is_overdue || tells_commit || self.wants_probe {
-            (self.probe, self.wants_probe) = (self.probe + 1, false);
+        if is_overdue || tells_commit {
+            self.dispatch.request_probe();
         }
-        let news = self.news(cx);
-        for feed in self.feeds.values_mut() {
-            feed.advance(cx, self.assignment.epoch, news);
+        let progress = self.progress(cx);
+        let is_urgent = tells_commit || self.dispatch.is_acker_late(progress, cx.now);
+        (self.dispatch).choose_first(self.ackers.counted(&self.feeds, cx));
+        self.dispatch.release(progress, is_urgent, cx.now);
+        cx.store.write_log_through(self.dispatch.released());
+        let (news, mut holds_back) = (self.news(cx), self.dispatch.holds_back(progress));
+        for (&node, feed) in &mut self.feeds {
+            let may_gather = !is_urgent && self.dispatch.is_standby(node);
+            feed.advance(cx, self.assignment.epoch, news, may_gather);
+            holds_back |= may_gather && feed.lacks_news(news);
         }
+        self.alarm = (self.dispatch.deadline(progress, cx.now)).filter(|_| holds_back);
         let needed = self
             .feeds
             .values()
@@ -261,10 +283,12 @@ impl Active {
     }
 
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
-        let is_alone = self.is_published() && self.counted(cx).next().is_none();
+        if !self.is_published() || self.ackers.counted(&self.feeds, cx).next().is_some() {
+            return None;
+        }
         let is_in_doubt = self.is_in_doubt(cx);
         let is_awaited = |node: &NodeId| !is_in_doubt || self.feeds[node].ack.is_none();
-        is_alone.then(|| Waiting {
+        Some(Waiting {
             reason: match is_in_doubt {
                 true => WaitReason::CoordinatorRestored,
                 false => WaitReason::NoSecondCopy,
@@ -273,11 +297,17 @@ impl Active {
         })
     }
 
-    /// How far the slowest passive that is keeping up is behind.
+    /// How far the slowest passive that is keeping up is behind, by more than it is meant to be.
     pub fn lag(&self, cx: &Context) -> Duration {
-        let sound = self.feeds.values().filter(|feed| feed.is_sound(cx));
-        let behind = sound.filter_map(Feed::durable).min();
-        behind.map_or(Duration::ZERO, |durable| self.lag.lag(durable, cx.now))
+        let sound = self.feeds.iter().filter(|(_, feed)| feed.is_sound(cx));
+        let lags = sound.filter_map(|(&node, feed)| {
+            let lag = self.lag.lag(feed.durable()?, cx.now);
+            Some(match self.dispatch.is_standby(node) {
+                true => lag.saturating_sub(GATHER_FOR),
+                false => lag,
+            })
+        });
+        lags.max().unwrap_or_default()
     }
 
     pub fn passives(&self, cx: &Context) -> Vec<PassiveStatus> {

@@ -53,6 +53,8 @@ crate::totals::paths! {
     Activation,
     SteppedDown,
     AckersChanged,
+    /// Something was held back for an answer that came late.
+    AlarmRang,
     TailCut,
     Seeding,
     RingLap,

@@ -17,11 +17,14 @@ use super::swarm::Swarm;
 use super::world::{Cluster, Run, others};
 
 const REOPEN_AFTER: Duration = Duration::from_millis(300);
+/// A timer never rings early.
+const TIMER_SLACK: Duration = Duration::from_micros(100);
 
 /// Something for one process to deal with.
 pub(super) enum Local {
     Open,
     Tick,
+    Alarm,
     Patrol,
     Input(Input),
     Io(Option<IoId>, Result<Outcome, DiskError>),
@@ -61,6 +64,7 @@ pub(super) struct Process {
     cache: Arc<PageCache>,
     io_in_flight: usize,
     is_tick_due: bool,
+    is_alarm_set: bool,
     tickets: BTreeMap<Ticket, Attempt>,
     next_ticket: u64,
 }
@@ -80,6 +84,7 @@ impl Process {
             cache: PageCache::new(swarm.cache_bytes),
             io_in_flight: 0,
             is_tick_due: false,
+            is_alarm_set: false,
             tickets: BTreeMap::new(),
             next_ticket: 0,
         }
@@ -147,6 +152,14 @@ impl Cluster {
                     self.stirred_at = self.now;
                     self.input(node, Input::Tick);
                 }
+            }
+            Local::Alarm => {
+                process.is_alarm_set = false;
+                let alarm = process.replica().and_then(Replica::alarm);
+                if alarm.is_some_and(|at| at <= self.nodes[node].clock.read(self.now).monotonic) {
+                    self.totals.hit(Path::AlarmRang);
+                }
+                self.drive(node);
             }
             Local::Patrol => {
                 self.input(node, Input::Patrol);
@@ -263,10 +276,16 @@ impl Cluster {
             assert!(process.tickets.is_empty(), "hang: a failed copy kept calls");
             (process.copy, process.openings) = (Copy::Closed, process.openings + 1);
             self.totals.hit(Path::CopyReopened);
-            self.tell(node, REOPEN_AFTER, Local::Open);
-        } else if database.wants_ticks() && !std::mem::replace(&mut process.is_tick_due, true) {
-            let delay = TICK.div_f64(machine.clock.rate);
-            self.tell(node, delay, Local::Tick);
+            return self.tell(node, REOPEN_AFTER, Local::Open);
+        }
+        let (rate, alarm) = (machine.clock.rate, database.replica().alarm());
+        let alarm = alarm.filter(|_| !std::mem::replace(&mut process.is_alarm_set, true));
+        if database.wants_ticks() && !std::mem::replace(&mut process.is_tick_due, true) {
+            self.tell(node, TICK.div_f64(rate), Local::Tick);
+        }
+        if let Some(at) = alarm {
+            let delay = at.saturating_sub(clock.monotonic).div_f64(rate);
+            self.tell(node, delay + TIMER_SLACK, Local::Alarm);
         }
     }
 

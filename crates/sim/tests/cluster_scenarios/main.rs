@@ -11,6 +11,7 @@ mod patrols;
 mod restores;
 mod seeds;
 mod sources;
+mod standby;
 mod storms;
 
 use std::panic;

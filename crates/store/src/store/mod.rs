@@ -66,6 +66,8 @@ pub struct Store {
     recovered_end: Position,
     /// Other copies still need the records from here on.
     keep_from: Position,
+    /// Records beyond this wait for more to share their write.
+    write_through: Position,
     /// A map to start over from, once the requests in flight have ended.
     seed: Option<MapImage>,
     /// Due pages are written now, rather than when enough have gathered.
@@ -115,6 +117,7 @@ impl Store {
             committed: Position::START,
             recovered_end: scan.end.position,
             keep_from: Position(u64::MAX),
+            write_through: Position(u64::MAX),
             seed: None,
             flush_now: false,
             failure: None,
@@ -142,7 +145,9 @@ impl Store {
             return;
         }
         self.start_mend();
-        self.log.write(&self.config, &mut self.out);
+        if self.log.durable() < self.write_through {
+            self.log.write(&self.config, &mut self.out);
+        }
         let kept = self.config.max_record_bytes();
         let over_budget = Position(self.log.end().position.0.saturating_sub(2 * kept));
         self.log

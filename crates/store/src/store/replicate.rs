@@ -116,6 +116,11 @@ impl Store {
         self.keep_from = position;
     }
 
+    /// Starts no write for the sake of records beyond `position`, so that more can share it.
+    pub fn write_log_through(&mut self, position: Position) {
+        self.write_through = position;
+    }
+
     /// The records from `position` on, if they are in memory.
     pub fn recent_records(&self, position: Position) -> Option<impl Iterator<Item = &Record>> {
         let in_memory = self.log.boundary(position).position == position;

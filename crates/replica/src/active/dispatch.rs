@@ -1,0 +1,206 @@
+//! When records and probes leave, and for which passive. Nothing here bears on what is safe.
+//!
+//! A log write or a message costs much the same however little it holds. So what comes while the
+//! last group of records, or the last probe, is unanswered waits for that answer and leaves together.
+//! A lone client never waits. And since one acker is enough, only the one that is ahead is served
+//! at once. The other is the *standby*, and gets larger batches.
+
+use std::time::Duration;
+
+use candor_store::Position;
+
+use crate::NodeId;
+use crate::message::Ack;
+
+/// An answer that takes this long is late. Then nothing waits for it, and the standby is asked too.
+const PATIENCE: Duration = Duration::from_millis(5);
+/// This much log is worth a write of its own.
+pub(super) const GROUP_BYTES: u64 = 256 << 10;
+
+/// The last that has left of one kind.
+#[derive(Default)]
+struct Flight<T> {
+    through: T,
+    late_at: Duration,
+}
+
+impl<T: Copy + Ord> Flight<T> {
+    fn is_late(&self, answered: T, now: Duration) -> bool {
+        answered < self.through && now >= self.late_at
+    }
+
+    /// When the answer will be late, if it is still awaited.
+    fn awaited_until(&self, answered: T, now: Duration) -> Option<Duration> {
+        (answered < self.through && now < self.late_at).then_some(self.late_at)
+    }
+
+    fn leave(&mut self, through: T, now: Duration) {
+        if through > self.through {
+            (self.through, self.late_at) = (through, now + PATIENCE);
+        }
+    }
+}
+
+/// How far the active has got.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    pub end: Position,
+    pub committed: Position,
+    /// Synced on a passive that counts.
+    pub on_acker: Position,
+    /// The highest probe that such a passive has echoed.
+    pub proven: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Dispatch {
+    records: Flight<Position>,
+    probes: Flight<u64>,
+    wants_probe: bool,
+    /// The passive that is served at once. Without one that counts, nothing is held back.
+    first: Option<NodeId>,
+}
+
+impl Dispatch {
+    /// The log up to here is to be written and shipped.
+    pub fn released(&self) -> Position {
+        self.records.through
+    }
+
+    pub fn probe(&self) -> u64 {
+        self.probes.through
+    }
+
+    /// Returns the number of a probe that has yet to leave.
+    pub fn request_probe(&mut self) -> u64 {
+        self.wants_probe = true;
+        self.probe() + 1
+    }
+
+    /// The standby gets ahead only by answering sooner what both were sent, and then they swap.
+    pub fn choose_first(&mut self, counted: impl Iterator<Item = (NodeId, Ack)>) {
+        let rank = |&(node, ack): &(_, Ack)| (ack.durable, ack.probe, Some(node) == self.first);
+        self.first = counted.max_by_key(rank).map(|(node, _)| node);
+    }
+
+    pub fn is_standby(&self, node: NodeId) -> bool {
+        self.first.is_some_and(|first| first != node)
+    }
+
+    pub fn is_acker_late(&self, progress: Progress, now: Duration) -> bool {
+        self.records.is_late(progress.on_acker, now) || self.probes.is_late(progress.proven, now)
+    }
+
+    /// Lets go of whatever has nothing to wait for. If `is_urgent`, that is everything.
+    pub fn release(&mut self, progress: Progress, is_urgent: bool, now: Duration) {
+        let is_urgent = is_urgent || self.first.is_none();
+        let before = self.released();
+        if is_urgent
+            || (self.records.awaited_until(progress.committed, now)).is_none()
+            || progress.end - before >= GROUP_BYTES
+        {
+            self.records.leave(progress.end, now);
+        }
+        let may_probe = is_urgent
+            || self.released() > before
+            || self.probes.awaited_until(progress.proven, now).is_none();
+        if may_probe && std::mem::take(&mut self.wants_probe) {
+            self.probes.leave(self.probe() + 1, now);
+        }
+    }
+
+    pub fn holds_back(&self, progress: Progress) -> bool {
+        self.wants_probe || self.released() < progress.end
+    }
+
+    /// When the next awaited answer will be late.
+    pub fn deadline(&self, progress: Progress, now: Duration) -> Option<Duration> {
+        let records = self.records.awaited_until(progress.committed, now);
+        let probes = self.probes.awaited_until(progress.proven, now);
+        records.into_iter().chain(probes).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::Session;
+
+    const NOW: Duration = Duration::from_secs(1);
+
+    fn ack(durable: u64, probe: u64) -> Ack {
+        Ack {
+            session: Session(0),
+            durable: Position(durable),
+            probe,
+            caught_up: true,
+            disk_works: true,
+            disk_lies: false,
+        }
+    }
+
+    fn progress(end: u64, committed: u64, proven: u64) -> Progress {
+        Progress {
+            end: Position(end),
+            committed: Position(committed),
+            on_acker: Position(committed),
+            proven,
+        }
+    }
+
+    /// The log up to 100 and the first probe have just left.
+    fn awaiting_answers() -> Dispatch {
+        let mut dispatch = Dispatch::default();
+        dispatch.choose_first([(NodeId(1), ack(0, 0))].into_iter());
+        dispatch.request_probe();
+        dispatch.release(progress(100, 0, 0), false, NOW);
+        assert_eq!((dispatch.released(), dispatch.probe()), (Position(100), 1));
+        dispatch
+    }
+
+    #[test]
+    fn what_comes_meanwhile_leaves_together_with_the_answer() {
+        let mut dispatch = awaiting_answers();
+        for end in [200, 300] {
+            assert_eq!(dispatch.request_probe(), 2);
+            dispatch.release(progress(end, 0, 0), false, NOW);
+            assert_eq!((dispatch.released(), dispatch.probe()), (Position(100), 1));
+        }
+        // Reads do not wait for the disks.
+        dispatch.release(progress(300, 0, 1), false, NOW);
+        assert_eq!((dispatch.released(), dispatch.probe()), (Position(100), 2));
+        dispatch.release(progress(300, 100, 1), false, NOW);
+        assert_eq!(dispatch.released(), Position(300));
+    }
+
+    #[test]
+    fn a_large_group_does_not_wait() {
+        let (mut dispatch, end) = (awaiting_answers(), 100 + GROUP_BYTES);
+        dispatch.release(progress(end, 0, 0), false, NOW);
+        assert_eq!(dispatch.released(), Position(end));
+    }
+
+    #[test]
+    fn nothing_waits_for_a_late_answer() {
+        let (mut dispatch, progress) = (awaiting_answers(), progress(200, 0, 1));
+        assert!(!dispatch.is_acker_late(progress, NOW));
+        let deadline = dispatch.deadline(progress, NOW).unwrap();
+        assert!(dispatch.is_acker_late(progress, deadline));
+        dispatch.release(progress, false, deadline);
+        assert_eq!(dispatch.released(), Position(200));
+    }
+
+    #[test]
+    fn the_standby_swaps_with_the_first_only_by_getting_ahead() {
+        let mut dispatch = awaiting_answers();
+        let mut first_after = |one, two| {
+            dispatch.choose_first([(NodeId(1), one), (NodeId(2), two)].into_iter());
+            dispatch.first.unwrap().0
+        };
+        assert_eq!(first_after(ack(100, 1), ack(100, 1)), 1);
+        assert_eq!(first_after(ack(100, 1), ack(100, 2)), 2);
+        assert_eq!(first_after(ack(100, 2), ack(100, 2)), 2);
+        // A passive whose disk hangs still echoes probes.
+        assert_eq!(first_after(ack(200, 2), ack(100, 3)), 1);
+    }
+}

@@ -1,0 +1,59 @@
+//! One passive is served at once, and the other in batches. That must cost clients next to nothing.
+
+use std::time::Duration;
+
+use candor_replica::NodeId;
+use candor_sim::cluster::{Cluster, Path};
+
+use crate::{SECOND, assert_delivers_within, scenario};
+
+/// Two slowest round trips through a disk, and the wait between them. A tick is far longer.
+const WITH_A_DETOUR: Duration = Duration::from_millis(22);
+
+/// Delivers until one passive is being left behind. Returns the other.
+fn find_the_first(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) -> NodeId {
+    for _ in 0..100 {
+        cluster.deliver(active).unwrap();
+        let end = |node| cluster.status(node).unwrap().log_end;
+        if end(one) != end(other) {
+            return std::cmp::max_by_key(one, other, |&node| end(node));
+        }
+    }
+    panic!("both passives got every record at once");
+}
+
+#[test]
+fn the_standby_steps_in_for_a_passive_that_hangs_or_is_cut_off() {
+    let harms: [fn(&mut Cluster, NodeId); 3] =
+        [Cluster::hang_disk, Cluster::pause, Cluster::isolate];
+    for harm in harms {
+        scenario(|cluster, nodes| {
+            cluster.set_load(false);
+            cluster.run_for(SECOND);
+            let first = find_the_first(cluster, nodes);
+            harm(cluster, first);
+            for _ in 0..20 {
+                assert_delivers_within(cluster, nodes[0], WITH_A_DETOUR);
+            }
+            assert!(cluster.count(Path::AlarmRang) > 0);
+        });
+    }
+}
+
+#[test]
+fn the_standby_stays_an_acker_and_draws_level_at_rest() {
+    scenario(|cluster, nodes| {
+        cluster.set_load(false);
+        let changes = cluster.count(Path::AckersChanged);
+        for _ in 0..100 {
+            find_the_first(cluster, nodes);
+        }
+        cluster.run_for(SECOND / 10);
+        let active = cluster.status(nodes[0]).unwrap();
+        for node in nodes {
+            assert_eq!(cluster.status(node).unwrap().applied, active.log_end);
+        }
+        assert!(active.passives.iter().all(|it| it.is_acker));
+        assert_eq!(cluster.count(Path::AckersChanged), changes);
+    });
+}
