@@ -189,6 +189,9 @@ fn a_copy_that_is_cut_off_from_the_active_alone_does_not_depose_it() {
 #[test]
 fn logs_with_different_holes_are_joined() {
     scenario(|cluster, [active, ..]| {
+        // Only records since the last checkpoint are spoiled, and that may have been just now.
+        cluster.save(&NODES);
+        cluster.run_for(SECOND / 5);
         let committed = cluster.replica(active).store().committed();
         assert_eq!(cluster.punch_log_holes(), 6);
         NODES.into_iter().for_each(|node| cluster.start(node));

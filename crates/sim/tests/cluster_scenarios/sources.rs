@@ -260,6 +260,9 @@ fn read_back_saves_a_page_that_all_three_lost_and_nobody_reads() {
     // The second time, the repair is lost as well.
     for times in [1, 2] {
         scenario(|cluster, [active, ..]| {
+            // This gets the clients' log read back first. A restart would put the body in its batch.
+            stop_clients(cluster);
+            add_log(cluster, MIN_LOG_BYTES / 8);
             let (_, account) = lose_a_body_everywhere(cluster, Fault::Drop, times);
             add_log(cluster, MIN_LOG_BYTES / 16);
             assert_eq!(cluster.count(Path::PageFaultFound), 0);
@@ -375,6 +378,8 @@ fn seed_the_last_whole_copy(stop: fn(&mut Cluster, NodeId), go_on: fn(&mut Clust
         cluster.deliver_to(liar, COLD, 1_000).unwrap();
         cluster.run_for(PROMPT);
         stop(cluster, whole);
+        // Or it might catch up from what was waiting for it, and need no seed.
+        cluster.block(liar, whole);
 
         cluster.set_repair(only(false, false, true));
         cluster.start(keeper);
@@ -384,6 +389,7 @@ fn seed_the_last_whole_copy(stop: fn(&mut Cluster, NodeId), go_on: fn(&mut Clust
         cluster.start(liar);
         cluster.run_for(4 * SECOND);
         cluster.kill(keeper);
+        cluster.heal_network();
         go_on(cluster, whole);
         cluster.run_for(8 * SECOND);
         assert_eq!(cluster.count(Path::Seeding), 3);

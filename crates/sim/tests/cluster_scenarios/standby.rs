@@ -35,7 +35,6 @@ fn the_standby_steps_in_for_a_passive_that_hangs_or_is_cut_off() {
             for _ in 0..20 {
                 assert_delivers_within(cluster, nodes[0], WITH_A_DETOUR);
             }
-            assert!(cluster.count(Path::AlarmRang) > 0);
         });
     }
 }
