@@ -164,6 +164,7 @@ pub fn every_request() -> Vec<Request> {
         },
         Query::Folder { name: "a/b".into() },
         Query::Open { name: INBOX.into() },
+        Query::Select { name: INBOX.into() },
         Query::Marked { folder },
         Query::Content {
             folder,
@@ -234,10 +235,6 @@ pub fn every_request() -> Vec<Request> {
             to: "a".into(),
             remove: false,
         },
-        Change::ClaimRecent {
-            folder,
-            before: Uid(3),
-        },
         Change::Expunge { folder, uids: None },
         Change::Copy {
             folder,
@@ -257,6 +254,7 @@ pub fn every_request() -> Vec<Request> {
         Change::DeleteAccount,
     ];
     let watch = Some(Watch {
+        claims_recent: true,
         folder,
         uid_next: Uid(4),
         known: (ModSeq(2), Uid(1)),

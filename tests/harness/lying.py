@@ -93,6 +93,8 @@ class LyingCase(FaultCase):
         # The first SELECT takes \Recent off new mail. Later, that would change the index again.
         with contextlib.closing(self.cluster.living().imap(user)) as session:
             session.ok("SELECT INBOX")
+            # The claim is saved with the next change, even one that finds nothing to do.
+            session.ok("EXPUNGE")
             self.assertIn(b"* 0 RECENT", session.ok("EXAMINE INBOX").lines("RECENT")[0])
         self.cluster.checkpoint()
         after = pages.all()

@@ -58,10 +58,6 @@ pub enum Answer {
     Quarantined(bool),
     /// `None` if the record of expunges does not go back that far.
     Expunges(Option<UidSet>),
-    /// The UIDs below `first` had been claimed already.
-    Claimed {
-        first: Uid,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +87,7 @@ pub struct Opened {
     pub folder: Folder,
     pub uids: UidSet,
     pub first_unseen: Option<Uid>,
-    /// No session has claimed the UIDs from here on.
+    /// The caller may show the UIDs from here on as recent.
     pub first_recent: Uid,
     pub last_expunge: ModSeq,
     /// Keywords used in the folder since it was last empty. Of very many, some are left out.
@@ -123,7 +119,7 @@ pub enum News {
 pub struct Changes {
     /// Every message that exists and has a UID of at least the watch's `uid_next`.
     pub added: UidSet,
-    /// No session has claimed the UIDs from here on.
+    /// The caller may show the added UIDs from here on as recent.
     pub first_recent: Uid,
     pub expunged: Expunged,
     /// The present flags of older messages that have changed.

@@ -29,6 +29,8 @@ pub struct Watch {
     pub uid_next: Uid,
     /// It knows every change up to this one. Changes are ordered by MODSEQ, then by UID.
     pub known: (ModSeq, Uid),
+    /// The new messages that no session has claimed become recent for this caller alone.
+    pub claims_recent: bool,
 }
 
 /// Each names the [`Answer`] that it gets.
@@ -56,6 +58,8 @@ pub enum Query {
     Folder { name: String },
     /// `Opened`.
     Open { name: String },
+    /// `Opened`. The messages that no session has claimed become recent for this caller alone.
+    Select { name: String },
     /// `Marked`.
     Marked { folder: FolderId },
     /// `Messages`: the first of `uids` that exist and changed after `changed_since`, in order.
@@ -136,8 +140,6 @@ pub enum Change {
         folder: FolderId,
         uids: Option<UidSet>,
     },
-    /// `Claimed`. The unclaimed messages below `before` become recent for this caller alone.
-    ClaimRecent { folder: FolderId, before: Uid },
 }
 
 pub const MAX_NEW_ACCOUNTS: usize = 500;

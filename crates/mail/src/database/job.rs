@@ -77,7 +77,9 @@ impl Database {
             (Stage::Run, Operation::Query(query)) => {
                 wrote = false;
                 let reply = replica.read(id, |pages| {
-                    model::query(pages, &call.request, query, is_quarantined)
+                    let mut reply = model::query(pages, &call.request, query, is_quarantined)?;
+                    (self.claims).discount(pages, &call.request.account, &mut reply.answer)?;
+                    Ok(reply)
                 });
                 reply.map(|reply| Stage::Answered(Ok(reply).into()))
             }
@@ -150,7 +152,10 @@ impl Database {
                 operation,
                 Operation::Change(Change::Expunge { .. } | Change::DeleteFolder { .. })
             );
-        if let Stage::Answered(result) = &job.stage {
+        if let Stage::Answered(result) = &mut job.stage {
+            if let Ok(reply) = &mut **result {
+                self.claims.decide(&job.call.request, reply, is_quarantined);
+            }
             job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
             self.reply_bytes += job.reply_bytes;
             // A change that wrote nothing has no commit of its own to prove this copy active.
@@ -188,8 +193,5 @@ impl Database {
 
 /// A query may, by taking a long change further.
 fn may_make_news(operation: &Operation) -> bool {
-    !matches!(
-        operation,
-        Operation::Change(Change::Upload { .. } | Change::ClaimRecent { .. })
-    )
+    !matches!(operation, Operation::Change(Change::Upload { .. }))
 }

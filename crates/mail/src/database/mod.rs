@@ -15,7 +15,7 @@ use std::time::Duration;
 use candor_replica::{Action, Input, Proof, Replica};
 use candor_store::{Epoch, JobId, PageId, Position};
 
-use crate::model::{Stride, Time};
+use crate::model::{Claims, Stride, Time};
 use crate::quarantine::Quarantine;
 use crate::{AccountKey, Call, Operation, Owner, Refusal, Reply};
 use job::Job;
@@ -78,6 +78,7 @@ pub struct Database {
     /// Changes wait until a new active knows which mailboxes are quarantined.
     awaiting_quarantine: BTreeSet<JobId>,
     quarantine: Quarantine,
+    claims: Claims,
     upkeep: Upkeep,
     stride: Stride,
     outputs: VecDeque<Output>,
@@ -100,6 +101,7 @@ impl Database {
             awaiting_proof: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
             quarantine: Quarantine::default(),
+            claims: Claims::default(),
             upkeep: Upkeep::default(),
             stride: Stride::USUAL,
             outputs: VecDeque::new(),
@@ -119,6 +121,7 @@ impl Database {
         self.replica.wants_ticks()
             || !self.jobs.is_empty()
             || self.upkeep.wants_tidying
+            || self.claims.has_unsaved()
             || !self.quarantine.is_idle()
     }
 
@@ -146,7 +149,11 @@ impl Database {
         // Asked for now, the proof travels while the pages are read.
         let (proof, bytes) = match &call.request.operation {
             Operation::Query(_) => (self.replica.request_proof(), 0),
-            Operation::Change(change) => (None, change_bytes(change)),
+            Operation::Change(change) => {
+                // They share the change's write and messages, and are saved if it is.
+                self.start_saving_claims();
+                (None, change_bytes(change))
+            }
         };
         let id = self.replica.new_job();
         let job = Job::new(ticket, call, proof, bytes, now.monotonic);
@@ -199,6 +206,7 @@ impl Database {
         self.awaiting_commit.clear();
         self.changing.clear();
         self.awaiting_proof.clear();
+        self.claims = Claims::default();
         self.restart_upkeep();
     }
 
@@ -240,6 +248,7 @@ impl Database {
 
     fn release(&mut self) {
         let applied = self.replica.store().applied().position;
+        self.claims.forget_up_to(applied);
         while let Some((_, id)) = self
             .awaiting_commit
             .pop_front_if(|(end, _)| *end <= applied)

@@ -5,7 +5,7 @@ use super::sizes::{change_bytes, reply_bytes};
 use crate::model::tests::support::*;
 use crate::testing::lone::Lone;
 use crate::testing::trio::Trio;
-use crate::{INBOX, Operation, Query, Refusal};
+use crate::{Answer, INBOX, Operation, Query, Refusal};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -74,4 +74,49 @@ fn the_keywords_of_a_batch_and_the_names_of_folders_count_against_memory() {
     let names = vec![name.clone()];
     let call = lone.new_call(ANN, Operation::Query(Query::Folders { names }));
     assert!(reply_bytes(&lone.call(&call).unwrap()) > name.len());
+}
+
+/// How many messages are recent for the caller.
+fn recent(trio: &mut Trio, query: fn(String) -> Query) -> u32 {
+    match trio.ask(ANN, query(INBOX.into())).unwrap() {
+        Answer::Opened(opened) => opened.uids.range_cardinality(opened.first_recent.0..) as u32,
+        Answer::Folder(folder) => folder.recent,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn with_two_new_messages() -> Trio {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    for _ in 0..2 {
+        trio.change(ANN, append(message(10))).unwrap();
+    }
+    trio
+}
+
+#[test]
+fn a_claim_of_recent_holds_for_every_reader_before_it_is_written() {
+    let mut trio = with_two_new_messages();
+    let end = trio.active().log_end();
+    assert_eq!(recent(&mut trio, |name| Query::Open { name }), 2);
+    assert_eq!(recent(&mut trio, |name| Query::Select { name }), 2);
+    assert_eq!(recent(&mut trio, |name| Query::Select { name }), 0);
+    assert_eq!(recent(&mut trio, |name| Query::Open { name }), 0);
+    assert_eq!(recent(&mut trio, |name| Query::Folder { name }), 0);
+    assert_eq!(trio.active().log_end(), end);
+}
+
+#[test]
+fn a_claim_of_recent_outlasts_a_failover_after_any_change_or_a_tick() {
+    let recent_after = |meanwhile: fn(&mut Trio)| {
+        let mut trio = with_two_new_messages();
+        assert_eq!(recent(&mut trio, |name| Query::Select { name }), 2);
+        meanwhile(&mut trio);
+        trio.kill(trio.active_node());
+        recent(&mut trio, |name| Query::Select { name })
+    };
+    assert_eq!(recent_after(|_| {}), 2);
+    assert_eq!(recent_after(|trio| trio.run_for(candor_replica::TICK)), 0);
+    let change = |trio: &mut Trio| _ = trio.change(BOB, append(message(10)));
+    assert_eq!(recent_after(change), 0);
 }

@@ -1,4 +1,4 @@
-//! The active's own two jobs: freeing space, and quarantine.
+//! The active's own jobs: freeing space, saving claims of \Recent, and quarantine.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ pub(super) struct Upkeep {
     pub wants_tidying: bool,
     tidied: Duration,
     tidy: Option<OwnJob>,
+    claims: Option<OwnJob>,
     quarantine: Option<OwnJob>,
 }
 
@@ -38,7 +39,9 @@ impl Upkeep {
     }
 
     fn jobs(&self) -> impl Iterator<Item = OwnJob> + use<> {
-        self.tidy.into_iter().chain(self.quarantine)
+        [self.tidy, self.claims, self.quarantine]
+            .into_iter()
+            .flatten()
     }
 }
 
@@ -72,6 +75,7 @@ impl Database {
         }
         self.quarantine.tick(&self.replica, now);
         self.wake_quarantine();
+        self.start_saving_claims();
         for job in self.upkeep.jobs() {
             if job.awaited_repair.is_some_and(|page| self.is_lost(page)) {
                 self.ready.push_back(job.id);
@@ -86,6 +90,13 @@ impl Database {
         if self.upkeep.tidy.is_none() && self.quarantine.is_loaded() {
             (self.upkeep.wants_tidying, self.upkeep.tidied) = (false, now);
             self.upkeep.tidy = Some(self.start_own_job());
+        }
+    }
+
+    pub(super) fn start_saving_claims(&mut self) {
+        if self.upkeep.claims.is_none() && self.claims.has_unsaved() && self.quarantine.is_loaded()
+        {
+            self.upkeep.claims = Some(self.start_own_job());
         }
     }
 
@@ -118,6 +129,9 @@ impl Database {
         let job = if self.upkeep.tidy.is_some_and(|job| job.id == id) {
             self.upkeep.tidy = self.run_tidy(id, now);
             self.upkeep.tidy
+        } else if self.upkeep.claims.is_some_and(|job| job.id == id) {
+            self.upkeep.claims = self.save_claims(id);
+            self.upkeep.claims
         } else {
             self.upkeep.quarantine = self.run_quarantine(id, now);
             self.upkeep.quarantine
@@ -147,6 +161,36 @@ impl Database {
             }
         }
         Some(OwnJob::new(id, None))
+    }
+
+    /// Each has its own transaction, so that one mailbox's trouble holds up no other's claim.
+    /// `None` if the job has ended.
+    fn save_claims(&mut self, id: JobId) -> Option<OwnJob> {
+        let mut is_waiting = false;
+        self.claims.retain_unsaved(|claim| {
+            if self.quarantine.holds(&claim.account) {
+                return false;
+            }
+            if is_waiting {
+                return true;
+            }
+            match self.replica.write(id, |pages| claim.save(pages)) {
+                Ok(()) => claim.saved_at = Some(self.replica.store().end().position),
+                Err(Stop::Interrupted(Interrupt::Wait)) => is_waiting = true,
+                Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
+                    return !self.quarantine.is_lost(&self.replica, page);
+                }
+                Err(Stop::Unfinished) => {}
+                Err(Stop::Refused(_) | Stop::Interrupted(Interrupt::Unavailable)) => return false,
+                Err(stop) => {
+                    let problem = format!("{}: {stop}", claim.account);
+                    self.outputs.push_back(Output::Broken(problem));
+                    return false;
+                }
+            }
+            true
+        });
+        is_waiting.then(|| OwnJob::new(id, None))
     }
 
     /// `None` if the job has ended.

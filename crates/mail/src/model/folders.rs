@@ -67,6 +67,7 @@ impl FolderState {
             folder: self.id,
             uid_next: self.uid_next,
             known: keys::end_of(self.highest_modseq),
+            claims_recent: false,
         }
     }
 

@@ -51,6 +51,7 @@ use marks::Mark;
 pub use meter::Stride;
 pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
+pub(crate) use recent::Claims;
 use stop::Result;
 pub(crate) use stop::Stop;
 pub(crate) use time::Time;
@@ -92,7 +93,9 @@ pub(crate) fn query(
         },
         Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
         Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
-        Query::Open { name } => Answer::Opened(open(pages)?.open_folder(pages, name)?),
+        Query::Open { name } | Query::Select { name } => {
+            Answer::Opened(open(pages)?.open_folder(pages, name)?)
+        }
         &Query::Expunges { folder, after } => {
             let mailbox = open(pages)?;
             let folder = mailbox.folder(pages, folder)?;
@@ -280,10 +283,6 @@ fn apply(
             let mailbox = open(pages)?;
             let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
             return begin(pages, mailbox, Task::Messages(plan));
-        }
-        &Change::ClaimRecent { folder, before } => {
-            let first = open(pages)?.claim_recent(pages, folder, before)?;
-            return Ok(Some(Answer::Claimed { first }));
         }
         Change::Expunge { folder, uids } => {
             let mailbox = open(pages)?;

@@ -1,27 +1,133 @@
 //! IMAP4rev1's \Recent. A folder keeps only the first UID that no session has claimed.
+//!
+//! A claim is decided in the active's memory, by the call that tells the session of the messages,
+//! and is saved soon after. If the active dies in between, a second session gets the flag too, as
+//! RFC 3501 wants of a server that cannot tell.
 
-use candor_store::WritePages;
+use candor_store::{Position, ReadPages, WritePages};
 
 use super::Result;
+use super::folders::FolderState;
 use super::mailbox::Mailbox;
 use super::marks::Mark;
-use crate::{FolderId, Uid};
+use crate::{Address, Answer, FolderId, News, Operation, Query, Reply, Request, Uid, UidSet};
+
+/// Only a database that has stopped committing gathers so many. Then sessions go without the flag.
+const MAX_CLAIMS: usize = 1024;
+
+/// The claims that committed pages do not show yet.
+#[derive(Default)]
+pub(crate) struct Claims(Vec<Claim>);
+
+pub(crate) struct Claim {
+    pub account: Address,
+    folder: FolderId,
+    before: Uid,
+    /// The end of the log, once the claim is in it.
+    pub saved_at: Option<Position>,
+}
+
+impl Claims {
+    /// Makes the reply agree with earlier claims, and adds the one that the request asks for. No
+    /// other job may run between the one that made the reply and this.
+    pub fn decide(&mut self, request: &Request, reply: &mut Reply, is_quarantined: bool) {
+        let mut decide = |folder, arrivals: &UidSet, first: &mut Uid, is_claiming: bool| {
+            let Some(last) = arrivals.max().map(Uid) else {
+                return;
+            };
+            let (account, before) = (&request.account, Uid(last.0.saturating_add(1)));
+            *first = self.end(account, folder).max(*first);
+            if is_claiming && *first < before {
+                match is_quarantined || self.0.len() >= MAX_CLAIMS {
+                    true => *first = before,
+                    false => self.add(account, folder, before),
+                }
+            }
+        };
+        if let Answer::Opened(opened) = &mut reply.answer {
+            let is_claiming = matches!(request.operation, Operation::Query(Query::Select { .. }));
+            let (uids, first) = (&opened.uids, &mut opened.first_recent);
+            decide(opened.folder.id, uids, first, is_claiming);
+            opened.folder.recent = uids.range_cardinality(first.0..) as u32;
+        }
+        if let (Some(watch), Some(News::Changes(changes))) = (request.watch, &mut reply.news) {
+            let first = &mut changes.first_recent;
+            decide(watch.folder, &changes.added, first, watch.claims_recent);
+        }
+    }
+
+    /// Takes what has been claimed off the counts of the folders that the answer describes.
+    pub fn discount(
+        &self,
+        pages: &mut dyn ReadPages,
+        account: &Address,
+        answer: &mut Answer,
+    ) -> Result<()> {
+        let folders = match answer {
+            Answer::Folder(folder) => std::slice::from_mut(folder),
+            Answer::Folders(folders) => folders,
+            _ => return Ok(()),
+        };
+        for folder in folders.iter_mut().filter(|folder| folder.recent > 0) {
+            if let before @ Uid(1..) = self.end(account, folder.id) {
+                let mailbox = Mailbox::open(pages, account)?;
+                folder.recent = mailbox.claimed(pages, folder.id, before)?.recent as u32;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        self.0.iter().any(|claim| claim.saved_at.is_none())
+    }
+
+    /// `save` says whether a claim is still to be kept.
+    pub fn retain_unsaved(&mut self, mut save: impl FnMut(&mut Claim) -> bool) {
+        (self.0).retain_mut(|claim| claim.saved_at.is_some() || save(claim));
+    }
+
+    pub fn forget_up_to(&mut self, applied: Position) {
+        (self.0).retain(|claim| claim.saved_at.is_none_or(|end| end > applied));
+    }
+
+    /// The UID after the last that is claimed here, or else zero.
+    fn end(&self, account: &Address, folder: FolderId) -> Uid {
+        let claim = self.0.iter().find(|claim| claim.is_of(account, folder));
+        claim.map_or(Uid(0), |claim| claim.before)
+    }
+
+    fn add(&mut self, account: &Address, folder: FolderId, before: Uid) {
+        self.0.retain(|claim| !claim.is_of(account, folder));
+        self.0.push(Claim {
+            account: account.clone(),
+            folder,
+            before,
+            saved_at: None,
+        });
+    }
+}
+
+impl Claim {
+    /// No MODSEQ changes, since no other session can tell.
+    pub fn save(&self, pages: &mut dyn WritePages) -> Result<()> {
+        let mailbox = Mailbox::open(pages, &self.account)?;
+        let folder = mailbox.claimed(pages, self.folder, self.before)?;
+        folder.save(pages, mailbox.tree()?)
+    }
+
+    fn is_of(&self, account: &Address, folder: FolderId) -> bool {
+        self.folder == folder && self.account == *account
+    }
+}
 
 impl Mailbox<'_> {
-    /// Gives the first UID that was unclaimed. No MODSEQ changes, since no other session can tell.
-    pub fn claim_recent(
-        &self,
-        pages: &mut dyn WritePages,
-        folder: FolderId,
-        before: Uid,
-    ) -> Result<Uid> {
-        let mut folder = self.folder(pages, folder)?;
-        let (first, before) = (folder.first_recent, before.min(folder.uid_next));
-        if first < before {
+    /// The folder as it is once the UIDs below `before` are claimed.
+    fn claimed(&self, pages: &mut dyn ReadPages, id: FolderId, before: Uid) -> Result<FolderState> {
+        let mut folder = self.folder(pages, id)?;
+        if folder.first_recent < before {
             let later = self.marked(pages, &folder, Mark::Present, before.0..=u32::MAX)?;
             (folder.first_recent, folder.recent) = (before, later.len());
-            folder.save(pages, self.tree()?)?;
         }
-        Ok(first)
+        Ok(folder)
     }
 }

@@ -6,8 +6,8 @@ use candor_store::{Config, Epoch, Identity, Interrupt, JobId, OpenMode, PageCach
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
-use crate::model::{self, Stop};
-use crate::{Call, CallId, Era, Operation, Refusal, Reply, Stride};
+use crate::model::{self, Claims, Stop};
+use crate::{Call, CallId, Era, Operation, Refusal, Reply, Request, Stride};
 
 const JOB: JobId = JobId(1);
 /// The smallest log that takes a record of 2 MiB.
@@ -88,7 +88,7 @@ impl Lone {
         let stride = self.stride;
         loop {
             let stop = match self.attempt(call) {
-                Ok(Some(reply)) => return Ok(reply),
+                Ok(Some(reply)) => return Ok(self.claim(&call.request, reply)),
                 Ok(None) | Err(Stop::Unfinished) => {
                     match self.write(|pages| model::resume(pages, &call.request.account, stride)) {
                         Ok(_) => continue,
@@ -102,6 +102,16 @@ impl Lone {
                 stop => panic!("{}: {stop}", call.request.account),
             }
         }
+    }
+
+    fn claim(&mut self, request: &Request, mut reply: Reply) -> Reply {
+        let mut claims = Claims::default();
+        claims.decide(request, &mut reply, false);
+        claims.retain_unsaved(|claim| {
+            self.write(|pages| claim.save(pages)).expect("claiming");
+            false
+        });
+        reply
     }
 
     pub fn tidy(&mut self) {

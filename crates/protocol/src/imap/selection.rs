@@ -60,9 +60,7 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
     async fn ask(&mut self, operation: Operation) -> Result<Answer, Refusal> {
         let out = &mut self.connection.out;
         let view = (!self.view.is_opening).then_some(&mut *self.view);
-        let answer = self.user.ask_watching(operation, view, out).await;
-        self.view.settle_recent(self.user, out).await;
-        answer
+        self.user.ask_watching(operation, view, out).await
     }
 
     pub async fn refresh(&mut self) -> Result<(), Failure> {
@@ -123,7 +121,6 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
         &mut self,
         mut telling: impl FnMut(Uid, ModSeq) -> Telling,
     ) -> Result<(), Failure> {
-        (self.view.settle_recent(self.user, &mut self.connection.out)).await;
         while let Some((uid, modseq, flags)) = self.view.next_flag_change() {
             self.hold(self.view.untold_flags_bytes());
             self.connection.make_room().await?;
@@ -140,8 +137,8 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
             pace::spend(size_of::<Uid>()).await;
             self.connection.make_room().await?;
         }
-        // The count of recent messages may have fallen.
-        (self.view.settle_recent(self.user, &mut self.connection.out)).await;
+        // The count may have fallen, or IMAP4rev2 have been enabled.
+        self.view.tell_recent(&mut self.connection.out);
         Ok(())
     }
 }

@@ -15,8 +15,6 @@ use super::progress::Progress;
 use super::recent::Recent;
 use super::syntax::{Numbering, SequenceSet, Target};
 use super::untold::UntoldFlags;
-use super::user::User;
-use crate::MailService;
 
 /// How far beyond the known UIDs a request reaches, to catch messages that have just arrived.
 const LOOKAHEAD: u32 = 4096;
@@ -60,7 +58,8 @@ impl View {
         let (uids, mut keywords) = (take(&mut opened.uids), take(&mut opened.keywords));
         keywords.sort_unstable_by(|a, b| without_case(a, b));
         let mut recent = Recent::default();
-        recent.note_arrivals(&uids, opened.first_recent, is_read_only);
+        recent.is_claiming = !is_read_only;
+        recent.note_arrivals(&uids, opened.first_recent);
         Self {
             is_read_only,
             is_opening: true,
@@ -79,7 +78,10 @@ impl View {
     }
 
     pub fn watch(&self) -> Watch {
-        self.watch
+        Watch {
+            claims_recent: self.recent.is_claiming,
+            ..self.watch
+        }
     }
 
     pub fn folder(&self) -> FolderId {
@@ -110,8 +112,8 @@ impl View {
         self.recent.uids()
     }
 
-    pub async fn settle_recent(&mut self, user: &User<impl MailService>, out: &mut Output) {
-        self.recent.settle(user, self.watch.folder, out).await;
+    pub fn tell_recent(&mut self, out: &mut Output) {
+        self.recent.tell(out);
     }
 
     pub fn expunged(&self) -> &UidSet {
@@ -213,7 +215,7 @@ impl View {
             Expunged::AllBut(uids) => self.expunged |= &self.numbered - uids,
         }
         if !changes.added.is_empty() {
-            (self.recent).note_arrivals(&changes.added, changes.first_recent, self.is_read_only);
+            (self.recent).note_arrivals(&changes.added, changes.first_recent);
             self.numbered |= changes.added;
             self.tell_count(out);
         }
@@ -222,8 +224,9 @@ impl View {
         }
     }
 
-    pub fn tell_count(&self, out: &mut Output) {
+    pub fn tell_count(&mut self, out: &mut Output) {
         out.put("* ").number(self.count()).put(" EXISTS\r\n");
+        self.recent.tell(out);
     }
 
     pub fn untold_flags_bytes(&self) -> usize {

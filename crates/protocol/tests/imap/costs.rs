@@ -74,8 +74,7 @@ async fn a_usual_command_is_one_round_trip_and_one_write() {
         ("UID MOVE 1 Other", 1),
         ("EXPUNGE", 1),
         ("APPEND Other {2+}\r\nhi", 1),
-        // The second claims \Recent. Until here, the other session was first to hear of new mail.
-        ("APPEND INBOX {2+}\r\nhi", 2),
+        ("APPEND INBOX {2+}\r\nhi", 1),
         ("ENABLE IMAP4rev2", 0),
         ("APPEND INBOX {2+}\r\nhi", 1),
         ("UID COPY 4:5 INBOX", 1),

@@ -1,8 +1,8 @@
 //! \Recent, and IMAP4rev2, which has none.
 
-use candor_mail::{Change, Operation, Refusal, Uid};
+use std::time::Duration;
 
-use crate::support::{Client, World, change, message};
+use crate::support::{Client, World, message};
 
 async fn session(world: &World) -> Client {
     let mut client = world.logged_in().await;
@@ -21,10 +21,6 @@ async fn check_unclaimed(world: &World, count: u32) {
     let status = format!("* STATUS INBOX (RECENT {count})");
     let mut client = session(world).await;
     (client.check("STATUS INBOX (RECENT)", &[&status, "a OK"])).await;
-}
-
-fn is_claim(operation: &Operation) -> bool {
-    matches!(operation, Operation::Change(Change::ClaimRecent { .. }))
 }
 
 #[tokio::test]
@@ -75,47 +71,31 @@ async fn the_flag_outlasts_a_store_is_found_by_search_and_is_counted_anew_after_
 }
 
 #[tokio::test]
-async fn of_two_sessions_that_both_see_a_message_unclaimed_only_one_gets_it() {
+async fn a_read_only_session_and_one_that_has_turned_to_imap4rev2_claim_no_arrivals() {
     let world = World::new();
-    deliver(&world, 2).await;
-    world.meddle(|mail, request| {
-        if let Operation::Change(Change::ClaimRecent { folder, .. }) = request.operation {
-            let before = Uid(2);
-            mail.call(change(Change::ClaimRecent { folder, before }))?;
-        }
-        mail.call(request)
-    });
-    let mut client = session(&world).await;
-    assert!(client.run("SELECT INBOX").await.contains("* 1 RECENT"));
-    client.check("SEARCH RECENT", &["* SEARCH 2", "a OK"]).await;
-}
-
-#[tokio::test]
-async fn a_failed_claim_fails_nothing_is_not_repeated_and_leaves_the_flag_for_the_next_session() {
-    let world = World::new();
+    let (mut reader, mut turned) = (session(&world).await, world.selected().await);
+    reader.run("EXAMINE INBOX").await;
+    turned.run("ENABLE IMAP4rev2").await;
     deliver(&world, 1).await;
-    world.meddle(|mail, request| match request.operation {
-        Operation::Change(_) => Err(Refusal::Unavailable),
-        Operation::Query(_) => mail.call(request),
-    });
-    let mut client = session(&world).await;
-    assert!(client.run("SELECT INBOX").await.contains("* 0 RECENT"));
-    (client.check("FETCH 1 FLAGS", &["* 1 FETCH (FLAGS ())", "a OK"])).await;
-    assert_eq!(
-        world.take_calls().iter().filter(|it| is_claim(it)).count(),
-        1
-    );
-    world.recover();
-    assert!(client.run("SELECT INBOX").await.contains("* 1 RECENT"));
+    (reader.check("NOOP", &["* 1 EXISTS", "* 1 RECENT", "a OK"])).await;
+    turned.run("NOOP").await;
+    check_unclaimed(&world, 1).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_claim_that_is_never_answered_does_not_hold_up_select() {
+async fn a_read_that_is_under_way_when_idle_ends_still_brings_its_claim() {
     let mut world = World::new();
-    deliver(&world, 1).await;
-    world.stalls_changes = true;
+    let mut sender = world.logged_in().await;
+    world.delay = Duration::from_secs(1);
     let mut client = session(&world).await;
-    assert!(client.run("SELECT INBOX").await.contains("* 0 RECENT"));
+    client.run("SELECT INBOX").await;
+    client.send("a IDLE\r\n").await;
+    tokio::time::sleep(2 * world.delay).await;
+    sender.append("INBOX", &message(1)).await;
+    tokio::time::sleep(world.delay / 2).await;
+    client.send("DONE\r\n").await;
+    let text = client.responses().await;
+    assert!(text.contains("* 1 EXISTS\r\n* 1 RECENT\r\n"), "{text}");
 }
 
 #[tokio::test]
@@ -130,7 +110,6 @@ async fn imap4rev2_lists_the_selected_folder_and_neither_shows_nor_claims_recent
     deliver(&world, 1).await;
     let expected = ["* 2 EXISTS", "* 1 FETCH (FLAGS ())", "a OK"];
     client.check("FETCH 1 FLAGS", &expected).await;
-    assert!(!world.take_calls().iter().any(is_claim));
     check_unclaimed(&world, 2).await;
 }
 

@@ -22,8 +22,6 @@ pub struct World {
     calls: Arc<Mutex<Vec<Operation>>>,
     meddler: Arc<Mutex<Meddler>>,
     changes: watch::Sender<()>,
-    /// In the sessions that start afterwards, no change is ever answered.
-    pub stalls_changes: bool,
     /// How long each call takes, in the sessions that start afterwards.
     pub delay: Duration,
     pub budget: Budget,
@@ -38,7 +36,6 @@ impl World {
             calls: Arc::default(),
             meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
             changes: watch::Sender::new(()),
-            stalls_changes: false,
             delay: Duration::ZERO,
             budget: Budget::default(),
         };
@@ -134,9 +131,6 @@ impl MailService for World {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.calls.lock().unwrap().push(request.operation.clone());
         let is_change = matches!(request.operation, Operation::Change(_));
-        if is_change && self.stalls_changes {
-            std::future::pending::<()>().await;
-        }
         if !self.delay.is_zero() {
             tokio::time::sleep(self.delay).await;
         }

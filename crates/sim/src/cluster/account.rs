@@ -108,7 +108,7 @@ impl Account {
                 folder: folder(),
                 uids: None,
             }),
-            Deed::Open => Operation::Query(Query::Open { name: place.name() }),
+            Deed::Open => Operation::Query(Query::Select { name: place.name() }),
             Deed::List { from, .. } => {
                 let mut uids = candor_mail::UidSet::new();
                 uids.insert_range(from..1 << 16);

@@ -243,10 +243,15 @@ impl<'r> World<'r> {
     }
 
     fn claim(&mut self, person: usize, name: &str) {
-        let plain = &self.accounts[person].folders[name];
-        let before = Uid(self.random.random_range(0..plain.uid_next + 3));
-        let folder = plain.id;
-        self.make(person, Change::ClaimRecent { folder, before }, &[]);
+        let plain = self.accounts[person].folders.get_mut(name).unwrap();
+        let select = Query::Select { name: name.into() };
+        let Ok(Answer::Opened(opened)) = self.lone.ask(PEOPLE[person], select) else {
+            panic!("no folder");
+        };
+        assert_eq!(opened.first_recent, plain.first_recent);
+        if let Some(&last) = plain.messages.keys().next_back() {
+            plain.first_recent = plain.first_recent.max(Uid(last + 1));
+        }
     }
 
     /// Of two that start from one hash the first holds, and the mail is none the worse.

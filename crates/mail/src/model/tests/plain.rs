@@ -168,12 +168,6 @@ impl PlainAccount {
                 let is_named = |uid: Uid| uids.as_ref().is_none_or(|uids| uids.contains(uid.0));
                 folder.remove(&folder.uids(|it| it.flags.has(Flags::DELETED) && is_named(it.uid)));
             }
-            &Change::ClaimRecent { folder, before } => {
-                let folder = self.by_id(folder);
-                let first = folder.first_recent;
-                folder.first_recent = before.clamp(first, Uid(folder.uid_next));
-                return Ok(Answer::Claimed { first });
-            }
             other => return self.apply_reshaping(other),
         }
         Ok(Answer::Done)

@@ -15,6 +15,8 @@ use crate::{Lookout, Push, Transport};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(8);
+/// How long DONE waits for a read that is under way, which may have claimed messages as recent.
+const LAST_READ_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn idle(
     connection: &mut Connection<impl Transport>,
@@ -58,21 +60,34 @@ async fn push_until_line(
             Err(_) => Some(retry.map_or(FIRST_RETRY, |last| (last * 2).min(LAST_RETRY))),
         };
         selection.connection.send().await?;
-        let request = request(&selection);
         let is_behind = selection.view.is_behind();
-        let next_reply = async {
+        let stirred = async {
             match retry {
                 None if is_behind => {}
                 Some(pause) => _ = Box::pin(timeout(pause, lookout.stirred())).await,
                 None => lookout.stirred().await,
             }
-            Box::pin(lookout.call(request)).await
         };
-        reply = tokio::select! {
+        tokio::select! {
             biased;
             line = selection.connection.read_continuation(deadline) => return line,
-            reply = next_reply => reply,
+            () = stirred => {}
+        }
+        let mut call = Box::pin(lookout.call(request(&selection)));
+        let line = tokio::select! {
+            biased;
+            line = selection.connection.read_continuation(deadline) => line?,
+            next = &mut call => {
+                reply = next;
+                continue;
+            }
         };
+        if let Ok(Ok(last)) = Box::pin(timeout(LAST_READ_PATIENCE, call)).await
+            && let Some(news) = last.news
+        {
+            selection.view.absorb(news, &mut selection.connection.out);
+        }
+        return Ok(line);
     }
 }
 
@@ -92,8 +107,6 @@ async fn tell(
     if selection.view.is_folder_gone() {
         return Err(Failure::FOLDER_GONE);
     }
-    // Word of new mail does not wait for the commit that claims it as recent.
-    selection.connection.send().await?;
     // No tagged response follows, so the client may resume from any MODSEQ that it has seen. None
     // may take it past an expunge.
     selection.tell_expunges().await?;

@@ -28,7 +28,11 @@ pub async fn select(
         out.put("* OK [CLOSED] The previous folder is closed\r\n");
     }
     let name = stored_name(&command.name, out.enabled)?;
-    let mut opened = match user.ask(Operation::Query(Query::Open { name })).await? {
+    let query = match command.is_read_only || out.enabled.rev2 {
+        true => Query::Open { name },
+        false => Query::Select { name },
+    };
+    let mut opened = match user.ask(Operation::Query(query)).await? {
         Answer::Opened(opened) => opened,
         other => return Err(Failure::unexpected(other)),
     };
@@ -36,7 +40,6 @@ pub async fn select(
     let folder = &opened.folder;
     view.tell_flag_names(out);
     view.tell_count(out);
-    view.settle_recent(user, out).await;
     if out.enabled.rev2 {
         announce(out, &[], &folder.name, &command.name);
     } else if let Some(uid) = opened.first_unseen {
