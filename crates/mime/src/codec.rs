@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Inside, MAX_DEPTH, Part, Structure};
+use crate::{Envelope, Inside, MAX_DEPTH, Part, Structure};
 
 /// No structure from a [`crate::Scanner`] encodes to more, whatever prefix it is given.
 pub const MAX_ENCODED_BYTES: usize = 250_000;
@@ -52,13 +52,25 @@ impl Structure {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, BadStructure> {
-        let (&version, mut input) = bytes.split_first().ok_or(BadStructure::Malformed)?;
-        if version != VERSION {
-            return Err(BadStructure::Version(version));
-        }
+        let mut input = after_version(bytes)?;
         take_message(&mut input, 1)
             .filter(|_| input.is_empty())
             .ok_or(BadStructure::Malformed)
+    }
+}
+
+impl Envelope {
+    /// That of a stored structure, whose parts are not looked at.
+    pub fn decode(structure: &[u8]) -> Result<Self, BadStructure> {
+        take(&mut after_version(structure)?).ok_or(BadStructure::Malformed)
+    }
+}
+
+fn after_version(bytes: &[u8]) -> Result<&[u8], BadStructure> {
+    match bytes.split_first() {
+        Some((&VERSION, rest)) => Ok(rest),
+        Some((&version, _)) => Err(BadStructure::Version(version)),
+        None => Err(BadStructure::Malformed),
     }
 }
 

@@ -1,6 +1,7 @@
 //! LMTP and IMAP sessions. They run on the node that holds the client's connection, and know
 //! nothing of databases, copies or failover: a [`MailService`] hides all that.
 
+mod alarm;
 pub mod imap;
 pub mod intake;
 pub mod lmtp;

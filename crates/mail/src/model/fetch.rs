@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use candor_store::ReadPages;
+use candor_tree::Finder;
 
 use super::folders::FolderState;
 use super::keys::{self, History};
@@ -15,6 +16,7 @@ use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Refusal, Uid, UidSet
 /// With more changes than this, it is cheaper to look at each message than to read the index again
 /// for each reply.
 const MAX_INDEXED_CHANGES: u64 = 8192;
+const LIKELY_MOST_MESSAGES: u64 = 256;
 
 #[derive(Clone, Copy)]
 pub(super) struct Wanted {
@@ -45,15 +47,21 @@ impl Mailbox<'_> {
     ) -> Result<Answer> {
         let folder = self.folder(pages, folder)?;
         let candidates = self.candidates(pages, &folder, uids, wanted.changed_since)?;
+        let (mut messages, mut bytes, mut next) = (Vec::new(), 0, None);
+        if candidates.is_empty() {
+            return Ok(Answer::Messages { messages, next });
+        }
+        messages.reserve(candidates.len().min(LIKELY_MOST_MESSAGES) as usize);
+        let [mut entries, mut structures] = [self.tree()?; 2].map(Finder::new);
         let mut misses = Misses::new(pages);
         let pages = &mut Meter::new(&mut misses);
-        let (mut messages, mut bytes, mut next) = (Vec::new(), 0, None);
         for uid in candidates.iter().map(Uid) {
             if pages.is_spent() {
                 next = Some(uid);
                 break;
             }
-            let entry = unless_missed(self.entry(pages, folder.id, uid))?;
+            let key = keys::entry(folder.id, uid);
+            let entry = unless_missed(records::require_near(pages, &mut entries, &key))?;
             pages.charge(entry.as_ref().map_or(1, Entry::work));
             let Some(entry) = entry.filter(|entry| entry.modseq > wanted.changed_since) else {
                 continue;
@@ -65,7 +73,7 @@ impl Mailbox<'_> {
             }
             bytes += more;
             pages.charge(usize::from(more > 0));
-            messages.extend(self.message(pages, uid, entry, wanted)?);
+            messages.extend(self.message(pages, &mut structures, uid, entry, wanted)?);
         }
         misses.wait()?;
         Ok(Answer::Messages { messages, next })
@@ -120,13 +128,14 @@ impl Mailbox<'_> {
     fn message(
         &self,
         pages: &mut dyn ReadPages,
+        structures: &mut Finder,
         uid: Uid,
         entry: Entry,
         wanted: Wanted,
     ) -> Result<Option<Message>> {
         let tree = self.tree()?;
         let structure = match wanted.with_structure {
-            true => unless_missed(stored::structure(pages, tree, &entry))?,
+            true => unless_missed(stored::structure(pages, structures, &entry))?,
             false => Some(Bytes::new()),
         };
         let range = 0..wanted.content_bytes(&entry);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use candor_store::{PAYLOAD_BYTES, WritePages};
-use candor_tree::Tree;
+use candor_tree::{Key, Tree};
 
 use super::folders::FolderState;
 use super::keys::{self, History};
@@ -120,7 +120,7 @@ impl FolderEdit {
         Ok(())
     }
 
-    fn index_key(&self, uid: Uid, entry: &Entry) -> Vec<u8> {
+    fn index_key(&self, uid: Uid, entry: &Entry) -> Key {
         History::Changes.key(self.folder.id, entry.modseq, uid)
     }
 

@@ -23,7 +23,7 @@
 
 use std::ops::Bound;
 
-use candor_tree::KeyRange;
+use candor_tree::{Key, KeyRange, join};
 
 use super::marks::Mark;
 use super::records::SPILLED;
@@ -62,11 +62,10 @@ pub(super) enum Part {
     LastPiece = 2,
 }
 
-fn of_folder(tag: u8, folder: FolderId, rest: &[&[u8]]) -> Vec<u8> {
-    let mut key = Vec::with_capacity(17);
-    key.push(tag);
-    key.extend(folder.0.to_be_bytes());
-    rest.iter().for_each(|part| key.extend(*part));
+#[inline]
+fn of_folder(tag: u8, folder: FolderId, rest: &[&[u8]]) -> Key {
+    let mut key = join(&[&[tag], &folder.0.to_be_bytes()]);
+    rest.iter().for_each(|part| key.extend_from_slice(part));
     key
 }
 
@@ -111,11 +110,11 @@ fn swap_separator(byte: u8) -> u8 {
     }
 }
 
-pub(super) fn folder(folder: FolderId) -> Vec<u8> {
+pub(super) fn folder(folder: FolderId) -> Key {
     of_folder(FOLDER, folder, &[])
 }
 
-pub(super) fn marks(folder: FolderId, mark: Mark, chunk: u32) -> Vec<u8> {
+pub(super) fn marks(folder: FolderId, mark: Mark, chunk: u32) -> Key {
     of_folder(MARKS, folder, &[&[mark as u8], &chunk.to_be_bytes()])
 }
 
@@ -123,12 +122,12 @@ pub(super) fn parse_chunk(key: &[u8]) -> Result<u32> {
     Ok(u32::from_be_bytes(tail(key)?.1))
 }
 
-pub(super) fn keywords(folder: FolderId) -> Vec<u8> {
+pub(super) fn keywords(folder: FolderId) -> Key {
     of_folder(KEYWORDS, folder, &[])
 }
 
 impl History {
-    pub fn key(self, folder: FolderId, modseq: ModSeq, uid: Uid) -> Vec<u8> {
+    pub fn key(self, folder: FolderId, modseq: ModSeq, uid: Uid) -> Key {
         let rest = [&modseq.0.to_be_bytes()[..], &uid.0.to_be_bytes()];
         of_folder(self as u8, folder, &rest)
     }
@@ -151,7 +150,7 @@ pub(super) fn end_of(modseq: ModSeq) -> (ModSeq, Uid) {
     (modseq, Uid(u32::MAX))
 }
 
-pub(super) fn entry(folder: FolderId, uid: Uid) -> Vec<u8> {
+pub(super) fn entry(folder: FolderId, uid: Uid) -> Key {
     of_folder(ENTRY, folder, &[&uid.0.to_be_bytes()])
 }
 
@@ -165,16 +164,16 @@ pub(super) fn records_of(folder: FolderId) -> [KeyRange; 4] {
         .map(|tag| KeyRange::prefix(&of_folder(tag, folder, &[])))
 }
 
-pub(super) fn stored(id: StoredId, part: Part) -> Vec<u8> {
-    [&[STORED], &id.0.to_be_bytes()[..], &[part as u8]].concat()
+pub(super) fn stored(id: StoredId, part: Part) -> Key {
+    join(&[&[STORED], &id.0.to_be_bytes()[..], &[part as u8]])
 }
 
-pub(super) fn upload_users(id: UploadId) -> Vec<u8> {
-    [&[UPLOAD], &id.0[..], &[0]].concat()
+pub(super) fn upload_users(id: UploadId) -> Key {
+    join(&[&[UPLOAD], &id.0[..], &[0]])
 }
 
-pub(super) fn upload(id: UploadId) -> Vec<u8> {
-    [&[UPLOAD], &id.0[..], &[1]].concat()
+pub(super) fn upload(id: UploadId) -> Key {
+    join(&[&[UPLOAD], &id.0[..], &[1]])
 }
 
 /// No chunk of a large value has a key as low as this one.

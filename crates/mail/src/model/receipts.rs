@@ -9,7 +9,7 @@
 //! ```
 
 use candor_store::{ReadPages, WritePages};
-use candor_tree::{KeyRange, Tree};
+use candor_tree::{Key, KeyRange, Tree, join};
 use serde::{Deserialize, Serialize};
 
 use super::{Result, records};
@@ -124,18 +124,18 @@ fn runs(pages: &mut dyn ReadPages, id: CallId) -> Result<Vec<Run>> {
     Ok(records::get(pages, TREE, &origin_key(RUNS, id))?.unwrap_or_default())
 }
 
-fn origin_key(tag: u8, id: CallId) -> Vec<u8> {
-    [&[tag][..], &id.origin.0.to_be_bytes()].concat()
+fn origin_key(tag: u8, id: CallId) -> Key {
+    join(&[&[tag], &id.origin.0.to_be_bytes()])
 }
 
-fn run_prefix(id: CallId, run: u64) -> Vec<u8> {
-    [&origin_key(RECEIPT, id)[..], &run.to_be_bytes()].concat()
+fn run_prefix(id: CallId, run: u64) -> Key {
+    join(&[&origin_key(RECEIPT, id), &run.to_be_bytes()])
 }
 
-fn retired_key(id: CallId, run: u64) -> Vec<u8> {
-    [&origin_key(RETIRED, id)[..], &run.to_be_bytes()].concat()
+fn retired_key(id: CallId, run: u64) -> Key {
+    join(&[&origin_key(RETIRED, id), &run.to_be_bytes()])
 }
 
-fn receipt_key(id: CallId) -> Vec<u8> {
-    [&run_prefix(id, id.run)[..], &id.number.to_be_bytes()].concat()
+fn receipt_key(id: CallId) -> Key {
+    join(&[&run_prefix(id, id.run), &id.number.to_be_bytes()])
 }

@@ -6,7 +6,7 @@
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::value::{CHUNK_BYTES, Value};
-use candor_tree::{KeyRange, MAX_VALUE_BYTES, Tree};
+use candor_tree::{Finder, KeyRange, MAX_VALUE_BYTES, Tree};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -14,6 +14,7 @@ use super::{Result, Stop};
 
 pub(super) const SPILLED: u8 = u8::MAX;
 const MAX_INLINE_BYTES: usize = MAX_VALUE_BYTES / 4 * 3;
+const USUAL_BYTES: usize = 512;
 
 pub(super) fn get<T: DeserializeOwned>(
     pages: &mut dyn ReadPages,
@@ -40,13 +41,25 @@ pub(super) fn require<T: DeserializeOwned>(
     get(pages, tree, key)?.ok_or_else(|| Stop::Broken(format!("record {key:02x?} is missing")))
 }
 
+/// Like [`require`], for one of many records that lie close together.
+pub(super) fn require_near<T: DeserializeOwned>(
+    pages: &mut dyn ReadPages,
+    finder: &mut Finder,
+    key: &[u8],
+) -> Result<T> {
+    let unless_spilled = |bytes: &[u8]| (!bytes.is_empty()).then(|| decode(key, bytes));
+    let record = finder.get(pages, key, unless_spilled)?.flatten();
+    record.unwrap_or_else(|| require(pages, finder.tree(), key))
+}
+
 pub(super) fn put(
     pages: &mut dyn WritePages,
     tree: Tree,
     key: &[u8],
     record: &impl Serialize,
 ) -> Result<()> {
-    let bytes = postcard::to_stdvec(record).expect("a record can be encoded");
+    let bytes = postcard::to_extend(record, Vec::with_capacity(USUAL_BYTES));
+    let bytes = bytes.expect("a record can be encoded");
     free_spilled(pages, tree, key)?;
     if bytes.len() <= MAX_INLINE_BYTES {
         return Ok(tree.put(pages, key, &bytes)?);

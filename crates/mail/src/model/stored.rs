@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use candor_store::{ReadPages, WritePages};
-use candor_tree::Tree;
 use candor_tree::value::{CHUNK_BYTES, Value};
+use candor_tree::{Finder, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, Part};
@@ -70,10 +70,16 @@ pub(super) fn release(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> R
     records::delete(pages, tree, &key)
 }
 
-pub(super) fn structure(pages: &mut dyn ReadPages, tree: Tree, entry: &Entry) -> Result<Bytes> {
+pub(super) fn structure(pages: &mut dyn ReadPages, finder: &mut Finder, entry: &Entry) -> Result<Bytes> {
     let (key, mut out) = (keys::stored(entry.stored, Part::Structure), Vec::new());
+    let value = Value::new(finder.tree(), &key);
+    if let Some(start) = value.inline_start(pages, finder)?
+        && start.len() == entry.structure_bytes as usize
+    {
+        return Ok(start.into());
+    }
     let range = 0..entry.structure_bytes.into();
-    read_value(pages, Value::new(tree, &key), range, &mut out)?;
+    read_value(pages, value, range, &mut out)?;
     Ok(out.into())
 }
 

@@ -61,8 +61,9 @@ fn try_bind(address: SocketAddr) -> io::Result<TcpListener> {
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit it.
+    // Accepted sockets inherit both.
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    socket.set_nodelay(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -98,8 +99,6 @@ impl Door {
                 let _ = rustix::io::write(&stream, self.refusal.as_bytes());
                 continue;
             }
-            // It fails only if the client has gone, which the session finds out for itself.
-            let _ = stream.set_nodelay(true);
             self.connections.accepted.inc();
             let open = self.connections.open.clone();
             open.inc();
@@ -137,6 +136,13 @@ mod tests {
             socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
         let patience = socket.tcp_keepalive_time().unwrap() + probing;
         assert_eq!(patience, Duration::from_secs(5 * 60));
+    }
+
+    #[tokio::test]
+    async fn responses_are_sent_without_delay() {
+        let listener = bind(([127, 0, 0, 1], 0).into(), "tests").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await;
+        assert!(listener.accept().await.unwrap().0.nodelay().unwrap());
     }
 
     #[tokio::test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Settings;
 use super::input::{Input, Line};
@@ -13,6 +13,7 @@ use super::outcome::Failure;
 use super::outflow::Reader;
 use super::output::Output;
 use super::syntax::{self, Literal};
+use crate::alarm::within;
 use crate::{Tls, Transport};
 
 const FULL_BYTES: usize = 128 * 1024;
@@ -244,6 +245,6 @@ impl<T: Transport> Connection<T> {
 
     pub async fn close(&mut self) {
         // The session is over whether or not the client hears of it.
-        let _ = timeout(self.settings.transfer_timeout, self.stream.shutdown()).await;
+        let _ = within(self.settings.transfer_timeout, self.stream.shutdown()).await;
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use candor_mail::{Answer, FolderId, Message, Operation, PIECE_BYTES, Query, Refusal, Uid};
-use candor_mime::Structure;
+use candor_mime::{BadStructure, Envelope, Structure};
 
 use super::outcome::Failure;
 use super::user::User;
@@ -17,10 +17,17 @@ const LEAST_READ_BYTES: u64 = 16 * 1024;
 
 /// For a row that was read with its structure.
 pub fn structure_of(message: &Message) -> Result<Structure, Failure> {
-    Structure::decode(&message.structure).map_err(|error| {
-        tracing::error!(%error, uid = message.uid.0, "a message's stored structure is unreadable");
-        Failure::No("SERVERBUG", "The structure of a message is unreadable")
-    })
+    Structure::decode(&message.structure).map_err(|error| unreadable(message, error))
+}
+
+/// Likewise, and much quicker.
+pub fn envelope_of(message: &Message) -> Result<Envelope, Failure> {
+    Envelope::decode(&message.structure).map_err(|error| unreadable(message, error))
+}
+
+fn unreadable(message: &Message, error: BadStructure) -> Failure {
+    tracing::error!(%error, uid = message.uid.0, "a message's stored structure is unreadable");
+    Failure::No("SERVERBUG", "The structure of a message is unreadable")
 }
 
 /// Holds one piece at a time: at first, the one that came with the row.

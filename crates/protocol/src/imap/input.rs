@@ -2,10 +2,11 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::outcome::Failure;
 use super::syntax::Literal;
+use crate::alarm::Alarm;
 
 /// All that an idle connection keeps.
 const IDLE_BYTES: usize = 1024;
@@ -18,6 +19,7 @@ pub struct Input {
     /// How much of the buffer is known to belong to the current command.
     accepted: usize,
     has_grown: bool,
+    alarm: Alarm,
 }
 
 /// The latest line of a command.
@@ -115,10 +117,10 @@ impl Input {
         self.has_grown |= expected > IDLE_BYTES;
         self.buffer
             .reserve(expected.clamp(IDLE_BYTES, MAX_READ_BYTES));
-        match timeout_at(deadline, stream.read_buf(&mut self.buffer)).await {
-            Ok(Ok(1..)) => Ok(()),
-            Ok(_) => Err(Failure::Broken),
-            Err(_) => Err(Failure::Bye("Idle for too long")),
+        match self.alarm.until(deadline, stream.read_buf(&mut self.buffer)).await {
+            Some(Ok(1..)) => Ok(()),
+            Some(_) => Err(Failure::Broken),
+            None => Err(Failure::Bye("Idle for too long")),
         }
     }
 }

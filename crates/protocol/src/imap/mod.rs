@@ -17,6 +17,7 @@ mod names;
 mod outcome;
 mod outflow;
 mod output;
+mod per_account;
 mod progress;
 mod recent;
 mod rows;

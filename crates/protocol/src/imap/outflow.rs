@@ -5,12 +5,12 @@
 //! more. Past the limit, waiting sessions are dropped: first those of an account that holds more
 //! than its share, and otherwise whichever has taken nothing for longest.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ use candor_mail::{Address, Query, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::timeout;
+
+use super::per_account::PerAccount;
 
 /// An account's further reads wait here, and not in front of other accounts' at the database.
 const READS_PER_ACCOUNT: usize = 8;
@@ -46,7 +48,7 @@ struct Shared {
     held_bytes: AtomicUsize,
     reads: AtomicUsize,
     waiting: Mutex<Waiting>,
-    readers: Mutex<HashMap<Address, Weak<Reader>>>,
+    readers: PerAccount<Reader>,
 }
 
 #[derive(Debug, Default)]
@@ -68,7 +70,6 @@ struct Waiter {
 #[derive(Debug)]
 pub(super) struct Reader {
     outflow: Outflow,
-    account: Address,
     turns: Semaphore,
     held_bytes: AtomicUsize,
 }
@@ -93,7 +94,7 @@ impl Outflow {
             held_bytes: AtomicUsize::new(0),
             reads: AtomicUsize::new(0),
             waiting: Mutex::default(),
-            readers: Mutex::default(),
+            readers: PerAccount::default(),
         }))
     }
 
@@ -106,18 +107,11 @@ impl Outflow {
     }
 
     pub(super) fn reader(&self, account: &Address) -> Arc<Reader> {
-        let mut readers = self.0.readers.lock();
-        if let Some(reader) = readers.get(account).and_then(Weak::upgrade) {
-            return reader;
-        }
-        let reader = Arc::new(Reader {
+        self.0.readers.get_or_make(account, || Reader {
             outflow: self.clone(),
-            account: account.clone(),
             turns: Semaphore::new(READS_PER_ACCOUNT),
             held_bytes: AtomicUsize::new(0),
-        });
-        readers.insert(account.clone(), Arc::downgrade(&reader));
-        reader
+        })
     }
 
     /// Waits for an event, during which the session holds `bytes`. None if it must give them up.
@@ -270,16 +264,6 @@ impl Wait<'_> {
     }
 }
 
-impl Drop for Reader {
-    fn drop(&mut self) {
-        let mut readers = self.outflow.0.readers.lock();
-        // Another session may have put a new one in its place.
-        if (readers.get(&self.account)).is_some_and(|it| it.strong_count() == 0) {
-            readers.remove(&self.account);
-        }
-    }
-}
-
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.reads.fetch_sub(1, Relaxed);
@@ -306,8 +290,6 @@ mod tests {
         assert!(!oldest.was_ended());
         let ended = Vec::from_iter(waits.into_iter().map(Wait::was_ended));
         assert_eq!(ended, [&[true; 25][..], &[false; 15]].concat());
-        drop(greedy);
-        assert!(outflow.0.readers.lock().is_empty());
     }
 
     #[tokio::test]

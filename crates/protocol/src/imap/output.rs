@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use candor_mail::{Flags, ModSeq, UidSet};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
 
 use super::enabled::Enabled;
 use super::syntax::{flags, is_atom_byte};
+use crate::alarm::within;
 
 /// All that an idle connection keeps.
 const IDLE_BYTES: usize = 2048;
@@ -65,6 +65,11 @@ impl Output {
     /// Quoted if it can be, and otherwise as a literal.
     pub fn string(&mut self, text: impl AsRef<[u8]>) -> &mut Self {
         let text = text.as_ref();
+        // Without an early end, this is done many bytes at a time.
+        let is_plain = |byte: &u8| matches!(byte, b' '..=b'~') & !matches!(byte, b'"' | b'\\');
+        if text.len() <= MAX_QUOTED_BYTES && text.iter().fold(true, |all, it| all & is_plain(it)) {
+            return self.put("\"").put(text).put("\"");
+        }
         let is_quotable = |byte: &u8| matches!(byte, b' '..=b'~' | b'\t');
         let is_quotable_utf8 = || {
             text.iter().all(|it| is_quotable(it) || !it.is_ascii()) && str::from_utf8(text).is_ok()
@@ -217,7 +222,7 @@ impl Output {
         self.text.clear();
         self.shared.clear();
         self.shared_bytes = 0;
-        timeout(patience, stream.flush()).await?
+        within(patience, stream.flush()).await
     }
 
     /// Gives back the room that a long response needed.
@@ -235,7 +240,7 @@ async fn write_all(
     // Drops empty slices from the front, so that a write of nothing can only mean a failure.
     IoSlice::advance_slices(&mut slices, 0);
     while !slices.is_empty() {
-        match timeout(patience, stream.write_vectored(slices)).await?? {
+        match within(patience, stream.write_vectored(slices)).await? {
             0 => return Err(io::ErrorKind::WriteZero.into()),
             written => IoSlice::advance_slices(&mut slices, written),
         }

@@ -5,20 +5,19 @@
 //! nobody. For each later one it needs its account's turn and then one of the node's. So an account
 //! gets no more with a thousand connections than with one, and has one long read at the store.
 
-use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use candor_mail::Address;
 use futures_util::future::poll_immediate;
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout_at;
 
 use crate::Transport;
 use crate::imap::connection::Connection;
 use crate::imap::outcome::Failure;
+use crate::imap::per_account::PerAccount;
 
 const STRETCH: Duration = Duration::from_micros(500);
 const FREE_STRETCHES: u32 = 4;
@@ -41,7 +40,7 @@ const TOO_MANY: Failure = Failure::No(
 pub struct SearchBudget {
     command_bytes: usize,
     node: Share,
-    accounts: Arc<Mutex<HashMap<Address, Weak<Share>>>>,
+    accounts: Arc<PerAccount<Share>>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,16 +70,8 @@ impl SearchBudget {
     }
 
     fn share_of(&self, account: &Address) -> Arc<Share> {
-        let mut accounts = self.accounts.lock();
-        if let Some(share) = accounts.get(account).and_then(Weak::upgrade) {
-            return share;
-        }
-        if accounts.len() == accounts.capacity() {
-            accounts.retain(|_, share| share.strong_count() > 0);
-        }
-        let share = Arc::new(Share::new(1, COMMANDS_OF_AN_ACCOUNT * self.command_bytes));
-        accounts.insert(account.clone(), Arc::downgrade(&share));
-        share
+        let bytes = COMMANDS_OF_AN_ACCOUNT * self.command_bytes;
+        self.accounts.get_or_make(account, || Share::new(1, bytes))
     }
 }
 

@@ -3,8 +3,9 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::Instant;
 
+use crate::alarm::{Alarm, within};
 use crate::{Tls, Transport};
 
 const MAX_LINE_BYTES: usize = 2048;
@@ -33,6 +34,7 @@ pub(super) struct Connection<T> {
     pub input: BytesMut,
     output: Vec<u8>,
     write_timeout: Duration,
+    alarm: Alarm,
 }
 
 impl<T: Transport> Connection<T> {
@@ -42,6 +44,7 @@ impl<T: Transport> Connection<T> {
             input: BytesMut::new(),
             output: Vec::new(),
             write_timeout,
+            alarm: Alarm::default(),
         }
     }
 
@@ -77,6 +80,12 @@ impl<T: Transport> Connection<T> {
         }
     }
 
+    /// What `accept` makes of the next line, if all of it has come. Any other line is left unread.
+    pub fn take_waiting_line<U>(&mut self, accept: impl FnOnce(&[u8]) -> Option<U>) -> Option<U> {
+        let end = memchr::memchr(b'\n', &self.input).filter(|&end| end < MAX_LINE_BYTES)?;
+        accept(&self.input[..end]).inspect(|_| self.input.advance(end + 1))
+    }
+
     /// Reads some more input, having made room for `bytes`.
     pub async fn fill(&mut self, bytes: usize, deadline: Instant) -> Result<(), Ending> {
         self.flush().await?;
@@ -85,8 +94,8 @@ impl<T: Transport> Connection<T> {
         if Instant::now() >= deadline {
             return Err(Ending::TimedOut);
         }
-        let read = timeout_at(deadline, self.stream.read_buf(&mut self.input));
-        match read.await.map_err(|_| Ending::TimedOut)?? {
+        let read = self.alarm.until(deadline, self.stream.read_buf(&mut self.input));
+        match read.await.ok_or(Ending::TimedOut)?? {
             0 => Err(Ending::Closed),
             _ => Ok(()),
         }
@@ -103,7 +112,7 @@ impl<T: Transport> Connection<T> {
                 self.stream.write_all(&self.output).await?;
                 self.stream.flush().await
             };
-            timeout(self.write_timeout, write).await??;
+            within(self.write_timeout, write).await?;
             self.output.clear();
         }
         Ok(())
@@ -111,6 +120,6 @@ impl<T: Transport> Connection<T> {
 
     pub async fn close(mut self) -> io::Result<()> {
         self.flush().await?;
-        timeout(self.write_timeout, self.stream.shutdown()).await?
+        within(self.write_timeout, self.stream.shutdown()).await
     }
 }

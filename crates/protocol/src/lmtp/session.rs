@@ -1,9 +1,11 @@
+use std::iter;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
-use candor_mail::{Flags, InternalDate};
+use candor_mail::{Flags, InternalDate, Refusal};
+use futures_util::future::join_all;
 use tokio::time::Instant;
 
 use super::Settings;
@@ -17,6 +19,7 @@ use crate::intake::{Budget, Intake, Target};
 use crate::{MailService, Tls, Transport};
 
 const MAX_ERRORS_IN_A_ROW: usize = 20;
+const MAX_LOOKUPS_AT_ONCE: usize = 64;
 const MESSAGE_READ_BYTES: usize = 64 * 1024;
 
 pub(super) struct Session<T, S> {
@@ -42,6 +45,17 @@ struct Transaction {
     recipients: Vec<Recipient>,
     /// For each accepted RCPT, its place in `recipients`.
     accepted: Vec<usize>,
+}
+
+impl Transaction {
+    fn accept(&mut self, recipient: Recipient) -> Reply {
+        let known = self.recipients.iter().position(|other| *other == recipient);
+        self.accepted.push(known.unwrap_or(self.recipients.len()));
+        if known.is_none() {
+            self.recipients.push(recipient);
+        }
+        Reply::RECIPIENT_OK
+    }
 }
 
 impl<T: Transport, S: MailService> Session<T, S> {
@@ -95,7 +109,10 @@ impl<T: Transport, S: MailService> Session<T, S> {
             Err(reply) => reply,
             Ok(Command::Hello { name }) => self.hello(name),
             Ok(Command::Mail { sender, size }) => self.mail(sender, size),
-            Ok(Command::Recipient(address)) => self.recipient(address).await,
+            Ok(Command::Recipient(address)) => {
+                self.recipients(address).await;
+                return Ok(());
+            }
             Ok(Command::Data) => return self.data().await,
             Ok(Command::StartTls) => match self.connection.tls() {
                 Tls::Unavailable => Reply::UNKNOWN_COMMAND,
@@ -181,28 +198,33 @@ impl<T: Transport, S: MailService> Session<T, S> {
         Reply::SENDER_OK
     }
 
-    async fn recipient(&mut self, address: Option<String>) -> Reply {
+    /// Answers this RCPT and those that are pipelined behind it, which are looked up side by side.
+    async fn recipients(&mut self, first: Option<String>) {
         let Some(transaction) = &mut self.transaction else {
-            return Reply::NEED_SENDER;
+            return self.reply(Reply::NEED_SENDER);
         };
-        if transaction.accepted.len() >= self.settings.max_recipients {
-            return Reply::TOO_MANY_RECIPIENTS;
+        let room = (self.settings.max_recipients).saturating_sub(transaction.accepted.len());
+        if room == 0 {
+            return self.reply(Reply::TOO_MANY_RECIPIENTS);
         }
-        let Some(address) = address else {
-            return Reply::NO_SUCH_USER;
+        let next = || {
+            self.connection.take_waiting_line(|line| match command::parse(line) {
+                Ok(Command::Recipient(address)) => Some(address),
+                _ => None,
+            })
         };
-        let bytes = transaction.message_bytes;
-        let found = match Recipient::find(&self.service, &self.settings, &address, bytes).await {
-            Ok(found) => found,
-            Err(refusal) => return Reply::from(&refusal),
+        let addresses = iter::once(first).chain(iter::from_fn(next));
+        let (service, settings, bytes) = (&self.service, &*self.settings, transaction.message_bytes);
+        let find = |address: Option<String>| async move {
+            let address = address.ok_or(Refusal::NoSuchAccount)?;
+            Recipient::find(service, settings, &address, bytes).await
         };
-        let recipients = &mut transaction.recipients;
-        let known = recipients.iter().position(|other| *other == found);
-        transaction.accepted.push(known.unwrap_or(recipients.len()));
-        if known.is_none() {
-            recipients.push(found);
-        }
-        Reply::RECIPIENT_OK
+        let found = join_all(addresses.take(room.min(MAX_LOOKUPS_AT_ONCE)).map(find)).await;
+        let replies = Vec::from_iter(found.into_iter().map(|found| match found {
+            Ok(recipient) => transaction.accept(recipient),
+            Err(refusal) => Reply::from(&refusal),
+        }));
+        replies.into_iter().for_each(|reply| self.reply(reply));
     }
 
     async fn data(&mut self) -> Result<(), Ending> {

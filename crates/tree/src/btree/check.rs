@@ -85,7 +85,7 @@ impl<Visit: FnMut(PageId)> Checker<'_, Visit> {
         children.retain(|(_, range)| range.ends_after(self.from));
         for (index, (child, range)) in children.iter().enumerate() {
             if self.leaves_left == 0 {
-                return Ok(Some(range.start.clone()));
+                return Ok(Some(range.start.to_vec()));
             }
             if child_level == 0 {
                 let ahead = MAX_READ_AHEAD.min(self.leaves_left);
@@ -130,10 +130,10 @@ fn children(node: Node, range: &KeyRange) -> Result<Vec<(PageId, KeyRange)>> {
         }
         let mut child_range = range.clone();
         if index > 0 {
-            child_range.start = node.key(index)?.to_vec();
+            child_range.start = node.key(index)?.into();
         }
         if index + 1 < node.count() {
-            child_range.end = Some(node.key(index + 1)?.to_vec());
+            child_range.end = Some(node.key(index + 1)?.into());
         }
         children.push((child, child_range));
     }

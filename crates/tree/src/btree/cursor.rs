@@ -6,7 +6,7 @@ use candor_store::{PageId, ReadPages};
 
 use super::node::{Entry, Node};
 use super::path::{Path, Target, Turn};
-use super::{KeyRange, Tree};
+use super::{Key, KeyRange, Tree};
 use crate::error::Result;
 
 pub(super) const MAX_READ_AHEAD: usize = 16;
@@ -104,10 +104,8 @@ impl Cursor {
         };
         match (bound, self.direction) {
             (None, _) => self.in_last_leaf = true,
-            (Some(key), Direction::Forward) => key.clone_into(&mut self.rest.start),
-            (Some(key), Direction::Backward) => {
-                key.clone_into(self.rest.end.get_or_insert_default());
-            }
+            (Some(key), Direction::Forward) => self.rest.start = Key::from_slice(key),
+            (Some(key), Direction::Backward) => self.rest.end = Some(Key::from_slice(key)),
         }
         self.leaf = path.leaf;
         self.indexes = indexes;

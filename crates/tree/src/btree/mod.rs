@@ -9,6 +9,7 @@
 mod check;
 mod cursor;
 mod destroy;
+mod finder;
 mod insert;
 mod node;
 mod node_mut;
@@ -22,9 +23,10 @@ use candor_store::{PAYLOAD_BYTES, PageId, ReadPages, WritePages};
 use crate::error::Result;
 use crate::space;
 pub use cursor::Cursor;
+pub use finder::Finder;
 pub use node::Entry;
 use path::{Path, Target};
-pub use range::KeyRange;
+pub use range::{Key, KeyRange, join};
 pub use remove::Deleted;
 pub use survey::Stretch;
 

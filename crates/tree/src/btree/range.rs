@@ -1,10 +1,22 @@
 use std::ops::{Bound, RangeBounds};
 
+use smallvec::SmallVec;
+
+/// Nearly all keys are short, and then need no allocation.
+pub type Key = SmallVec<[u8; 32]>;
+
+#[inline]
+pub fn join(parts: &[&[u8]]) -> Key {
+    let mut key = Key::new();
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
 /// A range of keys. It is kept half-open, which every kind of bound can be turned into.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyRange {
-    pub(super) start: Vec<u8>,
-    pub(super) end: Option<Vec<u8>>,
+    pub(super) start: Key,
+    pub(super) end: Option<Key>,
 }
 
 impl KeyRange {
@@ -13,16 +25,16 @@ impl KeyRange {
     }
 
     pub fn new<'k>(bounds: impl RangeBounds<&'k [u8]>) -> Self {
-        let next_after = |key: &[u8]| [key, &[0]].concat();
+        let next_after = |key: &[u8]| join(&[key, &[0]]);
         Self {
             start: match bounds.start_bound() {
-                Bound::Included(key) => key.to_vec(),
+                Bound::Included(key) => Key::from_slice(key),
                 Bound::Excluded(key) => next_after(key),
-                Bound::Unbounded => Vec::new(),
+                Bound::Unbounded => Key::new(),
             },
             end: match bounds.end_bound() {
                 Bound::Included(key) => Some(next_after(key)),
-                Bound::Excluded(key) => Some(key.to_vec()),
+                Bound::Excluded(key) => Some(Key::from_slice(key)),
                 Bound::Unbounded => None,
             },
         }
@@ -32,8 +44,8 @@ impl KeyRange {
     pub fn prefix(prefix: &[u8]) -> Self {
         let last_raisable = prefix.iter().rposition(|&byte| byte != u8::MAX);
         Self {
-            start: prefix.to_vec(),
-            end: last_raisable.map(|last| [&prefix[..last], &[prefix[last] + 1]].concat()),
+            start: Key::from_slice(prefix),
+            end: last_raisable.map(|last| join(&[&prefix[..last], &[prefix[last] + 1]])),
         }
     }
 

@@ -68,7 +68,7 @@ impl Tree {
             }
             match next_leaf {
                 _ if taken < found.len() => break Progress::More,
-                Some(key) => range.start = key,
+                Some(key) => range.start = key.into(),
                 None => break Progress::Done,
             }
         };

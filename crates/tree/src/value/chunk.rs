@@ -13,7 +13,7 @@ use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::{CHUNK_BYTES, INLINE_BYTES, Value};
-use crate::btree::{Cursor, Entry, KeyRange, MAX_VALUE_BYTES};
+use crate::btree::{Cursor, Entry, Finder, Key, KeyRange, MAX_VALUE_BYTES, join};
 use crate::error::{Result, malformed};
 use crate::space::{self, Extent};
 
@@ -86,8 +86,22 @@ impl Value<'_> {
         Chunk::decode(self.key, entry).map_or_else(Vec::new, |chunk| chunk.pages().collect())
     }
 
-    fn chunk_key(self, offset: u64) -> Vec<u8> {
-        [self.key, &offset.to_be_bytes()].concat()
+    /// The first chunk, if it is kept in the tree. This is the quick way to many small values.
+    ///
+    /// # Panics
+    /// If the finder is for another tree.
+    pub fn inline_start(
+        self,
+        pages: &mut (impl ReadPages + ?Sized),
+        finder: &mut Finder,
+    ) -> Result<Option<Vec<u8>>> {
+        assert_eq!(finder.tree(), self.tree);
+        let inline = |stored: &[u8]| stored.strip_prefix(&[INLINE]).map(<[u8]>::to_vec);
+        Ok(finder.get(pages, &self.chunk_key(0), inline)?.flatten())
+    }
+
+    fn chunk_key(self, offset: u64) -> Key {
+        join(&[self.key, &offset.to_be_bytes()])
     }
 
     /// The keys of the chunks that start from `first` to `last`, both included.

@@ -8,7 +8,7 @@ use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refus
 use candor_mime::Structure;
 
 use super::resync;
-use crate::imap::content::{Content, structure_of};
+use crate::imap::content::{Content, envelope_of, structure_of};
 use crate::imap::enabled::Enabled;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
@@ -89,7 +89,7 @@ pub async fn fetch(
                 selection.hold(queued_bytes);
             }
             let is_newly_seen = newly_seen.contains(message.uid.0);
-            if respond(selection, command, extras, message, is_newly_seen).await? {
+            if respond(selection, command, message, is_newly_seen).await? {
                 missing = missing.saturating_sub(1);
             }
         }
@@ -107,14 +107,15 @@ fn held_bytes(message: &Message) -> usize {
     size_of_val(message) + keywords_bytes(&message.flags) + stored
 }
 
-fn extras(command: &Fetch) -> Extras {
-    use Attribute::{Body, BodyStructure, Envelope};
+fn needs_parts(command: &Fetch) -> bool {
+    (command.attributes.iter()).any(|it| matches!(it, Attribute::Body | Attribute::BodyStructure))
+        || command.excerpts.iter().any(excerpt::needs_structure)
+}
 
-    let is_structural = |attribute| matches!(attribute, &(Envelope | Body | BodyStructure));
+fn extras(command: &Fetch) -> Extras {
     let excerpts = command.excerpts.iter();
     Extras {
-        structure: command.attributes.iter().any(is_structural)
-            || excerpts.clone().any(excerpt::needs_structure),
+        structure: command.attributes.contains(&Attribute::Envelope) || needs_parts(command),
         content_bytes: excerpts.map(excerpt::likely_reach).max().unwrap_or(0),
         changed_since: (command.changed_since).map_or(ModSeq(0), |since| since.modseq),
     }
@@ -155,7 +156,6 @@ async fn mark_seen(
 async fn respond(
     selection: &mut Selection<'_, impl Transport, impl MailService>,
     command: &Fetch,
-    extras: Extras,
     mut message: Message,
     is_newly_seen: bool,
 ) -> Result<bool, Failure> {
@@ -165,7 +165,7 @@ async fn respond(
         view,
     } = selection;
     connection.make_room_holding(message.content.len()).await?;
-    let structure = (extras.structure.then(|| structure_of(&message))).transpose()?;
+    let structure = (needs_parts(command).then(|| structure_of(&message))).transpose()?;
     let has_flags = is_newly_seen || command.attributes.contains(&Attribute::Flags);
     // This response then stands in for an unsolicited one, and needs the items of one.
     let is_news = is_newly_seen || has_flags && view.has_untold_flags(message.uid);
@@ -186,13 +186,8 @@ async fn respond(
         view.announce_keywords(&message.flags, &mut connection.out);
     }
     let start = connection.out.mark();
-    let out = &mut connection.out;
-    out.put("* ").number(view.sequence_number(message.uid));
-    let mut gap = " FETCH (";
-    for attribute in command.attributes.iter().copied().chain(added) {
-        put_attribute(out.put(gap), attribute, view, &message, structure.as_ref());
-        gap = " ";
-    }
+    let attributes = command.attributes.iter().copied().chain(added);
+    let mut gap = begin_response(&mut connection.out, attributes, view, &message, structure.as_ref())?;
     let mut content = Content::new(user, view.folder(), &mut message);
     for excerpt in &command.excerpts {
         connection.out.put(gap);
@@ -222,14 +217,22 @@ async fn respond(
     Ok(true)
 }
 
-fn put_attribute(
+/// Gives what must come before another item. If it fails, it has put nothing.
+fn begin_response(
     out: &mut Output,
-    attribute: Attribute,
+    attributes: impl Iterator<Item = Attribute> + Clone,
     view: &View,
     message: &Message,
     structure: Option<&Structure>,
-) {
-    let structure = || structure.expect("`extras` asks for it");
+) -> Result<&'static str, Failure> {
+    let lacks_envelope = structure.is_none() && attributes.clone().any(|it| it == Attribute::Envelope);
+    let alone = lacks_envelope.then(|| envelope_of(message)).transpose()?;
+    let structure = || structure.expect("`needs_parts` asks for it");
+    let envelope = || alone.as_ref().unwrap_or_else(|| &structure().envelope);
+    out.put("* ").number(view.sequence_number(message.uid));
+    let mut gap = " FETCH (";
+    for attribute in attributes {
+        out.put(std::mem::replace(&mut gap, " "));
     match attribute {
         Attribute::Uid => _ = out.put("UID ").number(message.uid.0),
         Attribute::Flags => {
@@ -238,10 +241,12 @@ fn put_attribute(
         Attribute::ModSeq => _ = out.modseq_item(message.modseq),
         Attribute::InternalDate => _ = out.put("INTERNALDATE ").string(date::spell(message.date)),
         Attribute::Size => _ = out.put("RFC822.SIZE ").number(message.bytes),
-        Attribute::Envelope => structure::put_envelope(out.put("ENVELOPE "), &structure().envelope),
+        Attribute::Envelope => structure::put_envelope(out.put("ENVELOPE "), envelope()),
         Attribute::Body => structure::put_part(out.put("BODY "), &structure().root, false),
         Attribute::BodyStructure => {
             structure::put_part(out.put("BODYSTRUCTURE "), &structure().root, true);
         }
     }
+    }
+    Ok(gap)
 }

@@ -7,7 +7,7 @@ use super::envelope::{
     address_spec, base_subject, display_name, local_part, sent_or_arrived_seconds,
 };
 use super::find::{Depth, read_each};
-use crate::imap::content::structure_of;
+use crate::imap::content::envelope_of;
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
@@ -34,7 +34,7 @@ pub async fn sort(
     read_each(selection, uids, depth, &mut pace, |message| {
         let envelope = match depth {
             Depth::Row => Envelope::default(),
-            _ => structure_of(&message)?.envelope,
+            _ => envelope_of(&message)?,
         };
         let rank = rank(keys, &message, &envelope);
         memory.claim(ENTRY_BYTES + rank.len())?;

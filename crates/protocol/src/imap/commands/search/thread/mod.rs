@@ -13,7 +13,7 @@ use candor_mime::{Envelope, MessageId};
 
 use super::envelope::{base_subject, sent_or_arrived_seconds};
 use super::find::{Depth, read_each};
-use crate::imap::content::structure_of;
+use crate::imap::content::envelope_of;
 use crate::imap::outcome::Failure;
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
@@ -45,7 +45,7 @@ pub async fn thread(
     let (mut messages, mut memory) = (Vec::new(), pace.memory());
     let digests = RandomState::new();
     read_each(selection, uids, Depth::Envelope, &mut pace, |message| {
-        let envelope = structure_of(&message)?.envelope;
+        let envelope = envelope_of(&message)?;
         let subject = base_subject(&envelope);
         let summary = Summary {
             uid: message.uid,
