@@ -13,7 +13,11 @@ pub(crate) struct Alarm(Option<Pin<Box<Sleep>>>);
 
 impl Alarm {
     /// `None` if the deadline comes first.
-    pub async fn until<T>(&mut self, deadline: Instant, event: impl Future<Output = T>) -> Option<T> {
+    pub async fn until<T>(
+        &mut self,
+        deadline: Instant,
+        event: impl Future<Output = T>,
+    ) -> Option<T> {
         let sleep = (self.0).get_or_insert_with(|| Box::pin(sleep_until(deadline)));
         sleep.as_mut().reset(deadline);
         tokio::select! {

@@ -12,6 +12,9 @@ pub mod space;
 mod step;
 pub mod value;
 
-pub use btree::{Cursor, Deleted, Entry, Finder, Key, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, Tree, join};
+pub use btree::{
+    Cursor, Deleted, Entry, Finder, Key, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Stretch, Tree,
+    join,
+};
 pub use error::TreeError;
 pub use step::{MAX_STEP, Progress};

@@ -152,9 +152,13 @@ fn inbox(mail: &Mail, account: &str) -> Vec<Vec<u8>> {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let session = |(piece_bytes, message)| {
+        let again = match piece_bytes {
+            0 | 1 => ANN.to_owned(),
+            _ => ANN.replace('@', "+Lists@"),
+        };
         let text = format!(
             "LHLO client\r\nMAIL FROM:<s@y> SIZE=9 BODY=8BITMIME SMTPUTF8\r\nRCPT TO:<{ANN}>\r\n\
-             RCPT TO:<@r:{BOB}>\r\nRCPT TO:<no@x>\r\nRCPT TO:<{ANN}>\r\nDATA\r\n\
+             RCPT TO:<@r:{BOB}>\r\nRCPT TO:<no@x>\r\nRCPT TO:<{again}>\r\nDATA\r\n\
              {message}\r\n..\r\n.\r\nNOOP\r\nVRFY a\r\nMAIL FROM:<>\r\nRSET\r\nDATA\r\nQUIT\r\n"
         );
         [&[piece_bytes], text.as_bytes()].concat()

@@ -154,7 +154,8 @@ impl Database {
             );
         if let Stage::Answered(result) = &mut job.stage {
             if let Ok(reply) = &mut **result {
-                self.claims.decide(&job.call.request, reply, is_quarantined);
+                self.claims
+                    .decide(id, &job.call.request, reply, is_quarantined);
             }
             job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
             self.reply_bytes += job.reply_bytes;

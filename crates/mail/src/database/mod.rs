@@ -241,6 +241,7 @@ impl Database {
             self.reply_bytes -= job.reply_bytes;
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);
+            self.claims.conclude(id, result.is_ok());
             self.replica.abandon(id);
             self.outputs.push_back(Output::Reply(job.ticket, result));
         }

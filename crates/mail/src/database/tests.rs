@@ -5,7 +5,7 @@ use super::sizes::{change_bytes, reply_bytes};
 use crate::model::tests::support::*;
 use crate::testing::lone::Lone;
 use crate::testing::trio::Trio;
-use crate::{Answer, INBOX, Operation, Query, Refusal};
+use crate::{Answer, INBOX, Operation, Query, Refusal, Watch};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -119,4 +119,20 @@ fn a_claim_of_recent_outlasts_a_failover_after_any_change_or_a_tick() {
     assert_eq!(recent_after(|trio| trio.run_for(candor_replica::TICK)), 0);
     let change = |trio: &mut Trio| _ = trio.change(BOB, append(message(10)));
     assert_eq!(recent_after(change), 0);
+}
+
+#[test]
+fn a_claim_of_recent_whose_reply_is_never_given_leaves_the_flag() {
+    let mut trio = with_two_new_messages();
+    let Ok(Answer::Opened(opened)) = trio.ask(ANN, Query::Open { name: INBOX.into() }) else {
+        panic!("no inbox");
+    };
+    let mut call = trio.new_call(ANN, Operation::Change(append(message(10))));
+    call.request.watch = Some(Watch {
+        claims_recent: true,
+        ..opened.watch
+    });
+    trio.call_and_freeze(call, 2 * PATIENCE).unwrap_err();
+    trio.run_for(2 * SECOND);
+    assert_eq!(recent(&mut trio, |name| Query::Select { name }), 3);
 }

@@ -6,7 +6,7 @@ use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
 
 use super::{Clock, Database, Output};
-use crate::model::{self, Stop};
+use crate::model::{self, Saving, Stop};
 use crate::quarantine::{Outcome, Quarantine};
 use crate::{Owner, QuarantineReport, Refusal};
 
@@ -167,28 +167,32 @@ impl Database {
     /// `None` if the job has ended.
     fn save_claims(&mut self, id: JobId) -> Option<OwnJob> {
         let mut is_waiting = false;
-        self.claims.retain_unsaved(|claim| {
+        self.claims.save(|claim| {
             if self.quarantine.holds(&claim.account) {
-                return false;
+                return Saving::Never;
             }
             if is_waiting {
-                return true;
+                return Saving::Later;
             }
             match self.replica.write(id, |pages| claim.save(pages)) {
-                Ok(()) => claim.saved_at = Some(self.replica.store().end().position),
-                Err(Stop::Interrupted(Interrupt::Wait)) => is_waiting = true,
-                Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
-                    return !self.quarantine.is_lost(&self.replica, page);
+                Ok(()) => Saving::Done(self.replica.store().end().position),
+                Err(Stop::Interrupted(Interrupt::Wait)) => {
+                    is_waiting = true;
+                    Saving::Later
                 }
-                Err(Stop::Unfinished) => {}
-                Err(Stop::Refused(_) | Stop::Interrupted(Interrupt::Unavailable)) => return false,
-                Err(stop) => {
+                Err(Stop::Interrupted(Interrupt::Damaged(page)))
+                    if !self.quarantine.is_lost(&self.replica, page) =>
+                {
+                    Saving::Later
+                }
+                Err(Stop::Unfinished) => Saving::Later,
+                Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
                     let problem = format!("{}: {stop}", claim.account);
                     self.outputs.push_back(Output::Broken(problem));
-                    return false;
+                    Saving::Never
                 }
+                Err(Stop::Refused(_) | Stop::Interrupted(_)) => Saving::Never,
             }
-            true
         });
         is_waiting.then(|| OwnJob::new(id, None))
     }

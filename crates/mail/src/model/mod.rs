@@ -51,7 +51,7 @@ use marks::Mark;
 pub use meter::Stride;
 pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
-pub(crate) use recent::Claims;
+pub(crate) use recent::{Claims, Saving};
 use stop::Result;
 pub(crate) use stop::Stop;
 pub(crate) use time::Time;

@@ -1,10 +1,11 @@
 //! IMAP4rev1's \Recent. A folder keeps only the first UID that no session has claimed.
 //!
 //! A claim is decided in the active's memory, by the call that tells the session of the messages,
-//! and is saved soon after. If the active dies in between, a second session gets the flag too, as
-//! RFC 3501 wants of a server that cannot tell.
+//! and is saved soon after the reply has gone. If the active dies in between, the next one gives the
+//! flag again, as RFC 3501 wants of a server that cannot tell. Were it saved before the reply, the
+//! flag could go to nobody.
 
-use candor_store::{Position, ReadPages, WritePages};
+use candor_store::{JobId, Position, ReadPages, WritePages};
 
 use super::Result;
 use super::folders::FolderState;
@@ -23,14 +24,35 @@ pub(crate) struct Claim {
     pub account: Address,
     folder: FolderId,
     before: Uid,
-    /// The end of the log, once the claim is in it.
-    pub saved_at: Option<Position>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// This job still holds the reply.
+    Untold(JobId),
+    Told,
+    /// It is in the log, before this position.
+    Saved(Position),
+}
+
+/// What came of an attempt to save a claim.
+pub(crate) enum Saving {
+    Done(Position),
+    Later,
+    Never,
 }
 
 impl Claims {
     /// Makes the reply agree with earlier claims, and adds the one that the request asks for. No
     /// other job may run between the one that made the reply and this.
-    pub fn decide(&mut self, request: &Request, reply: &mut Reply, is_quarantined: bool) {
+    pub fn decide(
+        &mut self,
+        job: JobId,
+        request: &Request,
+        reply: &mut Reply,
+        is_quarantined: bool,
+    ) {
         let mut decide = |folder, arrivals: &UidSet, first: &mut Uid, is_claiming: bool| {
             let Some(last) = arrivals.max().map(Uid) else {
                 return;
@@ -40,7 +62,12 @@ impl Claims {
             if is_claiming && *first < before {
                 match is_quarantined || self.0.len() >= MAX_CLAIMS {
                     true => *first = before,
-                    false => self.add(account, folder, before),
+                    false => self.0.push(Claim {
+                        account: account.clone(),
+                        folder,
+                        before,
+                        stage: Stage::Untold(job),
+                    }),
                 }
             }
         };
@@ -77,33 +104,47 @@ impl Claims {
         Ok(())
     }
 
-    pub fn has_unsaved(&self) -> bool {
-        self.0.iter().any(|claim| claim.saved_at.is_none())
+    /// The job has ended. Unless it has given its reply, its claim is withdrawn.
+    pub fn conclude(&mut self, job: JobId, is_told: bool) {
+        self.0.retain_mut(|claim| {
+            let is_own = claim.stage == Stage::Untold(job);
+            if is_own {
+                claim.stage = Stage::Told;
+            }
+            is_told || !is_own
+        });
     }
 
-    /// `save` says whether a claim is still to be kept.
-    pub fn retain_unsaved(&mut self, mut save: impl FnMut(&mut Claim) -> bool) {
-        (self.0).retain_mut(|claim| claim.saved_at.is_some() || save(claim));
+    pub fn has_unsaved(&self) -> bool {
+        self.0.iter().any(|claim| claim.stage == Stage::Told)
+    }
+
+    pub fn save(&mut self, mut save: impl FnMut(&Claim) -> Saving) {
+        // A later claim covers the earlier ones of its folder, so it must wait until they are told.
+        for index in (0..self.0.len()).rev() {
+            let claim = &self.0[index];
+            let is_in_the_way = |earlier: &Claim| {
+                matches!(earlier.stage, Stage::Untold(_))
+                    && earlier.is_of(&claim.account, claim.folder)
+            };
+            if claim.stage == Stage::Told && !self.0[..index].iter().any(is_in_the_way) {
+                match save(claim) {
+                    Saving::Done(end) => self.0[index].stage = Stage::Saved(end),
+                    Saving::Later => {}
+                    Saving::Never => _ = self.0.remove(index),
+                }
+            }
+        }
     }
 
     pub fn forget_up_to(&mut self, applied: Position) {
-        (self.0).retain(|claim| claim.saved_at.is_none_or(|end| end > applied));
+        (self.0).retain(|claim| !matches!(claim.stage, Stage::Saved(end) if end <= applied));
     }
 
     /// The UID after the last that is claimed here, or else zero.
     fn end(&self, account: &Address, folder: FolderId) -> Uid {
-        let claim = self.0.iter().find(|claim| claim.is_of(account, folder));
+        let claim = self.0.iter().rfind(|claim| claim.is_of(account, folder));
         claim.map_or(Uid(0), |claim| claim.before)
-    }
-
-    fn add(&mut self, account: &Address, folder: FolderId, before: Uid) {
-        self.0.retain(|claim| !claim.is_of(account, folder));
-        self.0.push(Claim {
-            account: account.clone(),
-            folder,
-            before,
-            saved_at: None,
-        });
     }
 }
 

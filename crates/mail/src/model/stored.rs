@@ -70,7 +70,11 @@ pub(super) fn release(pages: &mut dyn WritePages, tree: Tree, id: StoredId) -> R
     records::delete(pages, tree, &key)
 }
 
-pub(super) fn structure(pages: &mut dyn ReadPages, finder: &mut Finder, entry: &Entry) -> Result<Bytes> {
+pub(super) fn structure(
+    pages: &mut dyn ReadPages,
+    finder: &mut Finder,
+    entry: &Entry,
+) -> Result<Bytes> {
     let (key, mut out) = (keys::stored(entry.stored, Part::Structure), Vec::new());
     let value = Value::new(finder.tree(), &key);
     if let Some(start) = value.inline_start(pages, finder)?

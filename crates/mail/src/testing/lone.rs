@@ -6,7 +6,7 @@ use candor_store::{Config, Epoch, Identity, Interrupt, JobId, OpenMode, PageCach
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Progress;
 
-use crate::model::{self, Claims, Stop};
+use crate::model::{self, Claims, Saving, Stop};
 use crate::{Call, CallId, Era, Operation, Refusal, Reply, Request, Stride};
 
 const JOB: JobId = JobId(1);
@@ -106,10 +106,11 @@ impl Lone {
 
     fn claim(&mut self, request: &Request, mut reply: Reply) -> Reply {
         let mut claims = Claims::default();
-        claims.decide(request, &mut reply, false);
-        claims.retain_unsaved(|claim| {
+        claims.decide(JOB, request, &mut reply, false);
+        claims.conclude(JOB, true);
+        claims.save(|claim| {
             self.write(|pages| claim.save(pages)).expect("claiming");
-            false
+            Saving::Done(self.store.end().position)
         });
         reply
     }

@@ -66,7 +66,7 @@ proptest! {
     fn decoding_undoes_encoding_and_survives_damage(message in message(), at: Index, byte: u8) {
         let structure = scan(&message);
         let mut stored = structure.encode().to_vec();
-        prop_assert_eq!(candor_mime::Envelope::decode(&stored), Ok(structure.envelope.clone()));
+        prop_assert_eq!(Envelope::decode(&stored), Ok(structure.envelope.clone()));
         prop_assert_eq!(Structure::decode(&stored), Ok(structure));
         prop_assert!(Structure::decode(&stored[..at.index(stored.len())]).is_err());
         *at.get_mut(&mut stored) = byte;

@@ -117,7 +117,11 @@ impl Input {
         self.has_grown |= expected > IDLE_BYTES;
         self.buffer
             .reserve(expected.clamp(IDLE_BYTES, MAX_READ_BYTES));
-        match self.alarm.until(deadline, stream.read_buf(&mut self.buffer)).await {
+        match self
+            .alarm
+            .until(deadline, stream.read_buf(&mut self.buffer))
+            .await
+        {
             Some(Ok(1..)) => Ok(()),
             Some(_) => Err(Failure::Broken),
             None => Err(Failure::Bye("Idle for too long")),

@@ -11,6 +11,7 @@ mod connection;
 mod content;
 mod decoded;
 mod enabled;
+mod grants;
 mod header;
 mod input;
 mod names;
@@ -36,6 +37,7 @@ use std::time::Duration;
 use crate::intake::Budget;
 use crate::{Login, Push, Transport};
 use connection::Connection;
+pub use grants::Grants;
 pub use outflow::Outflow;
 pub use search_budget::SearchBudget;
 use session::Session;
@@ -53,6 +55,7 @@ pub struct Settings {
     pub transfer_timeout: Duration,
     pub searches: SearchBudget,
     pub outflow: Outflow,
+    pub grants: Grants,
 }
 
 impl Default for Settings {
@@ -66,6 +69,7 @@ impl Default for Settings {
             transfer_timeout: Duration::from_secs(120),
             searches: SearchBudget::default(),
             outflow: Outflow::default(),
+            grants: Grants::default(),
         }
     }
 }

@@ -5,8 +5,9 @@
 
 use std::ops::RangeInclusive;
 
-use candor_mail::{Uid, UidSet};
+use candor_mail::{AccountKey, FolderId, Uid, UidSet};
 
+use super::grants::Grants;
 use super::output::Output;
 
 #[derive(Default)]
@@ -14,19 +15,34 @@ pub struct Recent {
     /// They all have sequence numbers.
     uids: UidSet,
     told_count: Option<u32>,
-    pub is_claiming: bool,
+    /// Present if the session claims.
+    claimant: Option<(Grants, AccountKey)>,
 }
 
 impl Recent {
+    pub fn claiming(grants: Grants, account: AccountKey) -> Self {
+        Self {
+            claimant: Some((grants, account)),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_claiming(&self) -> bool {
+        self.claimant.is_some()
+    }
+
     pub fn uids(&self) -> &UidSet {
         &self.uids
     }
 
-    pub fn note_arrivals(&mut self, arrivals: &UidSet, first_recent: Uid) {
+    pub fn note_arrivals(&mut self, folder: FolderId, arrivals: &UidSet, first_recent: Uid) {
         if arrivals.max() >= Some(first_recent.0) {
             let mut recent = arrivals.clone();
             recent.remove_range(..first_recent.0);
-            self.uids |= recent;
+            self.uids |= match &self.claimant {
+                Some((grants, account)) => grants.take(*account, folder, recent),
+                None => recent,
+            };
         }
     }
 

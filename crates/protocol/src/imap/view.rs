@@ -54,12 +54,15 @@ pub struct View {
 
 impl View {
     /// Takes the UIDs and the keywords out of `opened`.
-    pub fn new(opened: &mut Opened, is_read_only: bool, enabled: Enabled) -> Self {
+    pub fn new(
+        opened: &mut Opened,
+        is_read_only: bool,
+        mut recent: Recent,
+        enabled: Enabled,
+    ) -> Self {
         let (uids, mut keywords) = (take(&mut opened.uids), take(&mut opened.keywords));
         keywords.sort_unstable_by(|a, b| without_case(a, b));
-        let mut recent = Recent::default();
-        recent.is_claiming = !is_read_only;
-        recent.note_arrivals(&uids, opened.first_recent);
+        recent.note_arrivals(opened.folder.id, &uids, opened.first_recent);
         Self {
             is_read_only,
             is_opening: true,
@@ -79,7 +82,7 @@ impl View {
 
     pub fn watch(&self) -> Watch {
         Watch {
-            claims_recent: self.recent.is_claiming,
+            claims_recent: self.recent.is_claiming(),
             ..self.watch
         }
     }
@@ -215,7 +218,7 @@ impl View {
             Expunged::AllBut(uids) => self.expunged |= &self.numbered - uids,
         }
         if !changes.added.is_empty() {
-            (self.recent).note_arrivals(&changes.added, changes.first_recent);
+            (self.recent).note_arrivals(self.watch.folder, &changes.added, changes.first_recent);
             self.numbered |= changes.added;
             self.tell_count(out);
         }

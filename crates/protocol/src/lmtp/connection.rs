@@ -94,7 +94,9 @@ impl<T: Transport> Connection<T> {
         if Instant::now() >= deadline {
             return Err(Ending::TimedOut);
         }
-        let read = self.alarm.until(deadline, self.stream.read_buf(&mut self.input));
+        let read = self
+            .alarm
+            .until(deadline, self.stream.read_buf(&mut self.input));
         match read.await.ok_or(Ending::TimedOut)?? {
             0 => Err(Ending::Closed),
             _ => Ok(()),

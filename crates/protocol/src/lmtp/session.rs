@@ -208,13 +208,15 @@ impl<T: Transport, S: MailService> Session<T, S> {
             return self.reply(Reply::TOO_MANY_RECIPIENTS);
         }
         let next = || {
-            self.connection.take_waiting_line(|line| match command::parse(line) {
-                Ok(Command::Recipient(address)) => Some(address),
-                _ => None,
-            })
+            self.connection
+                .take_waiting_line(|line| match command::parse(line) {
+                    Ok(Command::Recipient(address)) => Some(address),
+                    _ => None,
+                })
         };
         let addresses = iter::once(first).chain(iter::from_fn(next));
-        let (service, settings, bytes) = (&self.service, &*self.settings, transaction.message_bytes);
+        let (service, settings, bytes) =
+            (&self.service, &*self.settings, transaction.message_bytes);
         let find = |address: Option<String>| async move {
             let address = address.ok_or(Refusal::NoSuchAccount)?;
             Recipient::find(service, settings, &address, bytes).await

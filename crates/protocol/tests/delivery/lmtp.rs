@@ -102,6 +102,22 @@ async fn each_accepted_recipient_gets_its_own_reply_in_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pipelined_recipients_are_looked_up_side_by_side_as_far_as_there_is_room() {
+    let service = Service::with_users(6);
+    let settings = Settings {
+        max_recipients: 4,
+        ..Settings::default()
+    };
+    let recipients = [0, 9, 1, 2, 3, 4].map(|it| format!("RCPT TO:<{}>\r\n", user(it)));
+    let input = format!("MAIL FROM:<>\r\n{}", recipients.concat());
+    assert_eq!(
+        codes(&service, settings, input).await,
+        "250, 250, 550 5.1.1, 250, 250, 250, 452 4.5.3"
+    );
+    assert_eq!(service.record.lock().unwrap().most_at_once, 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn malformed_and_untimely_commands_are_refused_and_the_session_goes_on() {
     let long = format!("NOOP {}", "x".repeat(300_000));
     let dialogue = [

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
 
 use candor_store::{MAX_JOB_PAGES, PAYLOAD_BYTES};
-use candor_tree::{KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Progress, Tree, TreeError};
+use candor_tree::{Finder, KeyRange, MAX_KEY_BYTES, MAX_VALUE_BYTES, Progress, Tree, TreeError};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -105,7 +105,23 @@ fn compare_with_model(seed: u64) {
                 let expected = model.keys().filter(|other| other.starts_with(&key));
                 assert!(found.iter().map(|(key, _)| key).eq(expected));
             }
-            2..30 => {
+            2 => {
+                let following = model.range(key.clone()..).map(|(key, _)| key.clone());
+                let mut keys = Vec::from_iter(following.take(20));
+                keys.insert(keys.len() / 2, key);
+                let found = memory.run(|pages| {
+                    let mut finder = Finder::new(tree);
+                    let find = |key: &Vec<u8>| finder.get(pages, key, <[u8]>::to_vec);
+                    keys.iter().map(find).collect::<Result<Vec<_>, _>>()
+                });
+                assert!(
+                    found
+                        .iter()
+                        .map(Option::as_ref)
+                        .eq(keys.iter().map(|key| model.get(key)))
+                );
+            }
+            3..30 => {
                 let found = memory.run(|pages| Ok(tree.get(pages, &key)?.map(<[u8]>::to_vec)));
                 assert_eq!(found.as_ref(), model.get(&key));
             }

@@ -6,6 +6,7 @@ use super::resync;
 use crate::imap::connection::Connection;
 use crate::imap::names::{announce, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::recent::Recent;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Select;
 use crate::imap::user::User;
@@ -28,15 +29,18 @@ pub async fn select(
         out.put("* OK [CLOSED] The previous folder is closed\r\n");
     }
     let name = stored_name(&command.name, out.enabled)?;
-    let query = match command.is_read_only || out.enabled.rev2 {
-        true => Query::Open { name },
-        false => Query::Select { name },
+    let (query, recent) = match command.is_read_only || out.enabled.rev2 {
+        true => (Query::Open { name }, Recent::default()),
+        false => (
+            Query::Select { name },
+            Recent::claiming(connection.settings.grants.clone(), user.account.key()),
+        ),
     };
     let mut opened = match user.ask(Operation::Query(query)).await? {
         Answer::Opened(opened) => opened,
         other => return Err(Failure::unexpected(other)),
     };
-    let mut view = View::new(&mut opened, command.is_read_only, out.enabled);
+    let mut view = View::new(&mut opened, command.is_read_only, recent, out.enabled);
     let folder = &opened.folder;
     view.tell_flag_names(out);
     view.tell_count(out);

@@ -187,7 +187,13 @@ async fn respond(
     }
     let start = connection.out.mark();
     let attributes = command.attributes.iter().copied().chain(added);
-    let mut gap = begin_response(&mut connection.out, attributes, view, &message, structure.as_ref())?;
+    let mut gap = begin_response(
+        &mut connection.out,
+        attributes,
+        view,
+        &message,
+        structure.as_ref(),
+    )?;
     let mut content = Content::new(user, view.folder(), &mut message);
     for excerpt in &command.excerpts {
         connection.out.put(gap);
@@ -225,7 +231,8 @@ fn begin_response(
     message: &Message,
     structure: Option<&Structure>,
 ) -> Result<&'static str, Failure> {
-    let lacks_envelope = structure.is_none() && attributes.clone().any(|it| it == Attribute::Envelope);
+    let lacks_envelope =
+        structure.is_none() && attributes.clone().any(|it| it == Attribute::Envelope);
     let alone = lacks_envelope.then(|| envelope_of(message)).transpose()?;
     let structure = || structure.expect("`needs_parts` asks for it");
     let envelope = || alone.as_ref().unwrap_or_else(|| &structure().envelope);
@@ -233,20 +240,22 @@ fn begin_response(
     let mut gap = " FETCH (";
     for attribute in attributes {
         out.put(std::mem::replace(&mut gap, " "));
-    match attribute {
-        Attribute::Uid => _ = out.put("UID ").number(message.uid.0),
-        Attribute::Flags => {
-            _ = out.flags_item(&message.flags, view.recent().contains(message.uid.0))
+        match attribute {
+            Attribute::Uid => _ = out.put("UID ").number(message.uid.0),
+            Attribute::Flags => {
+                _ = out.flags_item(&message.flags, view.recent().contains(message.uid.0))
+            }
+            Attribute::ModSeq => _ = out.modseq_item(message.modseq),
+            Attribute::InternalDate => {
+                _ = out.put("INTERNALDATE ").string(date::spell(message.date))
+            }
+            Attribute::Size => _ = out.put("RFC822.SIZE ").number(message.bytes),
+            Attribute::Envelope => structure::put_envelope(out.put("ENVELOPE "), envelope()),
+            Attribute::Body => structure::put_part(out.put("BODY "), &structure().root, false),
+            Attribute::BodyStructure => {
+                structure::put_part(out.put("BODYSTRUCTURE "), &structure().root, true);
+            }
         }
-        Attribute::ModSeq => _ = out.modseq_item(message.modseq),
-        Attribute::InternalDate => _ = out.put("INTERNALDATE ").string(date::spell(message.date)),
-        Attribute::Size => _ = out.put("RFC822.SIZE ").number(message.bytes),
-        Attribute::Envelope => structure::put_envelope(out.put("ENVELOPE "), envelope()),
-        Attribute::Body => structure::put_part(out.put("BODY "), &structure().root, false),
-        Attribute::BodyStructure => {
-            structure::put_part(out.put("BODYSTRUCTURE "), &structure().root, true);
-        }
-    }
     }
     Ok(gap)
 }
