@@ -30,12 +30,17 @@ impl Listing {
     }
 }
 
-pub(super) fn check_incarnation(pages: &mut dyn ReadPages, request: &Request) -> Result<()> {
+/// Gives the listing, if it had to be read for that.
+pub(super) fn check_incarnation(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+) -> Result<Option<Listing>> {
     let Some(meant) = request.incarnation else {
-        return Ok(());
+        return Ok(None);
     };
-    match require(pages, &request.account)?.incarnation() {
-        current if current == meant => Ok(()),
+    let listing = require(pages, &request.account)?;
+    match listing.incarnation() {
+        current if current == meant => Ok(Some(listing)),
         current if current.inbox == meant.inbox => Err(Refusal::PasswordChanged.into()),
         _ => Err(Refusal::NoSuchAccount.into()),
     }

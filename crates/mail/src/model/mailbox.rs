@@ -4,6 +4,7 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
 use serde::{Deserialize, Serialize};
 
+use super::directory::Listing;
 use super::names::{Named, Tally};
 use super::stored::StoredId;
 use super::{Result, Stop, directory, keys, records};
@@ -53,17 +54,32 @@ impl Entry {
 impl<'a> Mailbox<'a> {
     /// The mailbox, unless it is in the middle of a long change.
     pub fn open(pages: &mut dyn ReadPages, address: &'a Address) -> Result<Self> {
-        match Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)? {
-            mailbox if mailbox.header.has_long_change => Err(Stop::Unfinished),
-            mailbox => Ok(mailbox),
+        Self::open_with(pages, address, None)
+    }
+
+    /// The same, for a caller that may have read the account's listing already.
+    pub fn open_with(
+        pages: &mut dyn ReadPages,
+        address: &'a Address,
+        listing: Option<&Listing>,
+    ) -> Result<Self> {
+        let mailbox = match listing {
+            Some(listing) => Self::listed(pages, address, listing)?,
+            None => Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?,
+        };
+        match mailbox.header.has_long_change {
+            true => Err(Stop::Unfinished),
+            false => Ok(mailbox),
         }
     }
 
     /// The mailbox, even in the middle of a long change.
     pub fn find(pages: &mut dyn ReadPages, address: &'a Address) -> Result<Option<Self>> {
-        let Some(listing) = directory::find(pages, address)? else {
-            return Ok(None);
-        };
+        let listing = directory::find(pages, address)?;
+        (listing.map(|listing| Self::listed(pages, address, &listing))).transpose()
+    }
+
+    fn listed(pages: &mut dyn ReadPages, address: &'a Address, listing: &Listing) -> Result<Self> {
         let tree = listing.root.map(Tree::at);
         let header = match tree {
             Some(tree) => records::require(pages, tree, keys::HEADER)?,
@@ -77,13 +93,13 @@ impl<'a> Mailbox<'a> {
                 has_long_change: false,
             },
         };
-        Ok(Some(Self {
+        Ok(Self {
             address,
             quota_bytes: listing.account.quota_bytes,
             inbox: listing.inbox,
             tree,
             header,
-        }))
+        })
     }
 
     /// For a mailbox that is known to have been changed.

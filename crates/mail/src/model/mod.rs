@@ -62,11 +62,12 @@ pub(crate) fn query(
     query: &Query,
     is_quarantined: bool,
 ) -> Result<Reply> {
-    directory::check_incarnation(pages, request)?;
+    let listing = directory::check_incarnation(pages, request)?;
     let address = &request.account;
     let mut opened = None;
     let mut open = |pages: &mut dyn ReadPages| {
-        Mailbox::open(pages, address).inspect(|&mailbox| opened = Some(mailbox))
+        Mailbox::open_with(pages, address, listing.as_ref())
+            .inspect(|&mailbox| opened = Some(mailbox))
     };
     let answer = match query {
         Query::Account => {
@@ -213,9 +214,9 @@ fn apply(
     now: Time,
     stride: Stride,
 ) -> Result<Option<Answer>> {
-    directory::check_incarnation(pages, &call.request)?;
+    let listing = directory::check_incarnation(pages, &call.request)?;
     let address = &call.request.account;
-    let open = |pages: &mut dyn WritePages| Mailbox::open(pages, address);
+    let open = |pages: &mut dyn WritePages| Mailbox::open_with(pages, address, listing.as_ref());
     let begin = |pages: &mut dyn WritePages, mailbox, task| {
         long_change::begin(pages, mailbox, call.id, task, stride)
     };
