@@ -36,6 +36,7 @@ pub struct Node {
     pub imap: SocketAddr,
     pub imaps: Option<SocketAddr>,
     pub lmtp: SocketAddr,
+    pub data_dir: PathBuf,
     admin: SocketAddr,
     peer: SocketAddr,
     pid: i32,

@@ -20,7 +20,7 @@ enum Command {
     Logins(logins::Options),
 }
 
-#[tokio::main(worker_threads = 6)]
+#[tokio::main(worker_threads = 8)]
 async fn main() -> anyhow::Result<ExitCode> {
     let run = async {
         match Command::parse() {

@@ -1,18 +1,23 @@
 //! Trouble for one of Candor's nodes, and how the users of its active databases fare.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use super::loops::Record;
 use super::mix::Kind;
 use super::report::{P99_LIMIT_MS, saving_and_opening_p99};
 use super::server::{Home, homes};
-use super::users::Sample;
+use super::storm::{self, Storm};
+use super::users::{Sample, Users};
 use crate::cluster::Cluster;
+use crate::load::UserId;
 
 /// Not node 1, which we ask for checkpoints.
 const VICTIM: u32 = 2;
@@ -21,8 +26,10 @@ const BACK_LIMIT_MS: f64 = 2000.0;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Fault {
-    /// One node's disk acknowledges and drops 1% of the writes to all its files
+    /// One node's disk drops, misdirects or reorders 1% of the writes to all its files
     Lies,
+    /// One node's active copies lose 40,000 pages at once
+    Storm,
     /// One node is killed, a third of the way through
     Kill,
 }
@@ -33,89 +40,125 @@ pub enum Outcome {
     Lies {
         lies: u64,
         pages_repaired: u64,
+        /// Of the databases that were active on the node, or of all if that is worse: each has a
+        /// copy there.
         affected_p99_ms: f64,
     },
+    Storm(storm::Outcome),
     /// Until each of the node's databases had saved a delivery that was due after the kill.
-    Kill { back_ms: f64 },
+    Kill {
+        back_ms: f64,
+    },
 }
 
 impl Outcome {
     pub fn is_within_limit(&self) -> bool {
-        match *self {
+        match self {
             Self::Lies {
                 affected_p99_ms, ..
-            } => affected_p99_ms <= P99_LIMIT_MS,
-            Self::Kill { back_ms } => back_ms <= BACK_LIMIT_MS,
+            } => *affected_p99_ms <= P99_LIMIT_MS,
+            Self::Storm(storm) => storm.is_within_limit(),
+            Self::Kill { back_ms } => *back_ms <= BACK_LIMIT_MS,
         }
     }
+}
+
+enum Plan<'a> {
+    Lies,
+    Storm(Storm<'a>),
+    Kill,
 }
 
 pub struct Trouble<'a> {
-    fault: Fault,
+    plan: Plan<'a>,
     cluster: &'a Cluster,
     homes: Vec<Home>,
+    /// Those that are active on the victim.
+    databases: BTreeSet<u32>,
 }
 
 impl<'a> Trouble<'a> {
-    pub async fn prepare(fault: Fault, cluster: &'a Cluster, users: usize) -> anyhow::Result<Self> {
-        let homes = homes(cluster, users).await?;
-        ensure!(
-            homes.iter().any(|it| it.node == VICTIM),
-            "node {VICTIM} is active for nobody"
-        );
+    pub async fn prepare(
+        fault: Fault,
+        cluster: &'a Cluster,
+        users: &Arc<Users>,
+        random: &mut ChaCha8Rng,
+    ) -> anyhow::Result<Self> {
+        let homes = homes(cluster, users.count()).await?;
+        let struck = homes.iter().filter(|it| it.node == VICTIM);
+        let databases: BTreeSet<_> = struck.map(|it| it.database).collect();
+        ensure!(!databases.is_empty(), "node {VICTIM} is active for nobody");
+        let plan = match fault {
+            Fault::Lies => Plan::Lies,
+            Fault::Kill => Plan::Kill,
+            Fault::Storm => {
+                let is_struck = |user: UserId| homes[user.0].node == VICTIM;
+                let victim = cluster.admin(VICTIM);
+                Plan::Storm(Storm::brew(victim, &databases, users, is_struck, random).await?)
+            }
+        };
         Ok(Self {
-            fault,
+            plan,
             cluster,
             homes,
+            databases,
         })
     }
 
-    /// Returns when it began.
-    pub async fn cause(&self, window: Duration) -> anyhow::Result<Instant> {
-        match self.fault {
-            Fault::Lies => {
-                let order = json!({"action": "rates", "rates": {"drop": SHARE_OF_WRITES}});
-                self.cluster.admin(VICTIM).fault(order).await?;
+    /// Causes the trouble while the load runs for that long.
+    pub async fn during(
+        &self,
+        window: Duration,
+        load: impl Future<Output = anyhow::Result<Record>>,
+    ) -> anyhow::Result<(Record, Outcome)> {
+        match &self.plan {
+            Plan::Lies => self.lie_during(load).await,
+            Plan::Storm(storm) => {
+                let (record, loss) = tokio::try_join!(load, storm.strike(window))?;
+                let outcome = storm.outcome(&loss, &record.samples);
+                Ok((record, Outcome::Storm(outcome)))
             }
-            Fault::Kill => {
-                sleep(window / 3).await;
-                self.cluster.node(VICTIM).kill()?;
+            Plan::Kill => {
+                let kill = async {
+                    sleep(window / 3).await;
+                    self.cluster.node(VICTIM).kill().map(|()| Instant::now())
+                };
+                let (record, killed) = tokio::try_join!(load, kill)?;
+                let back_ms = self.back_ms(killed, &record.samples);
+                Ok((record, Outcome::Kill { back_ms }))
             }
         }
-        Ok(Instant::now())
     }
 
-    pub async fn outcome(&self, began: Instant, samples: &[Sample]) -> anyhow::Result<Outcome> {
-        let home = |sample: &Sample| self.homes[sample.user.0];
-        let affected = samples
-            .iter()
-            .filter(|it| it.intended >= began && home(it).node == VICTIM);
-        if self.fault == Fault::Lies {
-            let admin = self.cluster.admin(VICTIM);
-            let lies = admin.ledger().await?.injected.values().sum();
-            ensure!(lies > 0, "the disk never lied");
-            return Ok(Outcome::Lies {
-                lies,
-                pages_repaired: admin
-                    .status()
-                    .await?
-                    .copies()
-                    .map(|it| it.pages_repaired)
-                    .sum(),
-                affected_p99_ms: saving_and_opening_p99(affected),
-            });
-        }
-        let homes = self.homes.iter().filter(|it| it.node == VICTIM);
-        let databases: BTreeSet<_> = homes.map(|it| it.database).collect();
-        let back_ms = |database| {
-            let saves = (affected.clone())
-                .filter(|it| it.kind == Kind::Deliver && home(it).database == database);
-            saves
-                .map(|it| (it.ended - began).as_secs_f64() * 1e3)
+    async fn lie_during(
+        &self,
+        load: impl Future<Output = anyhow::Result<Record>>,
+    ) -> anyhow::Result<(Record, Outcome)> {
+        let (victim, each) = (self.cluster.admin(VICTIM), SHARE_OF_WRITES / 3.0);
+        let rates = json!({"drop": each, "misdirect": each, "reorder": each});
+        (victim.fault(json!({"action": "rates", "rates": rates}))).await?;
+        let record = load.await?;
+        let lies = victim.ledger().await?.injected.values().sum();
+        ensure!(lies > 0, "the disk never lied");
+        let status = victim.status().await?;
+        let on_victim = (record.samples.iter()).filter(|it| self.homes[it.user.0].node == VICTIM);
+        let outcome = Outcome::Lies {
+            lies,
+            pages_repaired: status.copies().map(|it| it.pages_repaired).sum(),
+            affected_p99_ms: saving_and_opening_p99(on_victim)
+                .max(saving_and_opening_p99(record.samples.iter())),
+        };
+        Ok((record, outcome))
+    }
+
+    fn back_ms(&self, killed: Instant, samples: &[Sample]) -> f64 {
+        let saves = (samples.iter()).filter(|it| it.kind == Kind::Deliver && it.intended >= killed);
+        let back_ms = |&database| {
+            (saves.clone())
+                .filter(|it| self.homes[it.user.0].database == database)
+                .map(|it| (it.ended - killed).as_secs_f64() * 1e3)
                 .fold(f64::INFINITY, f64::min)
         };
-        Ok(Outcome::Kill {
-            back_ms: databases.into_iter().map(back_ms).fold(0.0, f64::max),
-        })
+        self.databases.iter().map(back_ms).fold(0.0, f64::max)
     }
 }

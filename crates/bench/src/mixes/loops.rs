@@ -1,7 +1,7 @@
 //! Ways to keep the users busy: as fast as the server answers, or at a rate that it cannot slow.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -10,8 +10,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
+use super::report::is_too_slow;
 use super::users::{Sample, Users};
-use crate::load::{Arrivals, UserId};
+use crate::load::{Arrivals, UserId, Zipf};
 
 const BULK_CLIENTS: usize = 64;
 
@@ -22,8 +23,26 @@ pub struct Record {
     pub took: Duration,
     /// How late we began each operation of an open loop.
     pub lateness: Vec<Duration>,
-    /// The server fell so far behind that the open loop was ended early.
+    /// The open loop lost its patience, and ended early.
     pub is_overrun: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Patience {
+    /// It outlasts a failover.
+    Long,
+    /// Ends a trial as soon as it cannot keep the limit on its p99 any more.
+    Trial,
+}
+
+impl Patience {
+    /// How far the server may fall behind.
+    fn backlog(self) -> Duration {
+        match self {
+            Self::Long => Duration::from_secs(10),
+            Self::Trial => Duration::from_secs(1),
+        }
+    }
 }
 
 /// The first error drops the other tasks.
@@ -39,21 +58,22 @@ where
     Ok(results)
 }
 
-/// Does the work once for each of the busiest `count` users.
+/// Does the work once for each of the chosen users.
 pub async fn for_each_user<F>(
     users: &Arc<Users>,
-    count: usize,
+    chosen: impl Iterator<Item = usize>,
     work: fn(Arc<Users>, UserId) -> F,
 ) -> anyhow::Result<()>
 where
     F: Future<Output = anyhow::Result<()>> + Send + 'static,
 {
+    let chosen: Arc<[_]> = chosen.map(UserId).collect();
     let next = Arc::new(AtomicUsize::new(0));
     let client = |_| {
-        let (users, next) = (users.clone(), next.clone());
+        let (users, chosen, next) = (users.clone(), chosen.clone(), next.clone());
         async move {
-            while let Some(user) = Some(next.fetch_add(1, Relaxed)).filter(|&it| it < count) {
-                work(users.clone(), UserId(user)).await?;
+            while let Some(&user) = chosen.get(next.fetch_add(1, Relaxed)) {
+                work(users.clone(), user).await?;
             }
             Ok(())
         }
@@ -64,7 +84,6 @@ where
 /// One message for everybody, and then more by popularity until there are that many bytes.
 pub async fn preload(
     users: &Arc<Users>,
-    count: usize,
     bytes: u64,
     random: &mut ChaCha8Rng,
 ) -> anyhow::Result<()> {
@@ -75,7 +94,7 @@ pub async fn preload(
         async move {
             loop {
                 let user = match next.fetch_add(1, Relaxed) {
-                    number if number < count => UserId(number),
+                    number if number < users.count() => UserId(number),
                     _ if total.load(Relaxed) < bytes => users.everyone.choose(&mut random),
                     _ => return Ok(()),
                 };
@@ -84,6 +103,27 @@ pub async fn preload(
         }
     };
     in_parallel((0..BULK_CLIENTS).map(client)).await.map(drop)
+}
+
+pub async fn deliver_until(
+    users: &Arc<Users>,
+    recipients: Zipf,
+    enough: impl Future<Output = anyhow::Result<()>>,
+    random: &mut ChaCha8Rng,
+) -> anyhow::Result<()> {
+    let is_over = Arc::new(AtomicBool::new(false));
+    let client = |_| {
+        let (users, recipients, is_over) = (users.clone(), recipients.clone(), is_over.clone());
+        let mut random = ChaCha8Rng::from_rng(random);
+        async move {
+            while !is_over.load(Relaxed) {
+                users.deliver_one(recipients.choose(&mut random)).await?;
+            }
+            Ok(())
+        }
+    };
+    let end = async { enough.await.map(|()| is_over.store(true, Relaxed)) };
+    tokio::try_join!(in_parallel((0..BULK_CLIENTS).map(client)), end).map(drop)
 }
 
 /// Each client begins an operation as soon as its last one has ended.
@@ -112,16 +152,16 @@ pub async fn closed(
     })
 }
 
-/// Operations begin at random times. It stops early once those under way are `backlog`'s worth.
+/// Operations begin at random times.
 pub async fn open(
     users: &Arc<Users>,
     rate: f64,
     length: Duration,
-    backlog: Duration,
+    patience: Patience,
     random: &mut ChaCha8Rng,
 ) -> anyhow::Result<Record> {
     let (started, users) = (Instant::now(), users.clone());
-    let limit = (rate * backlog.as_secs_f64()) as usize + BULK_CLIENTS;
+    let limit = (rate * patience.backlog().as_secs_f64()) as usize + BULK_CLIENTS;
     let (sender, mut results) = mpsc::channel(limit);
     let under_way = sender.downgrade();
     let mut arrivals = Some(Arrivals::start(
@@ -139,6 +179,8 @@ pub async fn open(
         },
     ));
     let mut record = Record::default();
+    // Beyond a hundredth of all operations, they are over a hundredth of the saves or of the opens.
+    let (mut slow, max_slow) = (0, (rate * length.as_secs_f64() / 100.0) as usize);
     loop {
         let result = match arrivals {
             Some(_) => timeout_at(Instant::now() + Duration::from_millis(10), results.recv()).await,
@@ -146,13 +188,16 @@ pub async fn open(
         };
         match result {
             Ok(Some((lateness, sample))) => {
-                record.samples.push(sample?);
+                let sample = sample?;
+                slow += usize::from(is_too_slow(&sample));
+                record.samples.push(sample);
                 record.lateness.push(lateness);
             }
             Ok(None) => break,
             Err(_) => {}
         }
         record.is_overrun |= under_way.strong_count() > limit;
+        record.is_overrun |= patience == Patience::Trial && slow > max_slow;
         if record.is_overrun || started.elapsed() >= length {
             arrivals = None;
         }

@@ -37,6 +37,8 @@ pub enum Mix {
     Provider,
     /// Deliveries only: 9% have 2 to 5 recipients, and 1% have 20 to 50; 1,000 users
     Drain,
+    /// 40% deliver, 40% expunge, 20% open; 1,000 users. Candor's files, memory and p99 must stay level
+    Steady,
 }
 
 impl Mix {
@@ -60,12 +62,13 @@ impl Mix {
                 (Expunge, 1),
             ],
             Self::Drain => &[(Deliver, 100)],
+            Self::Steady => &[(Deliver, 40), (Expunge, 40), (Open, 20)],
         }
     }
 
     pub fn users(self) -> usize {
         match self {
-            Self::Basic | Self::Drain => 1000,
+            Self::Basic | Self::Drain | Self::Steady => 1000,
             Self::Provider => 30_000,
         }
     }
@@ -73,7 +76,7 @@ impl Mix {
     /// How many users keep sessions open, at most. The others only get mail and log in.
     pub fn connected_users(self) -> usize {
         match self {
-            Self::Basic | Self::Provider => 2000,
+            Self::Basic | Self::Provider | Self::Steady => 2000,
             Self::Drain => 0,
         }
     }

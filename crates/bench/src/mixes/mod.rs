@@ -14,8 +14,11 @@ mod mix;
 mod report;
 mod search;
 mod server;
+mod storm;
+mod timeline;
 mod users;
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,17 +30,17 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::cluster::allow_many_connections;
 use fault::{Fault, Trouble};
+use loops::{Patience, Record};
 use meter::Reading;
 use mix::Mix;
-use report::{Figures, P99_LIMIT_MS, Report, saving_and_opening_p99};
+use report::{Figures, P99_LIMIT_MS, Report};
 use server::Server;
+use timeline::Timeline;
 use users::Users;
 
 const WARM_UP: Duration = Duration::from_secs(3);
-/// How far a server may fall behind at a given rate. It outlasts a failover.
-const MAX_BACKLOG: Duration = Duration::from_secs(10);
-/// No trial recovers from this.
-const MAX_TRIAL_BACKLOG: Duration = Duration::from_secs(1);
+/// Of the closed loop's rate.
+const FIRST_TRIAL: f64 = 0.8;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -52,12 +55,10 @@ pub struct Options {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
     /// Find the highest rate with a p99 of 50 ms for saving and for opening messages of up to 1 MiB.
-    /// Trials start from --rate, or from half the closed loop's. A whole window confirms the result
+    /// Each trial is a whole window, unless it fails sooner. The first is at --rate, or a little under
+    /// the closed loop's
     #[arg(long)]
     search: bool,
-    /// The length of each trial of the search
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..=86_400))]
-    trial_seconds: u64,
     /// Trouble for one of Candor's nodes during the window
     #[arg(long, requires = "rate", conflicts_with_all = ["start", "search"])]
     fault: Option<Fault>,
@@ -70,6 +71,12 @@ pub struct Options {
     /// The mail to load first. The default is four times the caches of `candor dev` together
     #[arg(long, default_value_t = 3072)]
     data_mib: u32,
+    /// What a Candor node may take beyond its cache, in the steady mix
+    #[arg(long, default_value_t = 256)]
+    overhead_mib: u32,
+    /// At the end, read back only every Nth user's mail. Answers before then are all checked
+    #[arg(long, value_name = "N", default_value_t = NonZeroUsize::MIN)]
+    audit_every: NonZeroUsize,
     /// How long to wait for the server to fall idle, before and after the window
     #[arg(long, default_value_t = 300)]
     settle_seconds: u32,
@@ -86,7 +93,7 @@ pub struct Options {
     server: server::Options,
 }
 
-/// Prints the report, and returns whether the server kept up, and kept a fault's limit.
+/// Prints the report, and returns whether the server kept up, and kept the limits of a fault or of the steady mix.
 pub async fn run(options: Options) -> anyhow::Result<bool> {
     ensure!(
         (0.0..=2.0).contains(&options.skew),
@@ -95,7 +102,8 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     allow_many_connections()?;
     let seed = options.seed.map_or_else(getrandom::u64, Ok)?;
     let count = options.users.unwrap_or(options.mix.users());
-    let server = Server::start(&options.server, count, options.fault == Some(Fault::Lies)).await?;
+    let needs_faulty_disks = matches!(options.fault, Some(Fault::Lies | Fault::Storm));
+    let server = Server::start(&options.server, count, needs_faulty_disks).await?;
     let door_of = server.assign_doors(&options.server, count).await?;
     let mut run = Run {
         users: Arc::new(Users::new(
@@ -107,8 +115,8 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
         )),
         options: &options,
         server: &server,
-        count,
         seed,
+        is_idle: false,
         random: ChaCha8Rng::seed_from_u64(!seed),
         started: std::time::Instant::now(),
     };
@@ -123,15 +131,16 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
         std::fs::write(file, text).with_context(|| format!("cannot write {file:?}"))?;
     }
     report.print();
-    Ok(!report.figures.is_overrun && report.fault.is_none_or(|it| it.is_within_limit()))
+    Ok(report.is_within_limits())
 }
 
 struct Run<'a> {
     options: &'a Options,
     server: &'a Server,
     users: Arc<Users>,
-    count: usize,
     seed: u64,
+    /// It has fallen idle, and been given no work since.
+    is_idle: bool,
     random: ChaCha8Rng,
     started: std::time::Instant,
 }
@@ -144,34 +153,30 @@ impl Run<'_> {
     async fn all(&mut self) -> anyhow::Result<Report> {
         let (options, users) = (self.options, &self.users.clone());
         self.say(&format!("seed {}; loading mail", self.seed));
-        loops::preload(
-            users,
-            self.count,
-            u64::from(options.data_mib) << 20,
-            &mut self.random,
-        )
-        .await?;
+        loops::preload(users, u64::from(options.data_mib) << 20, &mut self.random).await?;
         self.say("warming up");
-        let connected = options.mix.connected_users().min(self.count);
+        let connected = 0..options.mix.connected_users().min(users.count());
         loops::for_each_user(users, connected, |users, user| async move {
             users.connect(user).await
         })
         .await?;
         let rate = options.rate.map(f64::from);
-        let warm_up = self.drive(rate, WARM_UP, MAX_BACKLOG).await?;
+        let warm_up = self.drive(rate, WARM_UP, Patience::Long).await?;
         let report = match options.search {
             true => {
-                let half = warm_up.samples.len() as f64 / warm_up.took.as_secs_f64() / 2.0;
-                self.search(rate.unwrap_or(half)).await?
+                let reached = warm_up.samples.len() as f64 / warm_up.took.as_secs_f64();
+                let first = rate.unwrap_or(reached * FIRST_TRIAL);
+                search::highest_rate(first, async |rate| self.trial(rate).await).await?
             }
-            false => self.measure(rate, MAX_BACKLOG).await?,
+            false => self.measure(rate, Patience::Long).await?,
         };
-        self.say("reading all the mail back");
-        loops::for_each_user(users, self.count, |users, user| async move {
+        self.say("reading the mail back");
+        let audited = (0..users.count()).step_by(options.audit_every.get());
+        loops::for_each_user(users, audited, |users, user| async move {
             users.audit(user).await
         })
         .await?;
-        self.say("every answer was right, and nothing is lost");
+        self.say("every answer was right");
         Ok(report)
     }
 
@@ -179,91 +184,83 @@ impl Run<'_> {
         &mut self,
         rate: Option<f64>,
         length: Duration,
-        backlog: Duration,
-    ) -> anyhow::Result<loops::Record> {
+        patience: Patience,
+    ) -> anyhow::Result<Record> {
+        self.is_idle = false;
+        let (users, random) = (&self.users, &mut self.random);
         match rate {
-            Some(rate) => loops::open(&self.users, rate, length, backlog, &mut self.random).await,
-            None => {
-                loops::closed(&self.users, self.options.clients, length, &mut self.random).await
-            }
+            Some(rate) => loops::open(users, rate, length, patience, random).await,
+            None => loops::closed(users, self.options.clients, length, random).await,
         }
     }
 
-    async fn settle(&self) -> anyhow::Result<bool> {
-        (self
-            .server
-            .settle(Duration::from_secs(self.options.settle_seconds.into())))
-        .await
-    }
-
-    async fn search(&mut self, first: f64) -> anyhow::Result<Report> {
-        let length = Duration::from_secs(self.options.trial_seconds);
-        let trial = async |rate| {
-            self.settle().await?;
-            let record = self.drive(Some(rate), length, MAX_TRIAL_BACKLOG).await?;
-            let p99 = saving_and_opening_p99(record.samples.iter());
-            self.say(&format!("{rate:.0} a second: p99 {p99:.1} ms"));
-            Ok(p99 <= P99_LIMIT_MS && !record.is_overrun)
-        };
-        let mut rate = search::highest_rate(first, trial).await?;
-        loop {
-            ensure!(
-                rate >= search::MIN_RATE,
-                "no rate holds the limit for a whole window"
-            );
-            let report = self.measure(Some(rate), MAX_TRIAL_BACKLOG).await?;
-            let p99 = report.figures.saving_and_opening_p99_ms;
-            self.say(&format!(
-                "{rate:.0} a second for a whole window: p99 {p99:.1} ms"
-            ));
-            if p99 <= P99_LIMIT_MS && !report.figures.is_overrun {
-                return Ok(report);
-            }
-            rate /= search::PRECISION;
+    async fn settle(&mut self) -> anyhow::Result<bool> {
+        if !self.is_idle {
+            self.say("waiting for the work that the server has put off");
+            let patience = Duration::from_secs(self.options.settle_seconds.into());
+            self.is_idle = self.server.settle(patience).await?;
         }
+        Ok(self.is_idle)
     }
 
-    async fn measure(&mut self, rate: Option<f64>, backlog: Duration) -> anyhow::Result<Report> {
+    async fn trial(&mut self, rate: f64) -> anyhow::Result<Option<Report>> {
+        let report = self.measure(Some(rate), Patience::Trial).await?;
+        let p99 = report.figures.saving_and_opening_p99_ms;
+        self.say(&format!("{rate:.0} a second: p99 {p99:.1} ms"));
+        Ok((p99 <= P99_LIMIT_MS && !report.figures.is_overrun).then_some(report))
+    }
+
+    async fn measure(&mut self, rate: Option<f64>, patience: Patience) -> anyhow::Result<Report> {
         let (options, server) = (self.options, self.server);
-        let length = Duration::from_secs(options.seconds);
-        let trouble = match (options.fault, server) {
-            (Some(fault), Server::Candor(cluster)) => {
-                Some(Trouble::prepare(fault, cluster, self.count).await?)
-            }
-            _ => None,
+        let cluster = match server {
+            Server::Candor(cluster) => Some(cluster),
+            Server::Other(_) => None,
         };
-        let cause = async {
-            match &trouble {
-                Some(trouble) => trouble.cause(length).await.map(Some),
-                None => Ok(None),
-            }
-        };
-        self.say("waiting for the server to fall idle");
+        let mut trouble = None;
+        if let Some((fault, cluster)) = options.fault.zip(cluster) {
+            trouble = Some(Trouble::prepare(fault, cluster, &self.users, &mut self.random).await?);
+        }
         let was_idle = self.settle().await?;
         self.say("measuring");
         let (before, retries) = (Reading::take(server.folder())?, self.users.doors.retries());
-        let (record, began) = tokio::try_join!(self.drive(rate, length, backlog), cause)?;
+        let length = Duration::from_secs(options.seconds);
+        let window = async {
+            let load = self.drive(rate, length, patience);
+            match &trouble {
+                Some(trouble) => (trouble.during(length, load).await).map(|it| (it.0, Some(it.1))),
+                None => Ok((load.await?, None)),
+            }
+        };
+        let mut timeline = cluster.map(|_| Timeline::default());
+        let (record, fault) = match timeline.as_mut().zip(cluster) {
+            Some((timeline, cluster)) => timeline.record_during(cluster, window).await?,
+            None => window.await?,
+        };
         let memory_bytes = meter::server_memory_bytes();
-        self.say("waiting for the work that it put off");
         let is_idle = self.settle().await?;
         let after = Reading::take(server.folder())?;
-        let usual_label = match server {
-            Server::Candor(_) => "candor",
-            Server::Other(_) => "other",
-        };
+
+        let figures = Figures::new(&record, before, after, memory_bytes);
+        let memory_limit_mib =
+            f64::from(options.server.cache_mib) + f64::from(options.overhead_mib);
+        let judged = timeline.as_ref().filter(|_| options.mix == Mix::Steady);
+        let steadiness = judged.map(|it| {
+            let p99s = &figures.saving_and_opening_p99_ms_by_second;
+            it.steadiness(p99s, figures.delivered_mib(), memory_limit_mib)
+        });
+        let usual_label = cluster.map_or("other", |_| "candor");
         Ok(Report {
             label: options.label.clone().unwrap_or(usual_label.into()),
             mix: options.mix,
             seed: self.seed,
-            users: self.count,
+            users: self.users.count(),
             rate,
-            figures: Figures::new(&record, before, after, memory_bytes),
+            figures,
             is_settled: was_idle && is_idle,
             retries: self.users.doors.retries() - retries,
-            fault: match trouble.zip(began) {
-                Some((trouble, began)) => Some(trouble.outcome(began, &record.samples).await?),
-                None => None,
-            },
+            fault,
+            timeline,
+            steadiness,
         })
     }
 }

@@ -3,23 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
+use serde_json::Value;
 
 use super::fault::Outcome;
 use super::loops::Record;
 use super::meter::Reading;
 use super::mix::{Kind, Mix};
+use super::timeline::{Steadiness, Timeline};
 use super::users::Sample;
 use crate::load::Latencies;
 
 pub const P99_LIMIT_MS: f64 = 50.0;
 /// The limit is not for larger messages.
 const MAX_LIMITED_BYTES: usize = 1 << 20;
-const MIB: f64 = 1024.0 * 1024.0;
+pub const MIB: f64 = 1024.0 * 1024.0;
 /// Of our threads. Beyond this we may be what holds the server back.
 const MAX_GENERATOR_SHARE: f64 = 0.6;
 
 fn latencies<'a>(samples: impl Iterator<Item = &'a Sample>) -> Latencies {
-    Latencies::new(samples.map(|it| it.ended - it.intended))
+    Latencies::new(samples.map(Sample::latency))
+}
+
+pub fn is_too_slow(sample: &Sample) -> bool {
+    matches!(sample.kind, Kind::Deliver | Kind::Open)
+        && sample.bytes <= MAX_LIMITED_BYTES
+        && sample.latency().as_secs_f64() * 1e3 > P99_LIMIT_MS
 }
 
 /// The worse of the two, in milliseconds.
@@ -52,7 +60,7 @@ pub struct Figures {
     pub saving_and_opening_p99_ms: f64,
     latency: BTreeMap<Kind, Quantiles>,
     /// To show spikes.
-    saving_and_opening_p99_ms_by_second: Vec<f64>,
+    pub saving_and_opening_p99_ms_by_second: Vec<f64>,
     an_operation: Costs,
     memory_mib: f64,
     generator_cores: f64,
@@ -102,7 +110,7 @@ impl Figures {
             server_core_seconds: used(|it| it.server_seconds),
             saving_and_opening_p99_ms: saving_and_opening_p99(samples.iter()),
             latency: kinds.into_iter().map(quantiles).collect(),
-            saving_and_opening_p99_ms_by_second: p99_by_second(samples),
+            saving_and_opening_p99_ms_by_second: p99_by_second(samples, seconds as usize),
             an_operation: Costs {
                 delivered_bytes: of(Kind::Deliver).map(|it| it.bytes as f64).sum::<f64>()
                     / operations,
@@ -121,9 +129,13 @@ impl Figures {
             is_overrun: record.is_overrun,
         }
     }
+
+    pub fn delivered_mib(&self) -> f64 {
+        self.an_operation.delivered_bytes * self.operations as f64 / MIB
+    }
 }
 
-fn p99_by_second(samples: &[Sample]) -> Vec<f64> {
+fn p99_by_second(samples: &[Sample], whole_seconds: usize) -> Vec<f64> {
     let (mut seconds, first) = (
         Vec::<Vec<_>>::new(),
         samples.iter().map(|it| it.intended).min(),
@@ -133,6 +145,8 @@ fn p99_by_second(samples: &[Sample]) -> Vec<f64> {
         seconds.resize_with(seconds.len().max(second + 1), Vec::new);
         seconds[second].push(sample);
     }
+    // The loop's last few operations begin after its last whole second, and have no p99.
+    seconds.truncate(whole_seconds);
     seconds
         .iter()
         .map(|it| saving_and_opening_p99(it.iter().copied()))
@@ -153,9 +167,19 @@ pub struct Report {
     pub is_settled: bool,
     pub retries: u64,
     pub fault: Option<Outcome>,
+    /// Of Candor alone.
+    pub timeline: Option<Timeline>,
+    /// Of the steady mix alone.
+    pub steadiness: Option<Steadiness>,
 }
 
 impl Report {
+    pub fn is_within_limits(&self) -> bool {
+        !self.figures.is_overrun
+            && self.fault.as_ref().is_none_or(Outcome::is_within_limit)
+            && (self.steadiness.as_ref()).is_none_or(Steadiness::is_within_limits)
+    }
+
     /// The last line starts with `RESULT`.
     pub fn print(&self) {
         let (figures, costs) = (&self.figures, &self.figures.an_operation);
@@ -217,22 +241,9 @@ impl Report {
                 println!("WARNING: {warning}");
             }
         }
-        let fault = match self.fault {
-            Some(Outcome::Lies {
-                lies,
-                pages_repaired,
-                affected_p99_ms,
-            }) => {
-                format!(
-                    " lies={lies} pages_repaired={pages_repaired} affected_p99_ms={affected_p99_ms:.1}"
-                )
-            }
-            Some(Outcome::Kill { back_ms }) => format!(" back_ms={back_ms:.0}"),
-            None => String::new(),
-        };
         println!(
             "RESULT server={} mix={} rate={} ops_per_s={:.0} ops_per_core_s={:.0} p99_ms={:.1} \
-             written_per_op={:.0} read_per_op={:.0} ios_per_op={:.2} memory_mib={:.0} retries={} settled={}{fault}",
+             written_per_op={:.0} read_per_op={:.0} ios_per_op={:.2} memory_mib={:.0} retries={} settled={}{}{}",
             self.label,
             format!("{:?}", self.mix).to_lowercase(),
             self.rate
@@ -246,6 +257,23 @@ impl Report {
             figures.memory_mib,
             self.retries,
             self.is_settled,
+            fields(&self.fault),
+            fields(&self.steadiness),
         );
     }
+}
+
+/// Each as ` name=value`.
+fn fields(record: &impl Serialize) -> String {
+    let record = serde_json::to_value(record).unwrap_or_default();
+    let field = |(name, value): (_, &Value)| match value.as_f64() {
+        Some(number) if value.is_f64() => format!(" {name}={number:.2}"),
+        _ => format!(" {name}={value}"),
+    };
+    record
+        .as_object()
+        .into_iter()
+        .flatten()
+        .map(field)
+        .collect()
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
+use serde_json::json;
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +21,7 @@ use crate::load::UserId;
 /// A server that uses less of a core than this, for a whole second, has no work left.
 const IDLE_CORES: f64 = 0.1;
 const STOP_PATIENCE: Duration = Duration::from_secs(120);
+const STOP_POLL: Duration = Duration::from_millis(50);
 const MIN_FREE_BYTES: u64 = 2 << 30;
 
 #[derive(clap::Args)]
@@ -31,7 +33,7 @@ pub struct Options {
     /// $PORT is the base port. All the processes that it leaves behind are measured
     #[arg(long, value_name = "COMMAND")]
     start: Option<String>,
-    /// Stops that server. Any process that remains is killed
+    /// Clears up after that server, once its processes have been killed
     #[arg(long, value_name = "COMMAND", requires = "start")]
     stop: Option<String>,
     /// Where that server takes IMAP [default: the base port]
@@ -40,7 +42,13 @@ pub struct Options {
     /// Where that server takes LMTP [default: the port after it]
     #[arg(long, requires = "start")]
     lmtp: Option<SocketAddr>,
-    /// More options for `candor dev`, such as "--cache-mib 512"
+    /// Each Candor node's cache
+    #[arg(long, default_value_t = 256, conflicts_with = "start")]
+    pub cache_mib: u32,
+    /// Switch Candor's scrubber off, to learn what it costs
+    #[arg(long, conflicts_with = "start")]
+    no_scrubbing: bool,
+    /// More options for `candor dev`, such as "--databases 12"
     #[arg(
         long,
         default_value = "",
@@ -69,11 +77,21 @@ pub struct Other {
 
 impl Drop for Other {
     fn drop(&mut self) {
+        // Again and again, since one may have been forked meanwhile.
+        let deadline = Instant::now() + STOP_PATIENCE;
+        loop {
+            let processes = meter::server_processes();
+            if processes.is_empty() || Instant::now() > deadline {
+                break;
+            }
+            for process in processes {
+                let _ = kill_process(process.id, Signal::KILL);
+                let _ = waitpid(Some(process.id), WaitOptions::NOHANG);
+            }
+            std::thread::sleep(STOP_POLL);
+        }
         if let Some(stop) = &mut self.stop {
             let _ = stop.status();
-        }
-        for process in meter::server_processes() {
-            let _ = kill_process(process.id, Signal::KILL);
         }
     }
 }
@@ -91,9 +109,14 @@ impl Server {
             } else {
                 ""
             };
-            let dev = format!("--users {users} {faulty} {}", options.dev);
+            let Options { cache_mib, dev, .. } = options;
+            let dev = format!("--users {users} --cache-mib {cache_mib} {faulty} {dev}");
             let cluster = Cluster::start(&options.site, &dev).await?;
             cluster.await_health().await?;
+            for node in cluster.nodes.iter().filter(|_| options.no_scrubbing) {
+                let settings = json!({"scrub_mib_per_second": 0});
+                cluster.admin(node.id).set_repair(settings).await?;
+            }
             return Ok(Self::Candor(cluster));
         };
         let (folder, port) = (options.site.folder()?, options.site.base_port);
@@ -129,7 +152,7 @@ impl Server {
         drop(self);
         let ended = async {
             while !meter::server_processes().iter().all(|it| it.has_ended) {
-                sleep(Duration::from_millis(50)).await;
+                sleep(STOP_POLL).await;
             }
         };
         (timeout(STOP_PATIENCE, ended).await).context("the server's processes did not end")

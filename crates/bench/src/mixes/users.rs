@@ -36,11 +36,18 @@ pub struct Sample {
     pub kind: Kind,
     /// Of a delivery, the first recipient.
     pub user: UserId,
+    pub opened: Option<Uid>,
     /// Latency counts from here, however late the operation really began.
     pub intended: Instant,
     pub ended: Instant,
     /// Of the message that was delivered or opened.
     pub bytes: usize,
+}
+
+impl Sample {
+    pub fn latency(&self) -> Duration {
+        self.ended - self.intended
+    }
 }
 
 struct User {
@@ -79,6 +86,7 @@ pub struct Users {
     connected: Zipf,
     mix: Mix,
     seed: u64,
+    skew: f64,
     all: Vec<User>,
     /// For each door.
     senders: Vec<Pool<Lmtp>>,
@@ -100,6 +108,7 @@ impl Users {
             connected: busiest(mix.connected_users().clamp(1, door_of.len())),
             mix,
             seed,
+            skew,
             all: door_of.iter().enumerate().map(user).collect(),
             senders: doors
                 .iter()
@@ -108,6 +117,19 @@ impl Users {
             doors: Doors::new(doors),
             next_message: AtomicU64::new(0),
         }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    /// Takes at least one user, the busiest first.
+    pub fn by_popularity(&self, users: impl Iterator<Item = UserId>) -> Zipf {
+        Zipf::with_exponent(users, self.skew)
+    }
+
+    pub fn next_uid(&self, user: UserId) -> Uid {
+        Uid(self.all[user.0].mailbox.lock().now().saved + 1)
     }
 
     /// One operation of the mix. Everybody must have mail already.
@@ -119,10 +141,15 @@ impl Users {
             }
             tokio::task::yield_now().await;
         };
+        let opened = match &plan {
+            Plan::Fetch(Items::Body, uids) => Some(uids[0]),
+            _ => None,
+        };
         let bytes = (self.carry_out(user, plan).await).with_context(|| format!("{kind:?}"))?;
         Ok(Sample {
             kind,
             user,
+            opened,
             intended,
             ended: Instant::now(),
             bytes,

@@ -1,0 +1,178 @@
+//! One cache fault loses 40,000 pages of a node's active copies in the middle of a mix.
+
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::loops;
+use super::mailbox::Uid;
+use super::users::{Sample, Users};
+use crate::admin::Admin;
+use crate::load::{Latencies, UserId};
+
+const PAGES: u64 = 40_000;
+/// A few pages are written again, or repaired, before they can be counted as lost.
+const SPARE_PAGES: u64 = 1000;
+const AFFECTED_LIMIT_MS: f64 = 250.0;
+/// A p99 of fewer reads says nothing.
+const MIN_AFFECTED_READS: usize = 100;
+const FILL_PATIENCE: Duration = Duration::from_secs(300);
+const BEFORE_THE_LOSS: Duration = Duration::from_secs(2);
+/// Background repair has done little by then, so it cannot flatter the figure.
+const EARLY: Duration = Duration::from_secs(1);
+const FILL_POLL: Duration = Duration::from_millis(50);
+/// Counting the damage holds up the faulty disk.
+const REPAIR_POLL: Duration = Duration::from_millis(500);
+
+pub struct Storm<'a> {
+    victim: &'a Admin,
+    /// For each user, the mail that went to the faulty cache.
+    doomed: Vec<Range<Uid>>,
+}
+
+pub struct Loss {
+    at: Instant,
+    pages: u64,
+    repaired_at: Option<Instant>,
+}
+
+#[derive(Serialize)]
+pub struct Outcome {
+    pub lost_pages: u64,
+    /// The first open of each lost message, from the loss until all is repaired.
+    pub affected_reads: usize,
+    pub affected_p99_ms: f64,
+    /// Of those in the first second.
+    pub early_p99_ms: f64,
+    /// Absent if the window ended first.
+    pub repaired_seconds: Option<f64>,
+}
+
+impl Outcome {
+    pub fn is_within_limit(&self) -> bool {
+        self.lost_pages >= PAGES
+            && self.affected_reads >= MIN_AFFECTED_READS
+            && self.affected_p99_ms <= AFFECTED_LIMIT_MS
+    }
+}
+
+impl<'a> Storm<'a> {
+    /// Starts the fault in these databases, and gives their users mail until enough is at stake.
+    pub async fn brew(
+        victim: &'a Admin,
+        databases: &BTreeSet<u32>,
+        users: &Arc<Users>,
+        is_struck: impl Fn(UserId) -> bool,
+        random: &mut ChaCha8Rng,
+    ) -> anyhow::Result<Self> {
+        let everybody = || (0..users.count()).map(UserId);
+        let firsts: Vec<_> = everybody().map(|user| users.next_uid(user)).collect();
+        let order =
+            json!({"action": "start-cache-fault", "files": ["pages"], "databases": databases});
+        victim.fault(order).await?;
+        let is_full = async {
+            while victim.ledger().await?.pages_at_stake < PAGES + SPARE_PAGES {
+                sleep(FILL_POLL).await;
+            }
+            Ok(())
+        };
+        let struck = users.by_popularity(everybody().filter(|&user| is_struck(user)));
+        let fill = loops::deliver_until(users, struck, is_full, random);
+        (timeout(FILL_PATIENCE, fill).await).context("the faulty cache did not fill")??;
+        let doomed = everybody().map(|user| firsts[user.0]..users.next_uid(user));
+        Ok(Self {
+            victim,
+            doomed: doomed.collect(),
+        })
+    }
+
+    /// Returns once all is repaired, or the window has ended.
+    pub async fn strike(&self, window: Duration) -> anyhow::Result<Loss> {
+        ensure!(window > BEFORE_THE_LOSS + EARLY, "too few --seconds");
+        let ends = Instant::now() + window;
+        sleep(BEFORE_THE_LOSS).await;
+        self.victim.fault(json!({"action": "lose-cache"})).await?;
+        // Or the node would answer from memory for much of the lost mail.
+        (self.victim.fault(json!({"action": "drop-page-cache"}))).await?;
+        let at = Instant::now();
+        let pages = self.victim.ledger().await?.damaged_pages;
+        let mut repaired_at = None;
+        while repaired_at.is_none() && Instant::now() + REPAIR_POLL < ends {
+            sleep(REPAIR_POLL).await;
+            repaired_at = (self.victim.ledger().await?.damaged_pages == 0).then(Instant::now);
+        }
+        Ok(Loss {
+            at,
+            pages,
+            repaired_at,
+        })
+    }
+
+    pub fn outcome(&self, loss: &Loss, samples: &[Sample]) -> Outcome {
+        let affected = affected_reads(&self.doomed, loss, samples);
+        let p99 =
+            |reads: &[&Sample]| Latencies::new(reads.iter().map(|it| it.latency())).quantile(0.99);
+        let early = affected.partition_point(|it| it.intended < loss.at + EARLY);
+        Outcome {
+            lost_pages: loss.pages,
+            affected_reads: affected.len(),
+            affected_p99_ms: p99(&affected),
+            early_p99_ms: p99(&affected[..early]),
+            repaired_seconds: loss.repaired_at.map(|it| (it - loss.at).as_secs_f64()),
+        }
+    }
+}
+
+/// In order. A second open of a message finds it repaired, and would only thin the figure out.
+fn affected_reads<'a>(
+    doomed: &[Range<Uid>],
+    loss: &Loss,
+    samples: &'a [Sample],
+) -> Vec<&'a Sample> {
+    let is_during =
+        |it: &&Sample| it.ended >= loss.at && loss.repaired_at.is_none_or(|end| it.intended < end);
+    let mut reads: Vec<_> = samples.iter().filter(is_during).collect();
+    reads.sort_by_key(|it| it.intended);
+    let mut seen = HashSet::new();
+    reads.retain(|it| {
+        (it.opened)
+            .is_some_and(|uid| doomed[it.user.0].contains(&uid) && seen.insert((it.user.0, uid)))
+    });
+    reads
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::mix::Kind;
+    use super::*;
+
+    #[test]
+    fn only_the_first_open_of_lost_mail_during_the_storm_is_affected() {
+        let start = Instant::now();
+        let at = |second| start + Duration::from_secs(second);
+        let open = |(second, uid)| Sample {
+            kind: Kind::Open,
+            user: UserId(0),
+            opened: Some(Uid(uid)),
+            intended: at(second),
+            ended: at(second),
+            bytes: 0,
+        };
+        let loss = Loss {
+            at: at(2),
+            pages: PAGES,
+            repaired_at: Some(at(6)),
+        };
+        let samples = [(1, 5), (4, 5), (3, 5), (3, 4), (5, 6), (5, 8), (7, 7)].map(open);
+        let affected = affected_reads(&[Uid(5)..Uid(8)], &loss, &samples);
+        let times: Vec<_> = affected.iter().map(|it| it.intended).collect();
+        assert_eq!(times, [at(3), at(5)]);
+    }
+}
