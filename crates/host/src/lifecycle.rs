@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use candor_mail::Database;
 use candor_replica::{Input, Replica, TICK};
+use candor_store::sabotage::Sabotage;
 use candor_store::{Config, Damage, OpenMode, Store, StoreError};
 
 use crate::Host;
@@ -41,7 +42,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
 async fn open(host: &Host, copy: &HostedCopy, doubt: &mut Doubt) -> Result<Store, StoreError> {
     let config = Config {
         log_bytes: host.layout().log_bytes,
-        reads_back: true,
+        reads_back: !Sabotage::NoReadBack.is_on(),
         ..Config::new(copy.id, host.layout().identity(copy.id))
     };
     let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());

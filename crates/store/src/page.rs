@@ -106,6 +106,9 @@ pub(crate) struct Rejected {
 
 impl VerifiedPage {
     pub(crate) fn check(image: Buffer, expected: Stamp) -> Result<Self, Rejected> {
+        if Sabotage::NoPageCheck.is_on() {
+            return Ok(Self(Arc::new(image)));
+        }
         let damage = match identify(&image, expected.identity, expected.page) {
             Ok(found) if found == expected.version => return Ok(Self(Arc::new(image))),
             Ok(_) if Sabotage::NoVersionCheck.is_on() => return Ok(Self::seal(image, expected)),

@@ -19,6 +19,10 @@ pub enum Sabotage {
     FlushUncommitted,
     /// A change that is sent again gets a new id.
     RetryWithoutId,
+    /// A page from the disk is taken as it comes. The benchmarks learn from this what checking costs.
+    NoPageCheck,
+    /// The log is recycled without its pages being read back. It is for the benchmarks too.
+    NoReadBack,
 }
 
 #[cfg(not(feature = "sabotage"))]
@@ -32,16 +36,16 @@ impl Sabotage {
 #[cfg(feature = "sabotage")]
 mod switches {
     use std::cell::Cell;
-    use std::sync::atomic::{AtomicU8, Ordering};
+    use std::sync::atomic::{AtomicU16, Ordering};
 
     use super::Sabotage;
 
     thread_local!(static ON_THREAD: Cell<Option<Sabotage>> = const { Cell::new(None) });
     /// One bit for each.
-    static IN_PROCESS: AtomicU8 = AtomicU8::new(0);
+    static IN_PROCESS: AtomicU16 = AtomicU16::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 8] = [
+        pub const NAMES: [(&str, Self); 10] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("ack-before-passive", Self::AckBeforePassive),
@@ -50,6 +54,8 @@ mod switches {
             ("read-without-proof", Self::ReadWithoutProof),
             ("flush-uncommitted", Self::FlushUncommitted),
             ("retry-without-id", Self::RetryWithoutId),
+            ("no-page-check", Self::NoPageCheck),
+            ("no-read-back", Self::NoReadBack),
         ];
 
         /// Applies to the calling thread alone, so other tests in the process are not affected.
