@@ -34,7 +34,9 @@ pub struct DatabaseStatus {
     pub copies: Vec<CopyStatus>,
 }
 
-#[derive(Deserialize)]
+/// The first version, which is measured too, lacks some of the counts.
+#[derive(Default, Deserialize)]
+#[serde(default)]
 pub struct CopyStatus {
     pub state: String,
     pub lag_ms: u64,

@@ -15,7 +15,12 @@ pub async fn highest_rate<T>(
     let (mut held, mut failed, mut rate) = (None, None, first);
     loop {
         anyhow::ensure!(rate >= MIN_RATE, "no rate holds the limit");
-        match trial(rate).await? {
+        let mut outcome = trial(rate).await?;
+        // One stall of the machine would otherwise rule out all the rates above this one.
+        if outcome.is_none() {
+            outcome = trial(rate).await?;
+        }
+        match outcome {
             Some(result) => held = Some((rate, result)),
             None => failed = Some(rate),
         }
@@ -43,5 +48,15 @@ mod tests {
             assert!((3000.0 / PRECISION..=3000.0).contains(&found), "{found}");
         }
         assert!(highest_rate(100.0, async |_| Ok(None::<()>)).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn one_stall_does_not_lower_the_result() {
+        let mut has_stalled = false;
+        let trial = async |rate| {
+            let is_sound = std::mem::replace(&mut has_stalled, true);
+            Ok((is_sound && rate <= 3000.0).then_some(rate))
+        };
+        assert!(highest_rate(1000.0, trial).await.unwrap() >= 3000.0 / PRECISION);
     }
 }
