@@ -146,7 +146,7 @@ class Privacy(ClusterCase):
         for command in ("SELECT INBOX", r"STORE 2 +FLAGS (\Deleted)", "EXPUNGE"):
             session.ok(command)
         for _ in range(6):
-            self.nodes[0].lmtp().deliver(ANN, b"\r\n" + b"confidential\r\n" * 600_000)
+            self.nodes[0].lmtp().deliver(ANN, mail.message("confidential", 8_400_000))
             self.cluster.checkpoint()
         for reader in readers:
             # The connection may break off, but what does come is hers.

@@ -77,6 +77,7 @@ fn new_message(text: &[u8], system_flags: u8) -> NewMessage {
         prefix: Bytes::new(),
         uploaded: None,
         last_piece: Bytes::copy_from_slice(text),
+        blocks: Vec::new(),
         structure: scan(text).encode(),
         flags: flags(system_flags),
         date: InternalDate {
@@ -99,6 +100,7 @@ fn batch() -> Change {
         uploaded: None,
         structure_bytes: new.structure.len() as u32,
         last_piece_bytes: new.last_piece.len() as u32,
+        blocks: Vec::new(),
         flags: new.flags,
         date: new.date,
     };

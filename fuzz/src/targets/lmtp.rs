@@ -147,7 +147,10 @@ fn inbox(mail: &Mail, account: &str) -> Vec<Vec<u8>> {
             message.bytes
         );
     }
-    messages.iter().map(|it| it.content.to_vec()).collect()
+    messages
+        .iter()
+        .map(|it| it.content.unpack_from(0).unwrap())
+        .collect()
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

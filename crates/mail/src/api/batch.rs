@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Flags, InternalDate, PIECE_BYTES, Refusal, UploadId};
+use super::{Block, Flags, InternalDate, PIECE_BYTES, Refusal, UploadId};
 
-/// With the limit on keywords, the list of a batch's messages fits in one record.
+/// With the limits on keywords and blocks, the list of a batch's messages fits in one record.
 pub const MAX_BATCH_MESSAGES: usize = 5000;
 const MAX_BATCH_KEYWORD_BYTES: usize = 100_000;
 /// It bounds how long a batch closes its mailbox, and how many uploads it claims at once.
@@ -30,14 +30,17 @@ pub struct BatchMessage {
     pub uploaded: Option<(UploadId, u64)>,
     pub structure_bytes: u32,
     pub last_piece_bytes: u32,
+    pub blocks: Vec<Block>,
     pub flags: Flags,
     pub date: InternalDate,
 }
 
 impl BatchMessage {
+    /// When unpacked. If its blocks can't be its own, that is more than any limit.
     pub fn bytes(&self) -> u64 {
         let uploaded = self.uploaded.map_or(0, |(_, bytes)| bytes);
-        uploaded.saturating_add(self.last_piece_bytes.into())
+        let packed = uploaded.saturating_add(self.last_piece_bytes.into());
+        candor_pack::unpacked_bytes(&self.blocks, packed).unwrap_or(u64::MAX)
     }
 
     /// With its structure.

@@ -9,6 +9,7 @@ mod values;
 
 pub use address::*;
 pub use batch::*;
+pub use candor_pack::{Block, Packed};
 pub use names::*;
 pub use reply::*;
 pub use request::*;

@@ -38,7 +38,7 @@ pub enum Answer {
         messages: Vec<Message>,
         next: Option<Uid>,
     },
-    Content(Bytes),
+    Content(Packed),
     Appended {
         uid_validity: UidValidity,
         uid: Uid,
@@ -105,8 +105,8 @@ pub struct Message {
     pub bytes: u64,
     /// Empty unless asked for.
     pub structure: Bytes,
-    /// The start of the message, as far as was asked for.
-    pub content: Bytes,
+    /// The start of the message, as far as was asked for or less.
+    pub content: Packed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -68,10 +68,12 @@ pub enum Query {
         uids: UidSet,
         changed_since: ModSeq,
         with_structure: bool,
-        /// How much of the start of each message to include. At most [`PIECE_BYTES`] are.
+        /// How much of the start of each message to include. At most [`PIECE_BYTES`] are, and
+        /// a packed block that would take more room than this is left out.
         content_bytes: u64,
     },
     /// `Content`: the bytes from `offset` on, at most [`PIECE_BYTES`]. None means the end.
+    /// Packed blocks come whole, so it may start earlier and end later.
     Content {
         folder: FolderId,
         uid: Uid,
@@ -159,6 +161,8 @@ pub struct NewMessage {
     /// With the number of bytes uploaded.
     pub uploaded: Option<(UploadId, u64)>,
     pub last_piece: Bytes,
+    /// How the bytes after the prefix are packed. Sizes and quota count them as unpacked.
+    pub blocks: Vec<Block>,
     /// Envelope and MIME structure. It is stored and returned, but means nothing here.
     pub structure: Bytes,
     pub flags: Flags,

@@ -10,6 +10,8 @@ pub const SEPARATOR: char = '/';
 pub const PIECE_BYTES: usize = 4 * candor_tree::value::CHUNK_BYTES;
 /// The longest [`crate::NewMessage::structure`].
 pub const MAX_STRUCTURE_BYTES: usize = candor_tree::value::CHUNK_BYTES - 4096;
+/// The most packed blocks in one message, or in all those of a batch. Their list must fit in a record.
+pub const MAX_BLOCKS: usize = 4096;
 /// The longest [`crate::NewMessage::prefix`].
 pub const MAX_PREFIX_BYTES: usize = 2048;
 

@@ -17,13 +17,15 @@ pub(super) fn change_bytes(change: &Change) -> usize {
 
 pub(super) fn reply_bytes(reply: &Reply) -> usize {
     match &reply.answer {
-        Answer::Content(content) => content.len(),
+        Answer::Content(content) => content.bytes.len(),
         Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
         Answer::Folders(folders) => (folders.iter())
             .map(|it| size_of_val(it) + it.name.len())
             .sum(),
         Answer::Messages { messages, .. } => (messages.iter())
-            .map(|message| size_of_val(message) + message.structure.len() + message.content.len())
+            .map(|message| {
+                size_of_val(message) + message.structure.len() + message.content.bytes.len()
+            })
             .sum(),
         _ => 0,
     }

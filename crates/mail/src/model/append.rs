@@ -7,7 +7,8 @@ use super::mailbox::{Entry, Mailbox};
 use super::stop::increase;
 use super::{Result, Stop, flags, folders, stored};
 use crate::{
-    Answer, Flags, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage, PIECE_BYTES, Refusal,
+    Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
+    PIECE_BYTES, Refusal,
 };
 
 impl Mailbox<'_> {
@@ -66,5 +67,11 @@ fn checked_bytes(message: &NewMessage) -> Result<u64> {
         }
     }
     let uploaded = message.uploaded.map_or(0, |(_, bytes)| bytes);
-    Ok(uploaded.saturating_add((message.prefix.len() + message.last_piece.len()) as u64))
+    let packed = uploaded.saturating_add(message.last_piece.len() as u64);
+    match candor_pack::unpacked_bytes(&message.blocks, packed) {
+        Some(bytes) if message.blocks.len() <= MAX_BLOCKS => {
+            Ok(bytes.saturating_add(message.prefix.len() as u64))
+        }
+        _ => Err(Stop::invalid("a message's blocks do not fit its bytes")),
+    }
 }

@@ -15,7 +15,7 @@ use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::{Result, Stop, Time, flags, folders, keys, stored, uploads};
 use crate::{
-    Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_SPOOLED_MESSAGE_BYTES,
+    Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
     MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Refusal, Uid, UploadId,
     check_batch_size,
 };
@@ -118,6 +118,7 @@ impl Batch {
             uploaded: message.uploaded,
             structure: last_piece.split_off(message.last_piece_bytes as usize),
             last_piece,
+            blocks: message.blocks.clone(),
             flags: Default::default(),
             date: message.date,
         })
@@ -145,12 +146,14 @@ fn checked(new: &NewBatch) -> Result<Vec<BatchMessage>> {
         || spooled != spooled_bytes(&new.messages)
         || messages.clone().any(is_too_long)
         || messages.clone().filter_map(|it| it.uploaded).count() > MAX_UPLOADS
+        || messages.clone().map(|it| it.blocks.len()).sum::<usize>() > MAX_BLOCKS
     {
         return Err(Stop::invalid("the pieces of a batch do not fit together"));
     }
     let check = |message: &BatchMessage| {
         Ok(BatchMessage {
             flags: flags::checked(&message.flags)?,
+            blocks: message.blocks.clone(),
             ..*message
         })
     };

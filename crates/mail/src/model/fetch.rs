@@ -11,7 +11,7 @@ use super::marks::Mark;
 use super::meter::Meter;
 use super::misses::{Misses, unless_missed};
 use super::{Result, records, stored};
-use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Refusal, Uid, UidSet};
+use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Packed, Refusal, Uid, UidSet};
 
 /// With more changes than this, it is cheaper to look at each message than to read the index again
 /// for each reply.
@@ -86,7 +86,7 @@ impl Mailbox<'_> {
         uid: Uid,
         offset: u64,
         length: u64,
-    ) -> Result<Bytes> {
+    ) -> Result<Packed> {
         let entry = match self.tree {
             Some(tree) => records::get(pages, tree, &keys::entry(folder, uid))?,
             None => None,
@@ -95,8 +95,9 @@ impl Mailbox<'_> {
             self.folder(pages, folder)?;
             return Err(Refusal::NoSuchMessage.into());
         };
-        let end = offset.saturating_add(length.min(PIECE_BYTES as u64));
-        stored::content(pages, self.tree()?, &entry, offset..end)
+        let piece = PIECE_BYTES as u64;
+        let end = offset.saturating_add(length.min(piece));
+        stored::content(pages, self.tree()?, &entry, offset..end, piece)
     }
 
     /// Those of `uids` that exist, less some or all that have not changed.
@@ -138,8 +139,8 @@ impl Mailbox<'_> {
             true => unless_missed(stored::structure(pages, structures, &entry))?,
             false => Some(Bytes::new()),
         };
-        let range = 0..wanted.content_bytes(&entry);
-        let content = unless_missed(stored::content(pages, tree, &entry, range))?;
+        let bytes = wanted.content_bytes(&entry);
+        let content = unless_missed(stored::content(pages, tree, &entry, 0..bytes, bytes))?;
         Ok(structure.zip(content).map(|(structure, content)| Message {
             uid,
             modseq: entry.modseq,

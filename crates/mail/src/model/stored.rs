@@ -1,8 +1,10 @@
 //! The bytes of messages. Entries refer to them, so copying and moving never touch a body.
 
+use std::iter;
 use std::ops::Range;
 
 use bytes::Bytes;
+use candor_pack::{Block, Packed, Span};
 use candor_store::{ReadPages, WritePages};
 use candor_tree::value::{CHUNK_BYTES, Value};
 use candor_tree::{Finder, Tree};
@@ -12,7 +14,7 @@ use super::keys::{self, Part};
 use super::mailbox::Entry;
 use super::stop::{increase, reduce};
 use super::{Result, Stop, records, uploads};
-use crate::{NewMessage, UploadId};
+use crate::{MAX_PREFIX_BYTES, NewMessage, UploadId};
 
 /// Never used twice within an account.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -23,6 +25,7 @@ struct StoredMessage {
     references: u64,
     prefix: Bytes,
     uploaded: Option<(UploadId, u64)>,
+    blocks: Vec<Block>,
 }
 
 pub(super) fn create(
@@ -38,6 +41,7 @@ pub(super) fn create(
         references: 1,
         prefix: message.prefix.clone(),
         uploaded: message.uploaded,
+        blocks: message.blocks.clone(),
     };
     records::put(pages, tree, &keys::stored(id, Part::Record), &stored)?;
     let key = keys::stored(id, Part::Structure);
@@ -87,35 +91,50 @@ pub(super) fn structure(
     Ok(out.into())
 }
 
-/// The part of the message that lies in `range`, which is at most one piece long.
+/// The packed bytes that hold the part of the message in `wanted`, or the first `most_bytes` of them.
 pub(super) fn content(
     pages: &mut dyn ReadPages,
     tree: Tree,
     entry: &Entry,
-    range: Range<u64>,
-) -> Result<Bytes> {
-    if range.start >= range.end.min(entry.bytes) {
-        return Ok(Bytes::new());
+    wanted: Range<u64>,
+    most_bytes: u64,
+) -> Result<Packed> {
+    let wanted = wanted.start..wanted.end.min(entry.bytes);
+    if wanted.is_empty() {
+        return Ok(Packed::default());
     }
     let stored: StoredMessage =
         records::require(pages, tree, &keys::stored(entry.stored, Part::Record))?;
+    if stored.prefix.len() > MAX_PREFIX_BYTES {
+        return Err(Stop::broken("a message's prefix is too long"));
+    }
+    let prefix = iter::once(Block::plain(stored.prefix.len() as u16));
+    let span = Span::covering(prefix.chain(stored.blocks), wanted, most_bytes);
     let within = |start: u64, end: u64| {
         let place = |offset: u64| offset.min(end).saturating_sub(start);
-        place(range.start)..place(range.end)
+        place(span.packed.start)..place(span.packed.end)
     };
-    let mut out = Vec::with_capacity((range.end.min(entry.bytes) - range.start) as usize);
+    let mut out = Vec::with_capacity((span.packed.end - span.packed.start) as usize);
     let mut start = stored.prefix.len() as u64;
-    let span = within(0, start);
-    out.extend_from_slice(&stored.prefix[span.start as usize..span.end as usize]);
+    let part = within(0, start);
+    out.extend_from_slice(&stored.prefix[part.start as usize..part.end as usize]);
     if let Some((upload, bytes)) = stored.uploaded {
         let (key, end) = (keys::upload(upload), start.saturating_add(bytes));
         read_value(pages, Value::new(tree, &key), within(start, end), &mut out)?;
         start = end;
     }
     let key = keys::stored(entry.stored, Part::LastPiece);
-    let span = within(start, entry.bytes);
-    read_value(pages, Value::new(tree, &key), span, &mut out)?;
-    Ok(out.into())
+    read_value(
+        pages,
+        Value::new(tree, &key),
+        within(start, u64::MAX),
+        &mut out,
+    )?;
+    Ok(Packed {
+        offset: span.offset,
+        blocks: span.blocks,
+        bytes: out.into(),
+    })
 }
 
 fn write_value(pages: &mut dyn WritePages, value: Value, bytes: &[u8]) -> Result<()> {

@@ -1,16 +1,16 @@
-//! Reads a message's bytes in pieces.
+//! Reads a message's bytes in pieces, and unpacks them a block at a time.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use candor_mail::{Answer, FolderId, Message, Operation, PIECE_BYTES, Query, Refusal, Uid};
+use candor_mail::{Answer, FolderId, Message, Operation, PIECE_BYTES, Packed, Query, Refusal, Uid};
 use candor_mime::{BadStructure, Envelope, Structure};
 
 use super::outcome::Failure;
 use super::user::User;
-use crate::MailService;
+use crate::{MailService, pace};
 
-/// Few headers are longer, and this much usually lies on one page.
+/// Few headers are longer, and this much usually lies on one page. The first block packs into less.
 pub const LIKELY_HEADER_BYTES: u64 = 12 * 1024;
 /// Less than this is not worth a round trip: the next section is likely to lie close by.
 const LEAST_READ_BYTES: u64 = 16 * 1024;
@@ -35,8 +35,10 @@ pub struct Content<'a, S> {
     user: &'a User<S>,
     folder: FolderId,
     uid: Uid,
-    held: Bytes,
-    held_from: u64,
+    piece: Packed,
+    /// The part of the piece that was last unpacked.
+    block: Bytes,
+    block_from: u64,
     /// What else the session keeps in memory while it waits for a piece.
     pub besides_bytes: usize,
 }
@@ -47,8 +49,9 @@ impl<'a, S: MailService> Content<'a, S> {
             user,
             folder,
             uid: message.uid,
-            held: std::mem::take(&mut message.content),
-            held_from: 0,
+            piece: std::mem::take(&mut message.content),
+            block: Bytes::new(),
+            block_from: 0,
             besides_bytes: 0,
         }
     }
@@ -58,7 +61,33 @@ impl<'a, S: MailService> Content<'a, S> {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held.len()
+        self.piece.bytes.len() + self.unpacked_bytes()
+    }
+
+    /// Whether this byte of the message can be had without asking the store.
+    pub fn holds(&self, offset: u64) -> bool {
+        self.piece.range().contains(&offset)
+    }
+
+    /// How much memory stays in use for as long as the last bytes from [`Self::next`] do.
+    pub fn pinned_bytes(&self) -> usize {
+        match self.unpacked_bytes() {
+            0 => self.piece.bytes.len(),
+            bytes => bytes,
+        }
+    }
+
+    /// A block that was stored as it came takes no memory beside its piece.
+    fn unpacked_bytes(&self) -> usize {
+        match self
+            .piece
+            .bytes
+            .as_ptr_range()
+            .contains(&self.block.as_ptr())
+        {
+            true => 0,
+            false => self.block.len(),
+        }
     }
 
     /// Takes at most `limit` bytes off the front of `range`. None once it is empty.
@@ -71,32 +100,37 @@ impl<'a, S: MailService> Content<'a, S> {
             return Ok(None);
         }
         let wanted = range.end - range.start;
-        if !(self.held_from..self.held_from + self.held.len() as u64).contains(&range.start) {
-            self.held = Bytes::new();
-            self.held = self.read(range.start, wanted).await?;
-            self.held_from = range.start;
+        if !(self.block_from..self.block_from + self.block.len() as u64).contains(&range.start) {
+            self.block = Bytes::new();
+            if !self.holds(range.start) {
+                self.piece = Packed::default();
+                self.piece = self.read(range.start, wanted).await?;
+            }
+            (self.block_from, self.block) = self.piece.unpack_at(range.start).map_err(|error| {
+                tracing::error!(%error, uid = self.uid.0, "a message's stored bytes are unreadable");
+                Failure::No("SERVERBUG", "A message is unreadable")
+            })?;
+            pace::spend(self.unpacked_bytes()).await;
         }
-        let start = (range.start - self.held_from) as usize;
-        let length = wanted.min(limit.min(self.held.len() - start) as u64);
+        let start = (range.start - self.block_from) as usize;
+        let length = wanted.min(limit.min(self.block.len() - start) as u64);
         range.start += length;
-        Ok(Some(self.held.slice(start..start + length as usize)))
+        Ok(Some(self.block.slice(start..start + length as usize)))
     }
 
-    async fn read(&self, offset: u64, wanted: u64) -> Result<Bytes, Failure> {
-        // Ending where a stored piece ends spares the store from reading any twice.
-        let to_boundary = PIECE_BYTES as u64 - offset % PIECE_BYTES as u64;
+    async fn read(&self, offset: u64, wanted: u64) -> Result<Packed, Failure> {
         let query = Query::Content {
             folder: self.folder,
             uid: self.uid,
             offset,
-            length: wanted.max(LEAST_READ_BYTES).min(to_boundary),
+            length: wanted.clamp(LEAST_READ_BYTES, PIECE_BYTES as u64),
         };
         match self
             .user
             .ask_holding(Operation::Query(query), self.besides_bytes)
             .await
         {
-            Ok(Answer::Content(bytes)) if !bytes.is_empty() => Ok(bytes),
+            Ok(Answer::Content(piece)) if !piece.bytes.is_empty() => Ok(piece),
             Ok(other) => Err(Failure::unexpected(other)),
             Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
             Err(refusal) => Err(refusal.into()),

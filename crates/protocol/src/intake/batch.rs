@@ -3,7 +3,7 @@
 use std::mem;
 
 use candor_mail::{
-    BatchMessage, Flags, InternalDate, MAX_SPOOLED_MESSAGE_BYTES, NewBatch, Refusal,
+    BatchMessage, Flags, InternalDate, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES, NewBatch, Refusal,
     check_batch_size,
 };
 use candor_mime::Scanner;
@@ -29,6 +29,7 @@ pub struct Batch<S: MailService> {
     long_messages: Vec<Deliveries<S>>,
     bytes: u64,
     keyword_bytes: usize,
+    blocks: usize,
 }
 
 impl<S: MailService> Batch<S> {
@@ -46,6 +47,7 @@ impl<S: MailService> Batch<S> {
             long_messages: Vec::new(),
             bytes: 0,
             keyword_bytes: 0,
+            blocks: 0,
         };
         batch.resting_spool = Some(batch.new_pieces());
         batch
@@ -67,11 +69,13 @@ impl<S: MailService> Batch<S> {
             let own = self.new_pieces();
             self.resting_spool = Some(mem::replace(&mut self.intake.pieces, own));
         }
+        self.intake.pieces.begin_packing(MAX_BLOCKS - self.blocks);
         Ok(&mut self.intake)
     }
 
     /// The intake has had the whole message.
     pub async fn end_message(&mut self, flags: Flags, date: InternalDate) -> Result<(), Refusal> {
+        let blocks = self.intake.pieces.end_packing();
         let mut uploaded = None;
         if let Some(spool) = self.resting_spool.take() {
             let mut own = mem::replace(&mut self.intake.pieces, spool);
@@ -87,15 +91,17 @@ impl<S: MailService> Batch<S> {
         let message = BatchMessage {
             uploaded,
             structure_bytes: structure.len() as u32,
-            last_piece_bytes: (self.intake.pieces.written_bytes() - self.spooled_bytes) as u32,
+            last_piece_bytes: (self.intake.pieces.stream_bytes() - self.spooled_bytes) as u32,
+            blocks,
             flags,
             date,
         };
         self.check_room(message.stored_bytes(), &message.flags)?;
         self.intake.pieces.write(&structure).await;
-        self.spooled_bytes = self.intake.pieces.written_bytes();
+        self.spooled_bytes = self.intake.pieces.stream_bytes();
         self.bytes += message.stored_bytes();
         self.keyword_bytes += message.flags.keyword_bytes();
+        self.blocks += message.blocks.len();
         self.messages.push(message);
         Ok(())
     }

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use candor_mail::{
-    Answer, Change, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request,
+    Answer, Block, Change, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request,
     UploadId, Watch,
 };
 use candor_mime::Structure;
@@ -62,10 +62,20 @@ impl<S: MailService> Deliveries<S> {
     pub async fn append(
         mut self,
         last_piece: Bytes,
+        blocks: &[Block],
         structure: Structure,
     ) -> Vec<Result<Saved, Refusal>> {
         let (service, uploaded) = (&self.service, self.uploaded_bytes);
-        let append = |it| Delivery::append(it, service, uploaded, last_piece.clone(), &structure);
+        let append = |it| {
+            Delivery::append(
+                it,
+                service,
+                uploaded,
+                last_piece.clone(),
+                blocks,
+                &structure,
+            )
+        };
         for_each_under_way(&mut self.list, last_piece.len(), append).await;
         let outcomes = self.list.iter_mut().map(|delivery| delivery.outcome.take());
         outcomes
@@ -144,6 +154,7 @@ impl Delivery {
         service: &impl MailService,
         uploaded_bytes: u64,
         last_piece: Bytes,
+        blocks: &[Block],
         structure: &Structure,
     ) {
         let target = &self.target;
@@ -153,6 +164,7 @@ impl Delivery {
                 prefix: target.prefix.clone(),
                 uploaded: self.upload.map(|upload| (upload, uploaded_bytes)),
                 last_piece,
+                blocks: blocks.to_vec(),
                 structure: structure.with_prefix(target.prefix.len() as u64).encode(),
                 flags: target.flags.clone(),
                 date: target.date,

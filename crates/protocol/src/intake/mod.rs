@@ -1,4 +1,4 @@
-//! Takes one message as it streams in, and saves it to one or several folders.
+//! Takes one message as it streams in, packs it, and saves it to one or several folders.
 
 mod batch;
 mod budget;
@@ -8,7 +8,7 @@ mod pieces;
 
 use bytes::Bytes;
 use candor_mail::{
-    Address, Flags, Incarnation, InternalDate, MAX_STRUCTURE_BYTES, News, Refusal, Uid,
+    Address, Flags, Incarnation, InternalDate, MAX_BLOCKS, MAX_STRUCTURE_BYTES, News, Refusal, Uid,
     UidValidity, Watch,
 };
 use candor_mime::Scanner;
@@ -57,14 +57,16 @@ impl<S: MailService> Intake<S> {
     /// There is at least one target. The memory counts against the first one's account.
     pub fn new(service: S, budget: Budget, targets: Vec<Target>) -> Self {
         let claimant = budget.claimant(&targets[0]);
-        Self {
+        let mut intake = Self {
             scanner: Scanner::new(),
             targets: targets.len(),
             pieces: Pieces::new(claimant, Deliveries::new(service, targets)),
-        }
+        };
+        intake.pieces.begin_packing(MAX_BLOCKS);
+        intake
     }
 
-    /// Takes the next bytes, to be stored exactly as given. Failures are told by [`Self::finish`],
+    /// Takes the next bytes, to be read back exactly as given. Failures are told by [`Self::finish`],
     /// since the client's message has to be read to its end anyway. Waits are bounded.
     /// If this future is dropped, the intake must be dropped too.
     pub async fn write(&mut self, bytes: &[u8]) {
@@ -83,13 +85,12 @@ impl<S: MailService> Intake<S> {
     }
 
     /// Saves the message. There is one result for each target, in their order.
-    pub async fn finish(self) -> Vec<Result<Saved, Refusal>> {
+    pub async fn finish(mut self) -> Vec<Result<Saved, Refusal>> {
+        let blocks = self.pieces.end_packing();
         match self.pieces.finish().await {
             Ok(rest) => {
-                (rest
-                    .deliveries
-                    .append(rest.last_piece, self.scanner.finish()))
-                .await
+                let structure = self.scanner.finish();
+                (rest.deliveries.append(rest.last_piece, &blocks, structure)).await
             }
             Err(refusal) => vec![Err(refusal); self.targets],
         }

@@ -2,6 +2,7 @@ use std::mem;
 
 use bytes::Bytes;
 use candor_mail::PIECE_BYTES;
+use candor_pack::{Block, Packer};
 
 use super::budget::{Claim, Claimant};
 
@@ -17,6 +18,9 @@ pub(super) struct Piece {
     claimant: Claimant,
     bytes: Vec<u8>,
     claim: Option<Claim>,
+    packer: Packer,
+    /// Of the pieces before this one.
+    taken_bytes: u64,
 }
 
 pub(super) enum NoRoom {
@@ -32,7 +36,23 @@ impl Piece {
             claimant,
             bytes: Vec::new(),
             claim: None,
+            packer: Packer::default(),
+            taken_bytes: 0,
         }
+    }
+
+    /// Bytes are packed from here on, over as many pieces as it takes.
+    pub fn begin_packing(&mut self, most_blocks: usize) {
+        self.packer = Packer::new(most_blocks);
+    }
+
+    pub fn end_packing(&mut self) -> Vec<Block> {
+        mem::take(&mut self.packer).finish(&mut self.bytes)
+    }
+
+    /// Of this piece and those before. Packing that is under way may yet lower it.
+    pub fn stream_bytes(&self) -> u64 {
+        self.taken_bytes + self.bytes.len() as u64
     }
 
     pub fn has_claim(&self) -> bool {
@@ -44,18 +64,21 @@ impl Piece {
         if self.bytes.len() == PIECE_BYTES {
             return Err(NoRoom::MustGo);
         }
-        let taken = bytes.len().min(PIECE_BYTES - self.bytes.len());
+        let room = self.packer.room().min(PIECE_BYTES - self.bytes.len());
+        let taken = bytes.len().min(room);
         let needed = self.bytes.len() + taken;
         if needed > self.bytes.capacity() {
             let capacity = self.claim_room(needed).await?;
             self.bytes.reserve_exact(capacity - self.bytes.len());
         }
-        self.bytes.extend_from_slice(&bytes[..taken]);
+        self.packer.write(&bytes[..taken], &mut self.bytes);
         Ok(taken)
     }
 
     /// Starts afresh. Keep the claim for as long as the bytes.
     pub fn take(&mut self) -> (Bytes, Option<Claim>) {
+        self.packer.close_block(&mut self.bytes);
+        self.taken_bytes += self.bytes.len() as u64;
         (mem::take(&mut self.bytes).into(), self.claim.take())
     }
 

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_mail::Refusal;
+use candor_mail::{Block, Refusal};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
@@ -24,7 +24,6 @@ pub(super) struct Pieces<S: MailService> {
     piece: Piece,
     /// When the piece goes, however little the client has added by then.
     due: Option<Instant>,
-    written_bytes: u64,
     stage: Stage<S>,
 }
 
@@ -48,18 +47,26 @@ impl<S: MailService> Pieces<S> {
         Self {
             piece: Piece::new(claimant),
             due: None,
-            written_bytes: 0,
             stage: Stage::Ready(deliveries),
         }
     }
 
-    pub fn written_bytes(&self) -> u64 {
-        self.written_bytes
+    /// Until [`Self::end_packing`]. Other bytes go as they are written.
+    pub fn begin_packing(&mut self, most_blocks: usize) {
+        self.piece.begin_packing(most_blocks);
+    }
+
+    pub fn end_packing(&mut self) -> Vec<Block> {
+        self.piece.end_packing()
+    }
+
+    /// How long the stream is so far. Not while packing.
+    pub fn stream_bytes(&self) -> u64 {
+        self.piece.stream_bytes()
     }
 
     /// The last of the bytes stays in the piece.
     pub async fn write(&mut self, mut bytes: &[u8]) {
-        self.written_bytes += bytes.len() as u64;
         while !bytes.is_empty() && self.is_wanted() {
             match self.piece.fill(bytes).await {
                 Ok(taken) => bytes = &bytes[taken..],

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use candor_mail::*;
 use candor_protocol::MailService;
+use twox_hash::XxHash3_64;
 
 type Fault = dyn Fn(&Request) -> Option<Refusal> + Send + Sync;
 
@@ -97,9 +98,9 @@ impl Service {
                 uid: Uid(uid),
                 offset: bytes.len() as u64,
                 length: PIECE_BYTES as u64,
-            }) && !piece.is_empty()
+            }) && !piece.bytes.is_empty()
             {
-                bytes.extend_from_slice(&piece);
+                bytes.extend(piece.unpack_from(bytes.len() as u64).unwrap());
             }
             let mut scanner = candor_mime::Scanner::new();
             scanner.feed(&bytes);
@@ -128,11 +129,12 @@ impl MailService for Service {
     }
 }
 
-/// A message of exactly this length, no two lines of which are alike.
+/// A message of exactly this length, which packing can't make shorter.
 pub fn message(bytes: usize) -> Vec<u8> {
     let mut message = b"Subject: test\r\n\r\n".to_vec();
     while message.len() < bytes {
-        message.extend(format!("{:076}\r\n", message.len()).bytes());
+        let noise = XxHash3_64::oneshot(&message.len().to_le_bytes()).to_le_bytes();
+        message.extend(noise.into_iter().filter(|&byte| byte != b'\n'));
     }
     message.truncate(bytes - 2);
     message.extend(b"\r\n");

@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 use candor_mail::{
     Change, MAX_BATCH_MESSAGES, MAX_SPOOLED_MESSAGE_BYTES, Operation, PIECE_BYTES, Refusal,
 };
+use twox_hash::XxHash3_64;
 
 use crate::support::*;
 
@@ -10,9 +11,15 @@ fn literal(message: &str) -> String {
     format!(" {{{}+}}\r\n{message}", message.len())
 }
 
+/// Packing takes less than a fifth off it.
+fn noise(bytes: usize) -> String {
+    let printable = |at: usize| b' ' + (XxHash3_64::oneshot(&at.to_le_bytes()) % 95) as u8;
+    (0..bytes).map(printable).map(char::from).collect()
+}
+
 /// Five messages. Two have uploads of their own, and the others fill a piece of the spool.
 fn two_uploads_and_a_spool() -> String {
-    literal(&filler(PIECE_BYTES + 800_000)).repeat(2) + &literal(&filler(500_000)).repeat(3)
+    literal(&noise(2 * PIECE_BYTES + 200_000)).repeat(2) + &literal(&noise(500_000)).repeat(3)
 }
 
 fn is_part_of_a_batch(operation: &Operation) -> bool {
@@ -40,10 +47,10 @@ async fn uploads(world: &World) -> [BTreeSet<[u8; 16]>; 2] {
 async fn each_message_keeps_its_own_bytes_flags_and_date() {
     let (world, mut client) = World::with_messages(1).await;
     let messages = [
-        filler(3 * PIECE_BYTES),
+        noise(3 * PIECE_BYTES),
         message(3),
-        filler(PIECE_BYTES),
-        filler(900_000),
+        noise(PIECE_BYTES),
+        noise(900_000),
     ];
     let [a, b, c, d] = messages.each_ref().map(|it| literal(it));
     let date = "\"02-Jan-2020 03:04:05 +0100\"";
@@ -122,7 +129,7 @@ async fn one_refused_piece_refuses_the_batch() {
 #[tokio::test(start_paused = true)]
 async fn what_a_stalled_client_has_sent_goes_to_the_store_meanwhile() {
     let (world, mut client) = World::with_messages(0).await;
-    let message = filler(3 * PIECE_BYTES);
+    let message = noise(3 * PIECE_BYTES);
     let command = format!("a APPEND INBOX{}{}\r\n", literal(&message), literal("a"));
     let (start, rest) = command.split_at(100_001);
     client.send(start).await;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use candor_mail::Uses;
 use candor_mail::{Address, Answer, Change, FolderId, InternalDate, Message, ModSeq, NewMessage};
-use candor_mail::{BatchMessage, NewBatch};
+use candor_mail::{BatchMessage, NewBatch, Packed};
 use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UidValidity, UploadId};
 
 use super::history::Entry;
@@ -184,7 +184,7 @@ impl Account {
                 Told::Listed(listed)
             }
             (Deed::Read { uid, mail, offset }, Ok(Answer::Content(content))) => {
-                let is_exact = content == mail.content(*offset, PIECE);
+                let is_exact = mail.is_in(&content, *offset, PIECE);
                 assert!(
                     is_exact,
                     "wrong bytes: UID {uid} of {} was {mail:?}",
@@ -210,8 +210,10 @@ pub(super) fn validity(place: Place, deed: &Deed, answer: &Answer) -> Option<(Pl
 /// The next call of an append. Its head goes as the prefix, as trace headers would.
 fn append(place: Place, mail: Mail, marks: Marks, uploaded: u64) -> Change {
     let upload = UploadId(u128::from(mail.number).to_le_bytes());
-    let piece = mail.content(HEAD_BYTES + uploaded, PIECE);
-    if HEAD_BYTES + uploaded + PIECE < mail.bytes {
+    let Packed { blocks, bytes, .. } = mail.packed_from(HEAD_BYTES);
+    let mut rest = bytes.slice(uploaded as usize..);
+    let piece = rest.split_to(rest.len().min(PIECE_BYTES));
+    if !rest.is_empty() {
         return Change::Upload {
             upload,
             offset: uploaded,
@@ -222,6 +224,7 @@ fn append(place: Place, mail: Mail, marks: Marks, uploaded: u64) -> Change {
         prefix: mail.content(0, HEAD_BYTES),
         uploaded: (uploaded > 0).then_some((upload, uploaded)),
         last_piece: piece,
+        blocks,
         structure: mail.structure(),
         flags: marks.flags(),
         date: date_of(mail),
@@ -234,18 +237,19 @@ fn append(place: Place, mail: Mail, marks: Marks, uploaded: u64) -> Change {
 
 /// Of messages that fit in one piece together.
 fn batch(place: Place, mails: &[Mail], marks: Marks) -> Change {
-    let describe = |&mail: &Mail| BatchMessage {
+    let packed = Vec::from_iter(mails.iter().map(|&mail| (mail, mail.packed_from(0))));
+    let describe = |(mail, packed): &(Mail, Packed)| BatchMessage {
         uploaded: None,
         structure_bytes: mail.structure().len() as u32,
-        last_piece_bytes: mail.bytes as u32,
+        last_piece_bytes: packed.bytes.len() as u32,
+        blocks: packed.blocks.clone(),
         flags: marks.flags(),
-        date: date_of(mail),
+        date: date_of(*mail),
     };
-    let spooled = mails
-        .iter()
-        .flat_map(|it| [it.content(0, it.bytes), it.structure()]);
+    let spooled =
+        (packed.iter()).flat_map(|(mail, packed)| [packed.bytes.clone(), mail.structure()]);
     let batch = NewBatch {
-        messages: mails.iter().map(describe).collect(),
+        messages: packed.iter().map(describe).collect(),
         spool: (UploadId(u128::from(mails[0].number).to_le_bytes()), 0),
         end_of_spool: Vec::from_iter(spooled).concat().into(),
     };
@@ -261,9 +265,9 @@ fn date_of(mail: Mail) -> InternalDate {
 }
 
 fn recognise(message: &Message) -> (u32, Mail, Marks) {
-    let mail = Mail::from_head(&message.content).filter(|mail| {
+    let mail = Mail::from_head(&message.content.bytes).filter(|mail| {
         (mail.bytes, mail.number as i64) == (message.bytes, message.date.unix_seconds)
-            && mail.content(0, LISTED_BYTES) == message.content
+            && Packed::plain(mail.content(0, LISTED_BYTES)) == message.content
             && mail.structure() == message.structure
     });
     let mail = mail.unwrap_or_else(|| panic!("wrong bytes: {message:?}"));

@@ -1,10 +1,14 @@
 //! Messages and flags that are small enough to keep a history of.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use candor_mail::Flags;
+use candor_mail::{Flags, Packed};
 
 /// A message starts with its own description.
 pub(super) const HEAD_BYTES: u64 = 16;
+/// Of every other message, these bytes are zeros. So one block is packed, among some that are not.
+const ZEROS: Range<u64> = 17_000..19_000;
 const KEYWORDS: [&str; 3] = ["work", "later", "junk"];
 
 /// Decides every byte of one message.
@@ -30,7 +34,10 @@ impl Mail {
         let end = (offset + length).min(self.bytes);
         let start = offset.min(end);
         let indexes = start / 8..end.div_ceil(8);
-        let word = |index: u64| ((self.number << 32) + index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let word = |index: u64| match self.is_packed() && ZEROS.contains(&(index * 8)) {
+            true => 0,
+            false => ((self.number << 32) + index).wrapping_mul(0x9e37_79b9_7f4a_7c15),
+        };
         let mut words: Vec<_> = indexes.clone().map(word).map(u64::to_le_bytes).collect();
         let head = [self.number, self.bytes]
             .into_iter()
@@ -40,6 +47,30 @@ impl Mail {
         }
         let skipped = (start % 8) as usize;
         Bytes::from(words.into_flattened()).slice(skipped..skipped + (end - start) as usize)
+    }
+
+    pub fn packed_from(self, offset: u64) -> Packed {
+        let content = self.content(offset, self.bytes);
+        match self.is_packed() {
+            true => candor_pack::pack(&content),
+            false => Packed::plain(content),
+        }
+    }
+
+    /// Whether that is the right answer to a read of the range.
+    pub fn is_in(self, answer: &Packed, offset: u64, length: u64) -> bool {
+        let wanted = self.content(offset, length);
+        match answer.unpack_from(offset) {
+            // It is in whole blocks, which may go beyond the range.
+            Ok(found) if self.is_packed() => {
+                found.len() >= wanted.len() && found == self.content(offset, found.len() as u64)
+            }
+            found => found.is_ok_and(|found| found == wanted),
+        }
+    }
+
+    fn is_packed(self) -> bool {
+        self.number % 2 == 1 && self.bytes > ZEROS.end
     }
 
     pub fn structure(self) -> Bytes {

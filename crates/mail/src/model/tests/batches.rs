@@ -22,6 +22,9 @@ fn the_largest_batch_is_hidden_until_a_later_active_has_finished_it() {
         message.flags = flags(Flags::SEEN, &["nineteen-bytes-long"]);
         (message.date.unix_seconds, message.date.zone_minutes) = (i64::MIN, i16::MIN);
     }
+    for message in &mut sent[..MAX_BLOCKS] {
+        message.blocks = vec![Block::plain(3000)];
+    }
     (0..2).for_each(|index| _ = lone.must(ANN, upload(index)));
     sent[4000].uploaded = Some((UPLOAD, 2 * PIECE_BYTES as u64));
     sent[4000].last_piece = text(9, PIECE_BYTES);
@@ -51,7 +54,7 @@ fn the_largest_batch_is_hidden_until_a_later_active_has_finished_it() {
     assert_eq!(saved.len(), sent.len());
     for (saved, sent) in saved.iter().zip(&sent) {
         assert!(saved.structure == sent.structure && saved.flags == sent.flags);
-        assert!(sent.uploaded.is_some() || saved.content == sent.last_piece);
+        assert!(sent.uploaded.is_some() || saved.content.bytes == sent.last_piece);
     }
     let long = [0, 1, 9].map(|seed| text(seed, PIECE_BYTES)).concat();
     assert!(lone.content(ANN, inbox, 4001, 0) == long);

@@ -40,7 +40,7 @@ fn the_largest_append_reads_back_from_any_offset() {
         date: new.date,
         bytes: whole.len() as u64,
         structure: new.structure,
-        content: whole[..PIECE_BYTES].to_vec().into(),
+        content: Packed::plain(whole[..PIECE_BYTES].to_vec()),
     };
     assert!(lone.fetch(ANN, list(inbox, set(EVERY), ModSeq(0), u64::MAX)) == [expected]);
     assert!(is_over_limit(

@@ -9,6 +9,7 @@ mod hierarchy;
 mod long_changes;
 mod messages;
 mod owners;
+mod packed;
 mod plain;
 mod space;
 pub(crate) mod support;

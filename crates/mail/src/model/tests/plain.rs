@@ -93,7 +93,7 @@ impl PlainAccount {
                     date: message.date,
                     bytes,
                     structure: message.structure.clone(),
-                    content,
+                    content: Packed::plain(content),
                 });
                 return Ok(Answer::Appended { uid_validity, uid });
             }
@@ -110,7 +110,7 @@ impl PlainAccount {
                         flags: message.flags.clone(),
                         date: message.date,
                         bytes: message.bytes(),
-                        content: spool.split_to(message.last_piece_bytes as usize),
+                        content: Packed::plain(spool.split_to(message.last_piece_bytes as usize)),
                         structure: spool.split_to(message.structure_bytes as usize),
                     });
                 }

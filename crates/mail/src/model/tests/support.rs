@@ -47,6 +47,7 @@ pub fn message(bytes: usize) -> NewMessage {
         prefix: Bytes::new(),
         uploaded: None,
         last_piece: text(0, bytes),
+        blocks: Vec::new(),
         structure: Bytes::new(),
         flags: Flags::default(),
         date: InternalDate {
@@ -215,7 +216,7 @@ impl Lone {
             else {
                 panic!("no messages");
             };
-            let bytes = (messages.iter()).map(|it| it.content.len() + it.structure.len());
+            let bytes = (messages.iter()).map(|it| it.content.bytes.len() + it.structure.len());
             assert!(messages.len() == 1 || bytes.sum::<usize>() <= PIECE_BYTES);
             assert!(messages.len() <= 4096);
             all.extend(messages);
@@ -229,15 +230,19 @@ impl Lone {
     pub fn content(&mut self, who: &str, folder: FolderId, uid: u32, from: u64) -> Vec<u8> {
         let mut all = Vec::new();
         loop {
+            let offset = from.saturating_add(all.len() as u64);
             let query = Query::Content {
                 folder,
                 uid: Uid(uid),
-                offset: from.saturating_add(all.len() as u64),
+                offset,
                 length: u64::MAX,
             };
             match self.ask(who, query) {
-                Ok(Answer::Content(bytes)) if bytes.is_empty() => return all,
-                Ok(Answer::Content(bytes)) if bytes.len() <= PIECE_BYTES => all.extend(bytes),
+                Ok(Answer::Content(piece)) if piece.bytes.is_empty() => return all,
+                Ok(Answer::Content(piece)) if piece.bytes.len() <= PIECE_BYTES => {
+                    assert!(piece.range().contains(&offset));
+                    all.extend(piece.unpack_from(offset).unwrap());
+                }
                 other => panic!("{other:?}"),
             }
         }
@@ -266,6 +271,7 @@ impl Lone {
             uploaded: message.uploaded,
             structure_bytes: message.structure.len() as u32,
             last_piece_bytes: message.last_piece.len() as u32,
+            blocks: message.blocks.clone(),
             flags: message.flags.clone(),
             date: message.date,
         };

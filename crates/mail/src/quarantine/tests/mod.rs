@@ -102,7 +102,7 @@ impl Trio {
 }
 
 fn body(mark: u8) -> Result<Answer, Refusal> {
-    Ok(Answer::Content(vec![mark; BODY_BYTES].into()))
+    Ok(Answer::Content(Packed::plain(vec![mark; BODY_BYTES])))
 }
 
 #[test]
@@ -399,6 +399,7 @@ fn a_batch_that_loses_a_page_of_its_spool_shows_nothing_until_a_source_returns()
         uploaded: None,
         structure_bytes: 0,
         last_piece_bytes: BODY_BYTES as u32,
+        blocks: Vec::new(),
         flags: Flags::default(),
         date: message(0).date,
     };

@@ -131,7 +131,7 @@ fn lost_drafts_cost_only_the_uploads_that_were_under_way() {
     assert_eq!(trio.change(ANN, append_uploaded(2)), TRY_AGAIN);
     trio.change(BOB, upload(0)).unwrap();
     trio.change(BOB, append_uploaded(1)).unwrap();
-    let first_piece = Answer::Content(text(0, PIECE_BYTES));
+    let first_piece = Answer::Content(Packed::plain(text(0, PIECE_BYTES)));
     assert!(trio.read(BOB, inbox, 2) == Ok(first_piece));
 }
 

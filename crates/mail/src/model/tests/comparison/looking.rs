@@ -85,7 +85,7 @@ impl World<'_> {
         let length = [0, 100, 5000][self.below(3)];
         let is_wanted = |it: &&Message| uids.contains(it.uid.0) && it.modseq > since;
         let expected = plain.messages.values().filter(is_wanted).map(|it| Message {
-            content: it.content.slice(..length.min(it.content.len())),
+            content: Packed::plain(it.content.bytes.slice(..length.min(it.bytes as usize))),
             ..it.clone()
         });
         let query = list(plain.id, uids.clone(), since, length as u64);
@@ -95,7 +95,7 @@ impl World<'_> {
             .values()
             .step_by(plain.messages.len() / 5 + 1)
         {
-            assert!(self.lone.content(who, plain.id, message.uid.0, 0) == message.content);
+            assert!(self.lone.content(who, plain.id, message.uid.0, 0) == message.content.bytes);
         }
     }
 }

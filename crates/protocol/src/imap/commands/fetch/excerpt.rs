@@ -32,7 +32,10 @@ pub fn needs_structure(excerpt: &Excerpt) -> bool {
 pub fn likely_reach(excerpt: &Excerpt) -> u64 {
     let piece = PIECE_BYTES as u64;
     let partial_end = |start: u64| match excerpt.partial {
-        Some(partial) => piece.min((start + partial.offset).saturating_add(partial.length)),
+        // Less would leave out the first block, which comes whole or not at all.
+        Some(partial) => (start + partial.offset)
+            .saturating_add(partial.length)
+            .clamp(LIKELY_HEADER_BYTES, piece),
         None => piece,
     };
     match excerpt.section.text {
@@ -91,12 +94,17 @@ pub async fn put(
     }
     let mut range = narrow(place, excerpt.partial);
     connection.out.announce_literal(range.end - range.start);
-    while let Some(piece) = content.next(&mut range, PIECE_BYTES).await? {
-        connection.make_room_holding(content.held_bytes()).await?;
+    let mut starts_piece = true;
+    while let Some(block) = content.next(&mut range, PIECE_BYTES).await? {
+        // The blocks of one piece go out in one write.
+        if starts_piece {
+            connection.make_room_holding(content.held_bytes()).await?;
+        }
+        starts_piece = !content.holds(range.start);
         // A short slice must not keep a long piece in memory.
-        match without_nul(piece) {
-            piece if piece.len() < content.held_bytes() / 2 => _ = connection.out.put(piece),
-            piece => connection.out.share(piece),
+        match without_nul(block) {
+            block if block.len() < content.pinned_bytes() / 2 => _ = connection.out.put(block),
+            block => connection.out.share(block),
         }
         content.besides_bytes = connection.held_bytes();
     }

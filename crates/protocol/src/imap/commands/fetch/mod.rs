@@ -103,7 +103,7 @@ pub async fn fetch(
 }
 
 fn held_bytes(message: &Message) -> usize {
-    let stored = message.structure.len() + message.content.len();
+    let stored = message.structure.len() + message.content.bytes.len();
     size_of_val(message) + keywords_bytes(&message.flags) + stored
 }
 
@@ -164,7 +164,9 @@ async fn respond(
         user,
         view,
     } = selection;
-    connection.make_room_holding(message.content.len()).await?;
+    connection
+        .make_room_holding(message.content.bytes.len())
+        .await?;
     let structure = (needs_parts(command).then(|| structure_of(&message))).transpose()?;
     let has_flags = is_newly_seen || command.attributes.contains(&Attribute::Flags);
     // This response then stands in for an unsolicited one, and needs the items of one.
