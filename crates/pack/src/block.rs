@@ -45,9 +45,8 @@ pub(crate) fn pack(block: &[u8]) -> Option<Vec<u8>> {
     if packed.len() >= block.len() {
         return None;
     }
-    if crate::compression::TRIAL.verifies
-        && !unpack(&packed, block.len() as u16).is_ok_and(|unpacked| unpacked == block)
-    {
+    if !unpack(&packed, block.len() as u16).is_ok_and(|unpacked| unpacked == block) {
+        // Tests and fuzzers must not be spared.
         debug_assert!(false, "a block did not survive packing");
         tracing::error!("a block did not survive packing, and is kept as it came; this is a bug");
         return None;

@@ -1,40 +1,10 @@
 //! General compression, for what is not random.
 
 use std::cell::RefCell;
-use std::sync::LazyLock;
 
 use zstd::bulk::{Compressor, Decompressor};
 
-pub(crate) enum Method {
-    None,
-    Lz4,
-    Zstd(i32),
-}
-
-pub(crate) struct Trial {
-    pub decodes_base64: bool,
-    pub verifies: bool,
-    pub block_bytes: usize,
-    pub method: Method,
-}
-
-/// `CANDOR_PACKING` chooses among the candidates, as in `base64,zstd=1` or `lz4,unverified,kib=16`.
-pub(crate) static TRIAL: LazyLock<Trial> = LazyLock::new(|| {
-    let choice = std::env::var("CANDOR_PACKING").unwrap_or("base64,zstd=1".into());
-    let word = |word| choice.split(',').find_map(|it| it.strip_prefix(word));
-    let number = |name| word(name).and_then(|it| it.parse::<i32>().ok());
-    Trial {
-        decodes_base64: word("base64").is_some(),
-        verifies: word("unverified").is_none(),
-        block_bytes: number("kib=").map_or(32, |it| it as usize) * 1024,
-        method: match (number("zstd="), word("lz4")) {
-            (Some(level), _) => Method::Zstd(level),
-            (_, Some(_)) => Method::Lz4,
-            _ => Method::None,
-        },
-    }
-});
-
+/// Higher levels save little more. Lower ones do without Huffman codes, and are hardly faster.
 const LEVEL: i32 = 1;
 /// Less than this does not repay a frame and its tables.
 const LEAST_BYTES: usize = 256;
@@ -45,7 +15,7 @@ const LEAST_VARIETY_OF_NOISE: usize = 140;
 thread_local! {
     // Setting one up costs more than using it on a block.
     static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(match TRIAL.method { Method::Zstd(level) => level, _ => LEVEL }).expect("the level is valid"));
+        RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -54,20 +24,13 @@ pub(crate) fn compress(bytes: &[u8]) -> Option<Vec<u8>> {
     if bytes.len() < LEAST_BYTES {
         return None;
     }
-    let compressed = match TRIAL.method {
-        Method::None => return None,
-        Method::Lz4 => lz4_flex::block::compress(bytes),
-        Method::Zstd(_) => COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).ok()?,
-    };
+    let compressed = COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).ok()?;
     (compressed.len() < bytes.len()).then_some(compressed)
 }
 
 /// `None` unless there are exactly that many bytes. It allocates no more, whatever the input claims.
 pub(crate) fn decompress(compressed: &[u8], bytes: usize) -> Option<Vec<u8>> {
     let mut out = Vec::with_capacity(bytes);
-    if let Method::Lz4 = TRIAL.method {
-        return lz4_flex::block::decompress(compressed, bytes).ok();
-    }
     let written = DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(compressed, &mut out));
     (written.ok()? == bytes).then_some(out)
 }

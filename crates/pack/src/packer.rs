@@ -6,6 +6,7 @@ use crate::{Block, Packed, block};
 
 /// Whoever wants only a message's header reads and unpacks this much.
 const FIRST_BLOCK_BYTES: usize = 16 * 1024;
+const BLOCK_BYTES: usize = 32 * 1024;
 
 /// For a message that is all at hand.
 pub fn pack(mut message: &[u8]) -> Packed {
@@ -33,11 +34,8 @@ pub struct Packer {
 impl Packer {
     /// What comes after that many blocks stays as it is.
     pub fn new(most_blocks: usize) -> Self {
-        let trial = &*crate::compression::TRIAL;
-        let is_off =
-            !trial.decodes_base64 && matches!(trial.method, crate::compression::Method::None);
         Self {
-            most_blocks: if is_off { 0 } else { most_blocks },
+            most_blocks,
             ..Self::default()
         }
     }
@@ -47,7 +45,7 @@ impl Packer {
         match self.blocks.len() {
             spent if spent == self.most_blocks => usize::MAX,
             0 => FIRST_BLOCK_BYTES - self.open_bytes,
-            _ => crate::compression::TRIAL.block_bytes - self.open_bytes,
+            _ => BLOCK_BYTES - self.open_bytes,
         }
     }
 

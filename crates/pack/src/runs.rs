@@ -127,9 +127,7 @@ pub(crate) fn split(block: &[u8]) -> Parts {
     assert!(block.len() <= u16::MAX.into(), "a block's length is a u16");
     let mut parts = Parts::default();
     let (mut text_start, mut start) = (0, 0);
-    while crate::compression::TRIAL.decodes_base64
-        && let Some(last) = memchr(b'\n', &block[start..])
-    {
+    while let Some(last) = memchr(b'\n', &block[start..]) {
         let rest = &block[start..];
         let mut run = Run::like(&rest[..=last], start - text_start);
         if !run.can_start(rest) {
