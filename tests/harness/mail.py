@@ -13,7 +13,7 @@ def message(subject, size=500):
     """About `size` bytes that differ for each subject, with leading dots and 8-bit text.
 
     Tests count on it to take that much room in logs and pages, so nearly all of it is noise that
-    can't be compressed. A few lines of base64 here and there still get every block packed.
+    can't be compressed. A few lines of base64 here and there, and at the end, still get every block packed.
     """
     head = (
         "From: Ada <ada@client.test>\r\nTo: Bob <bob@example.test>\r\n"
@@ -23,8 +23,8 @@ def message(subject, size=500):
     noise = random.Random(subject).randbytes(max(0, size - len(head)) * 76 // 78)
     noise = noise.translate(WITHIN_A_LINE)
     lines = [noise[at : at + 76] for at in range(0, len(noise), 76)]
-    for first in range(0, len(lines), 200):
-        run = slice(first, first + 4)
+    for end in range(len(lines), 0, -200):
+        run = slice(max(0, end - 5), end)
         lines[run] = [base64.b64encode(line)[: len(line)] for line in lines[run]]
     return head + b"\r\n".join([*lines, b""])
 

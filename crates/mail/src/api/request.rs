@@ -73,7 +73,7 @@ pub enum Query {
         content_bytes: u64,
     },
     /// `Content`: the bytes from `offset` on, at most [`PIECE_BYTES`]. None means the end.
-    /// Packed blocks come whole, so it may start earlier and end later.
+    /// Packed blocks come whole, so it may start earlier, and end later or sooner.
     Content {
         folder: FolderId,
         uid: Uid,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use candor_mail::{Flags, Packed};
+use candor_mail::{Flags, PIECE_BYTES, Packed};
 
 /// A message starts with its own description.
 pub(super) const HEAD_BYTES: u64 = 16;
@@ -61,9 +61,10 @@ impl Mail {
     pub fn is_in(self, answer: &Packed, offset: u64, length: u64) -> bool {
         let wanted = self.content(offset, length);
         match answer.unpack_from(offset) {
-            // It is in whole blocks, which may go beyond the range.
+            // Blocks come whole, so it may start before the range and end after it, or be full early.
             Ok(found) if self.is_packed() => {
-                found.len() >= wanted.len() && found == self.content(offset, found.len() as u64)
+                (found.len() >= wanted.len() || answer.bytes.len() == PIECE_BYTES)
+                    && found == self.content(offset, found.len() as u64)
             }
             found => found.is_ok_and(|found| found == wanted),
         }
