@@ -183,7 +183,7 @@ mod tests {
         cx.coordinator.known = Some(own.clone());
         let mut active = Active::new(&cx, own);
         assert!(!puts_back(&mut cx, &mut active, &old));
-        active.proven = active.probe;
+        active.proven = active.dispatch.probe();
         (cx, active, old)
     }
 
@@ -197,7 +197,7 @@ mod tests {
     #[track_caller]
     fn assert_needs_a_new_proof(cx: &mut Context, active: &mut Active, shown: &Assignment) {
         assert!(!puts_back(cx, active, shown));
-        active.proven = active.probe;
+        active.proven = active.dispatch.probe();
         assert!(puts_back(cx, active, shown));
     }
 
