@@ -1,6 +1,7 @@
 //! One connection of a link: its reader, its writer and its heartbeats.
 
 use std::io;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -105,9 +106,25 @@ pub async fn write_lane(
 ) -> io::Result<()> {
     loop {
         match timeout(lane.heartbeat_interval(), queue.next_batch()).await {
-            Ok(Some(frames)) => write_frames(&mut stream, frames).await?,
+            Ok(Some(_)) => {
+                after_ready_tasks().await;
+                write_frames(&mut stream, queue.longer_batch()).await?;
+            }
             Ok(None) => return Ok(()),
             Err(_idle) => write_heartbeat(&mut stream).await?,
         }
     }
+}
+
+/// Goes to the back of the runtime's queue. Unlike `yield_now`, it does not poll the sockets.
+pub async fn after_ready_tasks() {
+    let mut has_waited = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }

@@ -66,4 +66,14 @@ impl FrameReceiver {
         let count = self.frames.recv_many(&mut self.batch, BATCH_FRAMES).await;
         (count > 0).then_some(&self.batch)
     }
+
+    /// The last batch, and what has been queued since.
+    pub fn longer_batch(&mut self) -> &[Bytes] {
+        while self.batch.len() < BATCH_FRAMES
+            && let Ok(frame) = self.frames.try_recv()
+        {
+            self.batch.push(frame);
+        }
+        &self.batch
+    }
 }

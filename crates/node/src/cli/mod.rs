@@ -115,7 +115,8 @@ enum Command {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let mut builder = match self.command {
-            Command::Node { .. } | Command::Drill(_) => tokio::runtime::Builder::new_multi_thread(),
+            Command::Node { config } => return server::run(&config),
+ Command::Drill(_) => tokio::runtime::Builder::new_multi_thread(),
             _ => tokio::runtime::Builder::new_current_thread(),
         };
         let runtime = builder.enable_all().build()?;
@@ -133,7 +134,7 @@ impl Command {
             Self::Drill(options) => drill::run(options).await,
             Self::Init(options) => init::run(options),
             Self::Certify(options) => certify::run(options),
-            Self::Node { config } => server::run(&config).await,
+            Self::Node { .. } => unreachable!("a node makes its own runtime"),
             Self::Status { json, target } => status::run(&target.client()?, json).await,
             Self::Incidents {
                 limit,

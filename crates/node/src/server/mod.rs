@@ -3,12 +3,14 @@
 mod data_folder;
 mod doors;
 mod entrance;
+mod floor;
 mod listener;
 mod proxy;
 mod seldom;
 mod service;
 mod stream;
 mod tls;
+mod turns;
 
 use std::convert::Infallible;
 use std::os::unix::fs::PermissionsExt;
@@ -27,6 +29,7 @@ use crate::process::{self, StopSignals};
 use data_folder::Owner;
 use doors::Doors;
 use tls::NodeTls;
+use turns::Turns;
 
 pub use listener::{Connections, bind};
 pub use service::HostService;
@@ -35,23 +38,29 @@ pub use tls::Certificates;
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
 const LAYOUT_RETRY: Duration = Duration::from_millis(500);
 
-pub async fn run(file: &Path) -> anyhow::Result<()> {
+pub fn run(file: &Path) -> anyhow::Result<()> {
     process::log_to_stderr("info");
-    let mut signals = StopSignals::catch()?;
     let config = Config::load(file)?;
     if std::fs::metadata(file).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
         tracing::warn!(file = %file.display(), "others may read the secrets; chmod it to 0600");
     }
-    tokio::select! {
-        () = signals.received() => {
-            tracing::info!("stopping on a signal");
-            Ok(())
+    let (turns, runtime) = Turns::start()?;
+    let outcome = runtime.block_on(async {
+        let mut signals = StopSignals::catch()?;
+        tokio::select! {
+            () = signals.received() => {
+                tracing::info!("stopping on a signal");
+                Ok(())
+            }
+            failure = serve(config, turns) => failure.map(|never| match never {}),
         }
-        failure = serve(config) => failure.map(|never| match never {}),
-    }
+    });
+    // All that was acknowledged is on disk, so there is nothing to wait for.
+    runtime.shutdown_background();
+    outcome
 }
 
-async fn serve(config: Config) -> anyhow::Result<Infallible> {
+async fn serve(config: Config, turns: Arc<Turns>) -> anyhow::Result<Infallible> {
     let tls = NodeTls::start(&config)?;
     let open_files = process::raise_open_file_limit();
     let owner = Owner {
@@ -93,7 +102,7 @@ async fn serve(config: Config) -> anyhow::Result<Infallible> {
     doors.open(
         &config,
         tls,
-        HostService(host.clone()),
+        HostService(host.clone(), turns),
         coordinator,
         injector,
     )?;

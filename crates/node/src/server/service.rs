@@ -1,17 +1,22 @@
 //! The host, as sessions know it.
 
+use std::sync::Arc;
+
 use candor_host::Host;
 use candor_mail::{Address, Refusal, Reply, Request};
 use candor_protocol::{Lookout, MailService, Push};
 
+use super::turns::Turns;
+
 #[derive(Clone)]
-pub struct HostService(pub Host);
+pub struct HostService(pub Host, pub Arc<Turns>);
 
 pub struct HostLookout(candor_host::Lookout);
 
 impl MailService for HostService {
-    fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send {
-        self.0.call(request)
+    async fn call(&self, request: Request) -> Result<Reply, Refusal> {
+        let _busy = self.1.busy();
+        self.0.call(request).await
     }
 }
 
