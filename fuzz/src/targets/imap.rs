@@ -76,12 +76,14 @@ impl Client {
         loop {
             let line = input.split_off(..=memchr::memchr(b'\n', input)?)?;
             self.send(line).await;
-            if std::mem::take(&mut is_first) && line.trim_ascii_end().eq_ignore_ascii_case(b"IDLE")
-            {
+            if std::mem::take(&mut is_first) && asks_for_a_line(line) {
                 if self.is_invited(tag).await? {
                     let line = input.split_off(..=memchr::memchr(b'\n', input)?)?;
                     self.send(line).await;
-                    assert!(!self.is_invited(tag).await?, "a second invitation to DONE");
+                    assert!(
+                        !self.is_invited(tag).await?,
+                        "a second invitation to a line"
+                    );
                     // What follows would be skipped as the literal.
                     return literal(line).is_none().then_some(());
                 }
@@ -136,6 +138,11 @@ impl Client {
     }
 }
 
+fn asks_for_a_line(command: &[u8]) -> bool {
+    let is = |name: &[u8]| command.trim_ascii_end().eq_ignore_ascii_case(name);
+    is(b"IDLE") || is(b"AUTHENTICATE PLAIN")
+}
+
 /// The length of the literal that the line announces, and whether it waits for an invitation.
 fn literal(line: &[u8]) -> Option<(usize, bool)> {
     let line = line.strip_suffix(b"\n")?;
@@ -186,6 +193,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     let mut seeds = Vec::from(selected.map(|text| format!("\0\x02{text}\r\n").into_bytes()));
     seeds.push(b"\x03\0AUTHENTICATE PLAIN AGFubkB4LnRlc3QAc2VjcmV0\r\n".into());
+    seeds.push(b"\x03\0AUTHENTICATE PLAIN\r\nAGFubkB4LnRlc3QAc2VjcmV0\r\nNOOP\r\n".into());
     seeds.push(b"\x03\x09a AUTHENTICATE PLAIN\r\n*\r\n".into());
     seeds.push(b"\x03\0LOGIN a b\r\nLOGIN {10}\r\nann@x.test \"secret\"\r\nLIST a \"\"\r\n".into());
     seeds.push(b"\x01\x09a LOGIN ann@x.test secret\r\nb SELECT {5+}\r\ninbox\r\n* x\r\n".into());

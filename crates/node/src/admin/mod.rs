@@ -82,7 +82,7 @@ impl Admin {
     }
 
     fn host(&self) -> &Host {
-        &self.service.0
+        &self.service.host
     }
 
     fn database(&self, id: u32) -> Result<DatabaseId, ApiError> {

@@ -116,7 +116,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let mut builder = match self.command {
             Command::Node { config } => return server::run(&config),
- Command::Drill(_) => tokio::runtime::Builder::new_multi_thread(),
+            Command::Drill(_) => tokio::runtime::Builder::new_multi_thread(),
             _ => tokio::runtime::Builder::new_current_thread(),
         };
         let runtime = builder.enable_all().build()?;

@@ -10,7 +10,6 @@ mod seldom;
 mod service;
 mod stream;
 mod tls;
-mod turns;
 
 use std::convert::Infallible;
 use std::os::unix::fs::PermissionsExt;
@@ -28,8 +27,8 @@ use crate::config::Config;
 use crate::process::{self, StopSignals};
 use data_folder::Owner;
 use doors::Doors;
+use floor::Floor;
 use tls::NodeTls;
-use turns::Turns;
 
 pub use listener::{Connections, bind};
 pub use service::HostService;
@@ -44,7 +43,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     if std::fs::metadata(file).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
         tracing::warn!(file = %file.display(), "others may read the secrets; chmod it to 0600");
     }
-    let (turns, runtime) = Turns::start()?;
+    let floor = Arc::new(Floor::default());
+    let runtime = floor.runtime()?;
     let outcome = runtime.block_on(async {
         let mut signals = StopSignals::catch()?;
         tokio::select! {
@@ -52,7 +52,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
                 tracing::info!("stopping on a signal");
                 Ok(())
             }
-            failure = serve(config, turns) => failure.map(|never| match never {}),
+            failure = serve(config, floor) => failure.map(|never| match never {}),
         }
     });
     // All that was acknowledged is on disk, so there is nothing to wait for.
@@ -60,7 +60,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     outcome
 }
 
-async fn serve(config: Config, turns: Arc<Turns>) -> anyhow::Result<Infallible> {
+async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> {
     let tls = NodeTls::start(&config)?;
     let open_files = process::raise_open_file_limit();
     let owner = Owner {
@@ -102,7 +102,10 @@ async fn serve(config: Config, turns: Arc<Turns>) -> anyhow::Result<Infallible> 
     doors.open(
         &config,
         tls,
-        HostService(host.clone(), turns),
+        HostService {
+            host: host.clone(),
+            floor,
+        },
         coordinator,
         injector,
     )?;

@@ -6,17 +6,20 @@ use candor_host::Host;
 use candor_mail::{Address, Refusal, Reply, Request};
 use candor_protocol::{Lookout, MailService, Push};
 
-use super::turns::Turns;
+use super::floor::Floor;
 
 #[derive(Clone)]
-pub struct HostService(pub Host, pub Arc<Turns>);
+pub struct HostService {
+    pub host: Host,
+    pub floor: Arc<Floor>,
+}
 
 pub struct HostLookout(candor_host::Lookout);
 
 impl MailService for HostService {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
-        let _busy = self.1.busy();
-        self.0.call(request).await
+        let _busy = self.floor.busy();
+        self.host.call(request).await
     }
 }
 
@@ -24,7 +27,7 @@ impl Push for HostService {
     type Lookout = HostLookout;
 
     fn lookout(&self, account: &Address) -> HostLookout {
-        HostLookout(self.0.lookout(account))
+        HostLookout(self.host.lookout(account))
     }
 }
 
