@@ -1,3 +1,4 @@
+mod recent;
 mod renewal;
 
 use std::time::Duration;
