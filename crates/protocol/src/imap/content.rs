@@ -100,7 +100,13 @@ impl<'a, S: MailService> Content<'a, S> {
             return Ok(None);
         }
         let wanted = range.end - range.start;
-        if !(self.block_from..self.block_from + self.block.len() as u64).contains(&range.start) {
+        let block_end = self.block_from + self.block.len() as u64;
+        if !(self.block_from..block_end).contains(&range.start) {
+            // Reading on does not give way within a piece: memory is counted only where a session
+            // waits for its client or the store. But a command can jump about without end.
+            if range.start != block_end {
+                pace::spend(self.unpacked_bytes()).await;
+            }
             self.block = Bytes::new();
             if !self.holds(range.start) {
                 self.piece = Packed::default();
@@ -110,7 +116,6 @@ impl<'a, S: MailService> Content<'a, S> {
                 tracing::error!(%error, uid = self.uid.0, "a message's stored bytes are unreadable");
                 Failure::No("SERVERBUG", "A message is unreadable")
             })?;
-            pace::spend(self.unpacked_bytes()).await;
         }
         let start = (range.start - self.block_from) as usize;
         let length = wanted.min(limit.min(self.block.len() - start) as u64);
