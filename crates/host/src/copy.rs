@@ -264,7 +264,7 @@ impl HostedCopy {
                 (host.0.disk).submit(request, move |result| deliver(Input::Io(id, result)));
             }
             // Under the lock, so that messages leave in the order in which they were made.
-            Action::Send(node, message) => drop(host.send(node, &Frame::Replica(self.id, message))),
+            Action::Send(node, message) => drop(host.send(node, Frame::Replica(self.id, message))),
             Action::Coordinator(request) => {
                 let (deliver, coordinator, id) = (deliver(), host.0.coordinator.clone(), self.id);
                 host.0.runtime.spawn(async move {

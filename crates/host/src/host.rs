@@ -246,7 +246,7 @@ impl Host {
             Some(active) if active == self.me() => {
                 self.drive(database, [Work::Input(Input::Switchover { to })]);
             }
-            Some(active) => drop(self.send(active, &Frame::Switchover(database, to))),
+            Some(active) => drop(self.send(active, Frame::Switchover(database, to))),
             None => {}
         }
     }

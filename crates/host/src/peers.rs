@@ -50,8 +50,8 @@ impl Drop for Asked<'_> {
 }
 
 impl Host {
-    pub(crate) fn send(&self, to: NodeId, frame: &Frame) -> bool {
-        self.0.links.send(to, frame.lane(), frame.encode())
+    pub(crate) fn send(&self, to: NodeId, frame: Frame) -> bool {
+        self.0.links.send_parts(to, frame.lane(), frame.encode())
     }
 
     /// Ends when the node responds or its link goes down. The caller bounds the wait.
@@ -68,7 +68,7 @@ impl Host {
         };
         let asked = Asked(open, self.0.questions.next.fetch_add(1, Ordering::Relaxed));
         open.lock().insert(asked.1, sender);
-        if !self.send(node, &Frame::Ask(asked.1, question)) {
+        if !self.send(node, Frame::Ask(asked.1, question)) {
             return Response::Nothing;
         }
         receiver.await.unwrap_or(Response::Nothing)
@@ -78,8 +78,8 @@ impl Host {
         match asker {
             Asker::Here(sender) => drop(sender.send(response)),
             Asker::Peer(node, id) => {
-                if !self.send(node, &Frame::Respond(id, response)) {
-                    self.send(node, &Frame::Respond(id, Response::Nothing));
+                if !self.send(node, Frame::Respond(id, response)) {
+                    self.send(node, Frame::Respond(id, Response::Nothing));
                 }
             }
         }

@@ -1,14 +1,22 @@
 //! What nodes send each other. The links' handshake has made sure that both ends agree on this.
+//!
+//! Mail is most of the bytes, and is not copied into its frame or out of it. A frame with large
+//! *loads* is encoded without them, and followed by their numbers and lengths, then the loads.
 
 use bytes::Bytes;
-use candor_cluster::Lane;
+use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
-use candor_mail::{Call, Refusal, Reply};
+use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
 use candor_replica::{Chore, ChoreReport, Message, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::push::{Interest, Word};
 use crate::{IncidentExtract, NodeReport};
+
+/// Copying less than this is cheaper than keeping it apart.
+const MIN_LOAD_BYTES: usize = 4 << 10;
+/// A load that is not copied keeps alive the buffer that it was read into.
+const MIN_SHARED_BYTES: usize = 32 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
@@ -52,17 +60,115 @@ impl Frame {
         }
     }
 
-    pub fn encode(&self) -> Bytes {
-        (postcard::to_stdvec(self).expect("every frame can be encoded")).into()
+    fn for_each_load(&mut self, mut visit: impl FnMut(usize, &mut Bytes)) {
+        match self {
+            Self::Replica(_, message) => {
+                (message.records_mut().iter_mut().enumerate()).for_each(|(at, it)| visit(at, it));
+            }
+            Self::Ask(_, Question::Call(_, call, _)) => match &mut call.request.operation {
+                Operation::Change(Change::Upload { piece, .. }) => visit(0, piece),
+                Operation::Change(Change::Append { message, .. }) => {
+                    visit(0, &mut message.last_piece)
+                }
+                _ => {}
+            },
+            Self::Respond(_, Response::Call(result)) => {
+                match result.as_mut().as_mut().map(|it| &mut it.answer) {
+                    Ok(Answer::Content(content)) => visit(0, &mut content.bytes),
+                    Ok(Answer::Messages { messages, .. }) => {
+                        (messages.iter_mut().enumerate())
+                            .for_each(|(at, it)| visit(at, &mut it.content.bytes));
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, postcard::Error> {
-        postcard::from_bytes(bytes)
+    pub fn encode(mut self) -> Parts {
+        let (mut labels, mut rest) = (Vec::new(), Vec::new());
+        self.for_each_load(|number, load| {
+            if load.len() >= MIN_LOAD_BYTES {
+                labels.push((number, load.len()));
+                rest.push(std::mem::take(load));
+            }
+        });
+        let room = Vec::with_capacity(256);
+        let first = match labels.is_empty() {
+            true => postcard::to_extend(&self, room),
+            false => postcard::to_extend(&(self, labels), room),
+        };
+        let first = first.expect("every frame can be encoded").into();
+        Parts { first, rest }
     }
+
+    pub fn decode(bytes: &Bytes) -> Result<Self, postcard::Error> {
+        let (mut frame, rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        if rest.is_empty() {
+            return Ok(frame);
+        }
+        let (labels, mut rest) = postcard::take_from_bytes::<Vec<(usize, usize)>>(rest)?;
+        let mut labels = labels.into_iter().peekable();
+        frame.for_each_load(|number, load| {
+            if let Some((_, length)) =
+                labels.next_if(|&(of, length)| of == number && length <= rest.len())
+            {
+                let own;
+                (own, rest) = rest.split_at(length);
+                *load = match length >= MIN_SHARED_BYTES {
+                    true => bytes.slice_ref(own),
+                    false => Bytes::copy_from_slice(own),
+                };
+            }
+        });
+        let is_whole = labels.next().is_none() && rest.is_empty();
+        is_whole
+            .then_some(frame)
+            .ok_or(postcard::Error::DeserializeBadEncoding)
+    }
+}
+
+#[cfg(any(test, feature = "fuzzing"))]
+fn joined(frame: Frame) -> Bytes {
+    frame.encode().slices().collect::<Vec<_>>().concat().into()
 }
 
 /// Decodes a frame, and encodes it again.
 #[cfg(feature = "fuzzing")]
 pub fn recode_frame(bytes: &[u8]) -> Option<Bytes> {
-    Some(Frame::decode(bytes).ok()?.encode())
+    Frame::decode(&Bytes::copy_from_slice(bytes))
+        .ok()
+        .map(joined)
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_store::Position;
+
+    use super::*;
+
+    #[test]
+    fn loads_come_back_in_their_places_and_a_frame_of_the_wrong_length_is_refused() {
+        let lengths = [
+            5,
+            MIN_LOAD_BYTES,
+            0,
+            MIN_SHARED_BYTES,
+            9,
+            MIN_LOAD_BYTES + 1,
+        ];
+        let records = lengths.map(|length| Bytes::from(vec![length as u8; length]));
+        let message = Message::Log {
+            from: Position::START,
+            records: records.to_vec(),
+        };
+        let bytes = joined(Frame::Replica(DatabaseId(1), message));
+        let Ok(Frame::Replica(_, mut decoded)) = Frame::decode(&bytes) else {
+            panic!("not decoded");
+        };
+        assert_eq!(decoded.records_mut(), records);
+        assert!(Frame::decode(&bytes.slice(..bytes.len() - 1)).is_err());
+        assert!(Frame::decode(&[&bytes[..], &[0]].concat().into()).is_err());
+    }
 }

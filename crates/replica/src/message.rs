@@ -128,6 +128,14 @@ pub struct Ack {
 }
 
 impl Message {
+    /// The records that it carries for the log's end.
+    pub fn records_mut(&mut self) -> &mut [Bytes] {
+        match self {
+            Self::Append(Append { records, .. }) | Self::Log { records, .. } => records,
+            _ => &mut [],
+        }
+    }
+
     /// Repair traffic, which must never share a queue or a connection with the log.
     pub fn is_bulk(&self) -> bool {
         matches!(

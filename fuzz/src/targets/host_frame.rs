@@ -24,9 +24,17 @@ pub fn seeds() -> Vec<Vec<u8>> {
         frames.push(encode(&(2u8, number, 0u8, 0u8, &call, interest)));
         frames.push(encode(&(3u8, number, 0u8, trio.call(call).unwrap())));
     }
-    frames.extend((0..4).map(|word| vec![4, 1, word, 0, 1, 0]));
+    frames.extend((0..4).map(|word| start_of(&[4, 1, word, 0, 1, 0])));
+    // Two records of the log, the second of which travels as a load.
+    frames.push(vec![0, 0, 8, 9, 2, 1, 7, 0, 1, 1, 3, 7, 7, 7]);
     assert!(frames.iter().all(|frame| recode_frame(frame).is_some()));
     frames.retain(|frame| frame.len() < 2000);
-    frames.extend((1..5).map(|response| [&[3, 0, response][..], &[0; 40]].concat()));
+    frames.extend((1..5).map(|response| start_of(&[&[3, 0, response][..], &[0; 40]].concat())));
     frames
+}
+
+/// As many of the bytes as make a frame.
+fn start_of(bytes: &[u8]) -> Vec<u8> {
+    let frame = (1..=bytes.len()).find_map(|length| recode_frame(&bytes[..length]));
+    frame.expect("they start with a frame").to_vec()
 }

@@ -10,7 +10,34 @@ pub const MAX_FRAME_BYTES: usize = 8 << 20;
 const HEADER_BYTES: usize = 4;
 const HEARTBEAT: u32 = u32::MAX;
 const IDLE_BUFFER_BYTES: usize = 2 << 10;
-const BUSY_BUFFER_BYTES: usize = 256 << 10;
+const BUSY_BUFFER_BYTES: usize = 128 << 10;
+
+/// A frame to send. Its large parts go to the socket from where they lie.
+#[derive(Clone)]
+pub struct Parts {
+    pub first: Bytes,
+    pub rest: Vec<Bytes>,
+}
+
+impl Parts {
+    pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
+        [&self.first]
+            .into_iter()
+            .chain(&self.rest)
+            .map(|it| &it[..])
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.slices().map(<[u8]>::len).sum()
+    }
+}
+
+impl From<Bytes> for Parts {
+    fn from(first: Bytes) -> Self {
+        let rest = Vec::new();
+        Self { first, rest }
+    }
+}
 
 pub struct FrameReader<R> {
     stream: R,
@@ -54,6 +81,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             0 => self.buffer_bytes / 4,
             missing => missing,
         };
+        // Once its frames are gone, the buffer's start is used again: it is in the CPU's cache.
+        if self.buffer.is_empty() {
+            _ = self.buffer.try_reclaim(self.buffer_bytes);
+        }
         if self.buffer.capacity() - self.buffer.len() < needed {
             let room = needed.max(self.buffer_bytes);
             let mut next = BytesMut::with_capacity(self.buffer.len() + room);
@@ -95,18 +126,19 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 /// Writes frames of at most [`MAX_FRAME_BYTES`] each, in as few calls as the stream allows.
 pub async fn write_frames(
     stream: &mut (impl AsyncWrite + Unpin),
-    frames: &[Bytes],
+    frames: &[Parts],
 ) -> io::Result<()> {
-    let header = |frame: &Bytes| {
+    let header = |frame: &Parts| {
         assert!(
-            frame.len() <= MAX_FRAME_BYTES,
+            frame.bytes() <= MAX_FRAME_BYTES,
             "the sender checks a frame's size"
         );
-        (frame.len() as u32).to_le_bytes()
+        (frame.bytes() as u32).to_le_bytes()
     };
     let headers: Vec<_> = frames.iter().map(header).collect();
     let mut slices: Vec<_> = std::iter::zip(&headers, frames)
-        .flat_map(|(header, frame)| [IoSlice::new(header), IoSlice::new(frame)])
+        .flat_map(|(header, frame)| [&header[..]].into_iter().chain(frame.slices()))
+        .map(IoSlice::new)
         .collect();
     let mut unwritten = &mut slices[..];
     while !unwritten.is_empty() {

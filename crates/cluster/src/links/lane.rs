@@ -107,6 +107,7 @@ pub async fn write_lane(
     loop {
         match timeout(lane.heartbeat_interval(), queue.next_batch()).await {
             Ok(Some(_)) => {
+                // They may have frames too, which then share this write.
                 after_ready_tasks().await;
                 write_frames(&mut stream, queue.longer_batch()).await?;
             }
@@ -117,7 +118,7 @@ pub async fn write_lane(
 }
 
 /// Goes to the back of the runtime's queue. Unlike `yield_now`, it does not poll the sockets.
-pub async fn after_ready_tasks() {
+async fn after_ready_tasks() {
     let mut has_waited = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut has_waited, true) {

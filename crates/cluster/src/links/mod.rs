@@ -24,7 +24,7 @@ use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-pub use framing::MAX_FRAME_BYTES;
+pub use framing::{MAX_FRAME_BYTES, Parts};
 pub use handshake::Secret;
 use handshake::{Identity, RunId};
 pub use lane::Lane;
@@ -130,6 +130,10 @@ impl Links {
     /// `false` means that it was dropped: the link is down, the lane's queue is full, or the frame
     /// is over [`MAX_FRAME_BYTES`]. The last two leave the link up, so later frames may arrive.
     pub fn send(&self, to: NodeId, lane: Lane, frame: Bytes) -> bool {
+        self.send_parts(to, lane, frame.into())
+    }
+
+    pub fn send_parts(&self, to: NodeId, lane: Lane, frame: Parts) -> bool {
         self.peers.get(&to).is_some_and(|peer| {
             let queues = peer.queues.read();
             queues

@@ -3,26 +3,25 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use bytes::Bytes;
 use tokio::sync::mpsc;
 
-use super::MAX_FRAME_BYTES;
+use super::{MAX_FRAME_BYTES, Parts};
 
 const QUEUE_BYTES: usize = 64 << 20;
 /// Charged for each frame, so that tiny frames are bounded too.
 const OVERHEAD_BYTES: usize = 64;
-/// Two slices a frame, and Linux takes 1,024 in a write.
+/// Most frames are two slices, and Linux takes 1,024 in a write.
 const BATCH_FRAMES: usize = 512;
 
 pub struct FrameSender {
-    frames: mpsc::UnboundedSender<Bytes>,
+    frames: mpsc::UnboundedSender<Parts>,
     held_bytes: Arc<AtomicUsize>,
 }
 
 pub struct FrameReceiver {
-    frames: mpsc::UnboundedReceiver<Bytes>,
+    frames: mpsc::UnboundedReceiver<Parts>,
     held_bytes: Arc<AtomicUsize>,
-    batch: Vec<Bytes>,
+    batch: Vec<Parts>,
 }
 
 pub fn frame_queue() -> (FrameSender, FrameReceiver) {
@@ -41,14 +40,14 @@ pub fn frame_queue() -> (FrameSender, FrameReceiver) {
     )
 }
 
-fn cost(frame: &Bytes) -> usize {
-    frame.len() + OVERHEAD_BYTES
+fn cost(frame: &Parts) -> usize {
+    frame.bytes() + OVERHEAD_BYTES
 }
 
 impl FrameSender {
-    pub fn push(&self, frame: Bytes) -> bool {
+    pub fn push(&self, frame: Parts) -> bool {
         let charge = |held| Some(held + cost(&frame)).filter(|&total| total <= QUEUE_BYTES);
-        frame.len() <= MAX_FRAME_BYTES
+        frame.bytes() <= MAX_FRAME_BYTES
             && self
                 .held_bytes
                 .fetch_update(Relaxed, Relaxed, charge)
@@ -60,7 +59,7 @@ impl FrameSender {
 impl FrameReceiver {
     /// Waits for frames, which count against the bound until the next call. `None` means that the
     /// sender is gone. Cancelling loses nothing.
-    pub async fn next_batch(&mut self) -> Option<&[Bytes]> {
+    pub async fn next_batch(&mut self) -> Option<&[Parts]> {
         let written = self.batch.drain(..).map(|frame| cost(&frame)).sum();
         self.held_bytes.fetch_sub(written, Relaxed);
         let count = self.frames.recv_many(&mut self.batch, BATCH_FRAMES).await;
@@ -68,7 +67,7 @@ impl FrameReceiver {
     }
 
     /// The last batch, and what has been queued since.
-    pub fn longer_batch(&mut self) -> &[Bytes] {
+    pub fn longer_batch(&mut self) -> &[Parts] {
         while self.batch.len() < BATCH_FRAMES
             && let Ok(frame) = self.frames.try_recv()
         {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use candor_replica::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
-use super::framing::{FrameReader, MAX_FRAME_BYTES, write_frames, write_heartbeat};
+use super::framing::{FrameReader, MAX_FRAME_BYTES, Parts, write_frames, write_heartbeat};
 use super::handshake::{self, Caller, HandshakeError, Identity, Purpose, RunId, Secret};
 use super::lane::{Lane, read_lane};
 use super::queue::frame_queue;
@@ -179,7 +179,12 @@ async fn frames_survive_any_split_of_the_stream() {
         let write = async {
             for frames in sent.chunks(3) {
                 write_heartbeat(&mut writer).await.unwrap();
-                write_frames(&mut writer, frames).await.unwrap();
+                let halves = |frame: &Bytes| Parts {
+                    first: frame.slice(..frame.len() / 2),
+                    rest: vec![frame.slice(frame.len() / 2..)],
+                };
+                let frames: Vec<_> = frames.iter().map(halves).collect();
+                write_frames(&mut writer, &frames).await.unwrap();
             }
             drop(writer);
         };
@@ -205,7 +210,7 @@ async fn an_oversized_length_is_an_error() {
 #[test]
 fn empty_frames_fill_the_queue_too() {
     let (sender, _receiver) = frame_queue();
-    assert!((0..2_000_000).any(|_| !sender.push(Bytes::new())));
+    assert!((0..2_000_000).any(|_| !sender.push(Bytes::new().into())));
 }
 
 #[tokio::test]

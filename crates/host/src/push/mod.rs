@@ -89,7 +89,7 @@ impl Host {
         let Recipient { node, hop } = recipient;
         if hop == self.me() {
             self.hear(hop, node, word);
-        } else if !self.send(hop, &Frame::Word(node, word)) && self.is_up(hop) {
+        } else if !self.send(hop, Frame::Word(node, word)) && self.is_up(hop) {
             // If the link is down instead, the other end finds that out by itself.
             self.0.debts.owe(hop);
         }

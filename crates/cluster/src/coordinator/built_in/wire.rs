@@ -68,7 +68,7 @@ impl Connection {
         if frame.len() > MAX_FRAME_BYTES {
             return Err(io::Error::other("the message is too large"));
         }
-        write_frames(&mut self.writer, &[frame.into()]).await
+        write_frames(&mut self.writer, &[bytes::Bytes::from(frame).into()]).await
     }
 
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {

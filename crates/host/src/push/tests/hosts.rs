@@ -139,7 +139,7 @@ async fn assert_stirred(lookout: &mut Lookout) {
 
 /// On a runtime with one thread, the queue stays full until the caller next waits.
 fn fill_queue(from: &Host, to: NodeId) {
-    let harmless = Frame::Respond(0, Response::Nothing).encode();
+    let harmless = Frame::Respond(0, Response::Nothing).encode().first;
     for padding in [1 << 20, 1 << 10, 0] {
         let frame = Bytes::from([&harmless[..], &vec![0; padding]].concat());
         while from.0.links.send(to, Lane::Calls, frame.clone()) {}
