@@ -38,6 +38,12 @@ impl Replica {
     pub fn handle(&mut self, now: Duration, input: Input) {
         let cx = &mut self.cx;
         cx.now = now;
+        if !matches!(
+            input,
+            Input::Message(_, Message::Append(_) | Message::Ack(_))
+        ) {
+            self.repair.wake();
+        }
         match input {
             Input::Io(id, result) => {
                 cx.io_started.remove(&id);
@@ -157,6 +163,9 @@ impl Replica {
     }
 
     fn store_event(&mut self, event: Event) {
+        if !matches!(event, Event::Io(..)) {
+            self.repair.wake();
+        }
         let cx = &mut self.cx;
         match event {
             Event::Io(id, request) => {

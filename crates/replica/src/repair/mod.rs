@@ -38,6 +38,9 @@ pub(crate) struct Repair {
     pub log_patrol: LogPatrol,
     /// The log's end when the disk was last blamed. A fault beyond it shows that it still lies.
     blamed_at: Position,
+    /// It was idle when last advanced. Calls, appends and acknowledgements, which are most of what
+    /// a copy does, give it nothing to do that can't wait for the next I/O or tick.
+    is_asleep: bool,
 }
 
 impl Repair {
@@ -48,15 +51,24 @@ impl Repair {
             && self.log_patrol.is_idle()
     }
 
+    pub fn wake(&mut self) {
+        self.is_asleep = false;
+    }
+
     /// Returns whether it asked a peer for pages.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
+        if self.is_asleep {
+            return false;
+        }
         self.source.advance(cx);
         if !cx.store.has_pages() {
             return false;
         }
         self.patrol.advance(cx, &mut self.log_patrol, &self.fetcher);
         self.log_patrol.advance(cx);
-        self.fetcher.advance(cx, self.patrol.holding_up_the_log())
+        let has_asked = self.fetcher.advance(cx, self.patrol.holding_up_the_log());
+        self.is_asleep = self.is_idle(cx);
+        has_asked
     }
 
     pub fn fault_found(&mut self, cx: &mut Context, fault: PageFault) {
