@@ -127,12 +127,17 @@ fn a_diverged_tail_is_cut() {
 
 #[test]
 fn a_diverged_tail_is_cut_under_load() {
-    scenario(|cluster, [active, passive, _]| {
-        let has_tail = |it: &Cluster| it.status(active).is_some_and(|it| it.log_end > it.applied);
+    scenario(|cluster, [active, passive, other]| {
+        // What is on its way when the link breaks still arrives, and is no tail.
+        let grows_a_tail = |it: &mut Cluster| {
+            it.run_for(4 * PROMPT);
+            let end = |node| it.status(node).unwrap().log_end;
+            end(active) > end(passive).max(end(other))
+        };
         cluster.isolate(active);
         // Every client may be waiting for a read. Then a short cut leaves no tail, and no trace.
         let deadline = cluster.now() + 40 * SECOND;
-        while !cluster.run_until(4 * PROMPT, has_tail) {
+        while !grows_a_tail(cluster) {
             assert!(cluster.now() < deadline, "there was no tail");
             cluster.heal_network();
             cluster.run_for(4 * SECOND);
