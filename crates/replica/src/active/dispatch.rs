@@ -1,9 +1,9 @@
 //! When records and probes leave, and for which passive. Nothing here bears on what is safe.
 //!
-//! A log write or a message costs much the same however little it holds. So what comes while the
-//! last group of records, or the last probe, is unanswered waits for that answer and leaves together.
-//! A lone client never waits. And since one acker is enough, only the one that is ahead is served
-//! at once. The other is the *standby*, and gets larger batches.
+//! A log write costs much the same however little it holds. So the records that come while a group
+//! is uncommitted wait for it, and leave as the next. A lone client never waits, nor does a probe.
+//! And since one acker is enough, only the one that is ahead is served at once. The other is the
+//! *standby*, and gets larger batches.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_millis(5);
 /// This much log is worth a write of its own.
 pub(super) const GROUP_BYTES: u64 = 256 << 10;
 
-/// The last that has left of one kind.
+/// Something that has left, and whose answer is watched for.
 #[derive(Default)]
 struct Flight<T> {
     through: T,
@@ -55,7 +55,9 @@ pub(super) struct Progress {
 #[derive(Default)]
 pub(super) struct Dispatch {
     records: Flight<Position>,
+    /// The oldest probe that is unanswered, more or less.
     probes: Flight<u64>,
+    last_probe: u64,
     wants_probe: bool,
     /// The passive that is served at once. Without one that counts, nothing is held back.
     first: Option<NodeId>,
@@ -68,7 +70,7 @@ impl Dispatch {
     }
 
     pub fn probe(&self) -> u64 {
-        self.probes.through
+        self.last_probe
     }
 
     /// Returns the number of a probe that has yet to leave.
@@ -94,23 +96,16 @@ impl Dispatch {
     /// Lets go of whatever has nothing to wait for. If `is_urgent`, that is everything.
     pub fn release(&mut self, progress: Progress, is_urgent: bool, now: Duration) {
         let is_urgent = is_urgent || self.first.is_none();
-        let before = self.released();
         if is_urgent
             || (self.records.awaited_until(progress.committed, now)).is_none()
-            || progress.end - before >= GROUP_BYTES
+            || progress.end - self.released() >= GROUP_BYTES
         {
             self.records.leave(progress.end, now);
         }
-        let may_probe = is_urgent
-            || self.released() > before
-            || self.probes.awaited_until(progress.proven, now).is_none();
-        if may_probe && std::mem::take(&mut self.wants_probe) {
-            self.probes.leave(self.probe() + 1, now);
+        self.last_probe += u64::from(std::mem::take(&mut self.wants_probe));
+        if self.probes.awaited_until(progress.proven, now).is_none() {
+            self.probes.leave(self.last_probe, now);
         }
-    }
-
-    pub fn holds_back(&self, progress: Progress) -> bool {
-        self.wants_probe || self.released() < progress.end
     }
 
     /// When the next awaited answer will be late.
@@ -159,16 +154,16 @@ mod tests {
     }
 
     #[test]
-    fn what_comes_meanwhile_leaves_together_with_the_answer() {
+    fn records_wait_for_the_group_before_them_and_probes_do_not() {
         let mut dispatch = awaiting_answers();
         for end in [200, 300] {
-            assert_eq!(dispatch.request_probe(), 2);
+            let probe = dispatch.request_probe();
             dispatch.release(progress(end, 0, 0), false, NOW);
-            assert_eq!((dispatch.released(), dispatch.probe()), (Position(100), 1));
+            assert_eq!(
+                (dispatch.released(), dispatch.probe()),
+                (Position(100), probe)
+            );
         }
-        // Reads do not wait for the disks.
-        dispatch.release(progress(300, 0, 1), false, NOW);
-        assert_eq!((dispatch.released(), dispatch.probe()), (Position(100), 2));
         dispatch.release(progress(300, 100, 1), false, NOW);
         assert_eq!(dispatch.released(), Position(300));
     }
@@ -188,6 +183,14 @@ mod tests {
         assert!(dispatch.is_acker_late(progress, deadline));
         dispatch.release(progress, false, deadline);
         assert_eq!(dispatch.released(), Position(200));
+    }
+
+    #[test]
+    fn later_probes_do_not_hide_that_one_is_late() {
+        let (mut dispatch, progress) = (awaiting_answers(), progress(100, 100, 0));
+        dispatch.request_probe();
+        dispatch.release(progress, false, NOW + PATIENCE / 2);
+        assert!(dispatch.is_acker_late(progress, NOW + PATIENCE));
     }
 
     #[test]

@@ -239,7 +239,8 @@ impl Active {
         (self.dispatch).choose_first(self.ackers.counted(&self.feeds, cx));
         self.dispatch.release(progress, is_urgent, cx.now);
         cx.store.write_log_through(self.dispatch.released());
-        let (news, mut holds_back) = (self.news(cx), self.dispatch.holds_back(progress));
+        let news = self.news(cx);
+        let mut holds_back = news.released < progress.end;
         for (&node, feed) in &mut self.feeds {
             let may_gather = !is_urgent && self.dispatch.is_standby(node);
             feed.advance(cx, self.assignment.epoch, news, may_gather);
