@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Clock, Database, Output, Ticket};
-use candor_replica::{Action, ChoreId, Input, NodeId, Notice};
+use candor_replica::{Action, ChoreId, Input, NodeId, Notice, Witness};
 use candor_store::Epoch;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -129,6 +129,12 @@ impl HostedCopy {
     pub fn report(&self) -> CopyReport {
         let status = self.inspect(|database| database.replica().status());
         status.map_or_else(CopyReport::Closed, CopyReport::Open)
+    }
+
+    /// A busy copy is not waited for: the active can still ask.
+    pub fn witness(&self) -> Option<Witness> {
+        let state = self.state.try_lock()?;
+        state.open.as_ref().ok()?.database.replica().witness()
     }
 
     pub fn interests(&self) -> usize {
@@ -293,14 +299,17 @@ impl State {
             (Work::Input(input) | Work::Result(_, input), Ok(open)) => {
                 open.database.handle(now, input)
             }
-            (Work::Question(Question::Call(database, call, interest), asker), Ok(open)) => {
+            (
+                Work::Question(Question::Call(database, call, interest, witness), asker),
+                Ok(open),
+            ) => {
                 // Before the read, so that no commit can fall between the two.
                 if let Some(interest) = interest {
                     let forgotten = open.note_interest(&call, &asker, interest).into_iter();
                     (outgoing.words).extend(forgotten.map(|to| (to, Word::Forgotten(database))));
                 }
                 let ticket = Ticket(open.ticket_for(asker));
-                open.database.submit(now, ticket, *call);
+                open.database.submit(now, ticket, *call, witness);
             }
             (Work::Question(Question::Chore(_, chore), asker), Ok(open)) => {
                 let id = ChoreId(open.ticket_for(asker));

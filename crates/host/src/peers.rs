@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use candor_cluster::{Lane, LinkHandler};
 use candor_disk::DatabaseId;
+use candor_mail::{Call, Operation};
 use candor_replica::{Input, NodeId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -13,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::Host;
 use crate::copy::Work;
+use crate::push::Interest;
 use crate::relays::Relays;
 use crate::router::PATIENCE;
 use crate::wire::{Frame, Question, Response};
@@ -52,6 +54,20 @@ impl Drop for Asked<'_> {
 impl Host {
     pub(crate) fn send(&self, to: NodeId, frame: Frame) -> bool {
         self.0.links.send_parts(to, frame.lane(), frame.encode())
+    }
+
+    /// A query goes with the word of this node's copy, if that is a passive one.
+    pub(crate) fn question_for(
+        &self,
+        database: DatabaseId,
+        call: Box<Call>,
+        interest: Option<Interest>,
+    ) -> Question {
+        let witness = match call.request.operation {
+            Operation::Query(_) => self.0.copies.get(&database).and_then(|copy| copy.witness()),
+            Operation::Change(_) => None,
+        };
+        Question::Call(database, call, interest, witness)
     }
 
     /// Ends when the node responds or its link goes down. The caller bounds the wait.
@@ -112,7 +128,8 @@ impl Host {
                 {
                     self.0.debts.note_relay(from, to);
                 }
-                self.relay(to, Question::Call(database, call, interest), bytes, asker);
+                let question = self.question_for(database, call, interest);
+                self.relay(to, question, bytes, asker);
             }
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Incidents { limit } => {

@@ -174,7 +174,7 @@ impl Host {
                 let interest = wants_hint.then(|| route.lookouts.interest(node));
                 let question = match way.through {
                     Some(_) => Question::Relay(target, database, call, interest),
-                    None => Question::Call(database, call, interest),
+                    None => self.question_for(database, call, interest),
                 };
                 let hint = match self.ask(node, question).await {
                     Response::Call(result) => match *result {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
-use candor_replica::{Chore, ChoreReport, Message, NodeId};
+use candor_replica::{Chore, ChoreReport, Message, NodeId, Witness};
 use serde::{Deserialize, Serialize};
 
 use crate::push::{Interest, Word};
@@ -31,7 +31,7 @@ pub(crate) enum Frame {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
-    Call(DatabaseId, Box<Call>, Option<Interest>),
+    Call(DatabaseId, Box<Call>, Option<Interest>, Option<Witness>),
     /// A call to pass on to a node that the asker cannot reach.
     Relay(NodeId, DatabaseId, Box<Call>, Option<Interest>),
     Chore(DatabaseId, Chore),
@@ -65,7 +65,7 @@ impl Frame {
             Self::Replica(_, message) => {
                 (message.records_mut().iter_mut().enumerate()).for_each(|(at, it)| visit(at, it));
             }
-            Self::Ask(_, Question::Call(_, call, _)) => match &mut call.request.operation {
+            Self::Ask(_, Question::Call(_, call, ..)) => match &mut call.request.operation {
                 Operation::Change(Change::Upload { piece, .. }) => visit(0, piece),
                 Operation::Change(Change::Append { message, .. }) => {
                     visit(0, &mut message.last_piece)

@@ -162,6 +162,14 @@ impl World {
         self[me].log().until(self[me].committed).mail() < self.owed.mail()
     }
 
+    /// The word stands for as long as the active believes in the session, however late the call comes.
+    pub fn witnessed_read(&mut self, scenario: &Scenario, me: Node, witness: Node) {
+        if let Some(active) = self[me].active_mut() {
+            active.feeds[witness.index()].ack.echoes = true;
+        }
+        self.read(scenario, me);
+    }
+
     pub fn read(&mut self, scenario: &Scenario, me: Node) {
         let is_stale = self.is_behind(me);
         if let Some(active) = self[me].active_mut() {

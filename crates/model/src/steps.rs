@@ -21,6 +21,8 @@ pub enum Step {
     Ask(Node, Fate),
     Deliver(Node),
     Read(Node),
+    /// A read that comes by way of a passive, with its word.
+    WitnessedRead(Node, Node),
     NoteCommit(Node),
     VerifyPages,
     Retire,
@@ -129,6 +131,8 @@ impl World {
         // A read that finds everything cannot go wrong, whenever it is answered.
         if copy.is_serving() && self.is_behind(me) {
             steps.push(Step::Read(me));
+            let witnesses = peers.iter().filter(|&peer| self.is_in_session(me, peer));
+            steps.extend(witnesses.map(|peer| Step::WitnessedRead(me, peer)));
         }
     }
 
@@ -159,6 +163,7 @@ impl World {
                 self.left.deliveries -= 1;
             }
             Step::Read(me) => self.read(scenario, me),
+            Step::WitnessedRead(me, peer) => self.witnessed_read(scenario, me, peer),
             Step::NoteCommit(me) => self.noted_commit = self[me].committed,
             Step::VerifyPages => self[JOINING].has_pages = true,
             Step::Retire => self.retire(scenario),

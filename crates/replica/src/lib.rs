@@ -31,7 +31,7 @@ pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest};
 pub use failover::{WaitReason, Waiting};
 pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
-pub use message::Message;
+pub use message::{Message, Witness};
 pub use repair::{Incident, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure};
 pub use replica::Replica;
 pub use status::{CopyStatus, PassiveStatus, RoleName};

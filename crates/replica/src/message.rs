@@ -6,12 +6,21 @@ use bytes::Bytes;
 use candor_store::{Epoch, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeId;
 use crate::standing::Standing;
 
 /// One attempt to follow. The passive picks it at random, so nothing that was meant for an earlier
 /// attempt, or for an earlier run of the process, is taken for part of this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session(pub(crate) u64);
+
+/// A passive's word that it was in this session, and so had promised no later epoch, at some moment
+/// after a client asked. That is all that the echo of a probe says, and it can travel with the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub(crate) node: NodeId,
+    pub(crate) session: Session,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {

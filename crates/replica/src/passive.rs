@@ -73,6 +73,14 @@ impl Passive {
         matches!(&self.stage, Stage::Streaming(stream) if stream.ack.caught_up)
     }
 
+    /// The session in which it would echo a probe.
+    pub fn session(&self) -> Option<Session> {
+        match &self.stage {
+            Stage::Streaming(stream) => Some(stream.ack.session),
+            _ => None,
+        }
+    }
+
     pub fn is_settled(&self) -> bool {
         !matches!(self.stage, Stage::Offered(..) | Stage::Bridging(..))
     }

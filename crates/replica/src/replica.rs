@@ -6,6 +6,7 @@ use candor_store::{Epoch, Event, JobError, JobId, PageId, ReadPages, Store, Writ
 use crate::chores::Chores;
 use crate::context::Context;
 use crate::failover::Canvass;
+use crate::message::Witness;
 use crate::repair::Repair;
 use crate::roles::Role;
 use crate::{Action, CopyStatus, Input, Message, NodeId, Notice, Pacer, Proof, RoleName};
@@ -251,11 +252,22 @@ impl Replica {
 
     /// What a job has read may be told to a client only once a proof that was requested after the
     /// client asked [`Replica::is_proven`], in the same epoch. A change needs none: its commit is one.
-    pub fn request_proof(&mut self) -> Option<Proof> {
-        match &mut self.role {
-            Role::Active(active) => Some(active.request_proof()),
-            _ => None,
-        }
+    /// A good `witness` saves the round trip.
+    pub fn request_proof(&mut self, witness: Option<Witness>) -> Option<Proof> {
+        let Role::Active(active) = &mut self.role else {
+            return None;
+        };
+        let witnessed = witness.and_then(|witness| active.hear_witness(&self.cx, witness));
+        Some(witnessed.unwrap_or_else(|| active.request_proof()))
+    }
+
+    /// To send along with a call, whose client must have asked before now.
+    pub fn witness(&self) -> Option<Witness> {
+        let Role::Passive(passive) = &self.role else {
+            return None;
+        };
+        let (node, session) = (self.cx.me, passive.session()?);
+        Some(Witness { node, session })
     }
 
     pub fn is_proven(&self, proof: Proof) -> bool {

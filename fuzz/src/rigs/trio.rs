@@ -146,7 +146,7 @@ impl Trio {
     pub fn submit(&mut self, call: Call) {
         let (clock, node) = (self.clock(), self.serving().unwrap_or(NODES[0]));
         if let Some(copy) = &mut self.copies[node.0 as usize] {
-            copy.submit(clock, Ticket(0), call);
+            copy.submit(clock, Ticket(0), call, None);
             self.drive(node);
         }
     }

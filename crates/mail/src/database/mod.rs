@@ -12,7 +12,7 @@ mod upkeep;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use candor_replica::{Action, Input, Proof, Replica};
+use candor_replica::{Action, Input, Proof, Replica, Witness};
 use candor_store::{Epoch, JobId, PageId, Position};
 
 use crate::model::{Claims, Stride, Time};
@@ -135,7 +135,8 @@ impl Database {
         }
     }
 
-    pub fn submit(&mut self, now: Clock, ticket: Ticket, call: Call) {
+    /// `witness` is from the node that passed the call on, if that has a passive copy.
+    pub fn submit(&mut self, now: Clock, ticket: Ticket, call: Call, witness: Option<Witness>) {
         if self.epoch.is_none() {
             return self
                 .outputs
@@ -148,7 +149,7 @@ impl Database {
         }
         // Asked for now, the proof travels while the pages are read.
         let (proof, bytes) = match &call.request.operation {
-            Operation::Query(_) => (self.replica.request_proof(), 0),
+            Operation::Query(_) => (self.replica.request_proof(witness), 0),
             Operation::Change(change) => {
                 // They share the change's write and messages, and are saved if it is.
                 self.start_saving_claims();

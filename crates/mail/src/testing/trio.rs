@@ -268,7 +268,7 @@ impl Trio {
                 while let Some(copy) = self.copies.get_mut(&node) {
                     if let Some(call) = self.ambush.take_if(|_| copy.replica().serving().is_some())
                     {
-                        copy.submit(clock, Ticket(call.id.number), call);
+                        copy.submit(clock, Ticket(call.id.number), call, None);
                     }
                     match copy.poll(clock) {
                         Some(output) => self.carry_out(node, output),

@@ -169,6 +169,7 @@ mod tests {
     use candor_store::Epoch;
 
     use super::*;
+    use crate::message::{Session, Witness};
 
     /// An active that has been shown the older record returned, and has heard from an acker since.
     fn with_proof() -> (Context, Active, Assignment) {
@@ -199,6 +200,34 @@ mod tests {
         assert!(!puts_back(cx, active, shown));
         active.proven = active.dispatch.probe();
         assert!(puts_back(cx, active, shown));
+    }
+
+    #[test]
+    fn only_an_acker_that_counts_is_a_witness_and_only_in_its_session() {
+        let (mut cx, mut active, _) = with_proof();
+        let (node, session) = (NodeId(1), Session(7));
+        active.feeds.get_mut(&node).unwrap().ack = Some(Ack {
+            session,
+            durable: Position::START,
+            probe: 0,
+            caught_up: true,
+            disk_works: true,
+            disk_lies: false,
+        });
+        let is_heard = |active: &Active, cx: &Context, node, session| {
+            let proof = active.hear_witness(cx, Witness { node, session });
+            proof.is_some_and(|proof| active.is_proven(proof))
+        };
+        assert!(!is_heard(&active, &cx, node, session));
+        active.ackers.marks.insert(node, Position::START);
+        assert!(is_heard(&active, &cx, node, session));
+        assert!(!is_heard(&active, &cx, node, Session(6)));
+        assert!(!is_heard(&active, &cx, NodeId(2), session));
+        cx.coordinator.propose(Assignment {
+            ackers: vec![NodeId(2)],
+            ..active.assignment.successor()
+        });
+        assert!(!is_heard(&active, &cx, node, session));
     }
 
     #[test]

@@ -19,7 +19,7 @@ use lag::LagClock;
 
 use crate::context::Context;
 use crate::failover::outranks;
-use crate::message::Ack;
+use crate::message::{Ack, Witness};
 use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
 
 /// An unpublished active whose passives make no progress for this long lets another copy try.
@@ -85,6 +85,14 @@ impl Active {
     /// probe shows that there was none when the probe was sent. No clock is involved.
     pub fn request_proof(&mut self) -> Proof {
         Proof(self.dispatch.request_probe())
+    }
+
+    /// A proof that holds already, if the witness is one whose echo would count.
+    pub fn hear_witness(&self, cx: &Context, witness: Witness) -> Option<Proof> {
+        let mut counted = self.ackers.counted(&self.feeds, cx);
+        let counts =
+            counted.any(|(node, ack)| (node, ack.session) == (witness.node, witness.session));
+        counts.then_some(Proof(self.proven))
     }
 
     pub fn is_proven(&self, proof: Proof) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Reply, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
-use candor_replica::{NodeId, Notice, PATROL, Pacer, Replica, TICK};
+use candor_replica::{NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
 use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
 use rand::RngExt;
 
@@ -30,7 +30,7 @@ pub(super) enum Local {
     Io(Option<IoId>, Result<Outcome, DiskError>),
     /// For the copy as it was opened that time.
     Coordinator(u64, Option<CoordinatorReply>),
-    Call(Attempt, Box<Call>),
+    Call(Attempt, Box<Call>, Option<Witness>),
     Reply(Attempt, Box<Result<Reply, Refusal>>),
     /// A client is ready for its next errand.
     Wake(usize),
@@ -171,7 +171,7 @@ impl Cluster {
                 self.input(node, Input::Coordinator(reply));
             }
             Local::Coordinator(..) => {}
-            Local::Call(attempt, call) => self.take_call(node, attempt, *call),
+            Local::Call(attempt, call, witness) => self.take_call(node, attempt, *call, witness),
             Local::Reply(attempt, result) => self.take_reply(attempt, *result),
             Local::Wake(client) => self.wake_client(node, client),
             Local::Retry(attempt) => self.retry(attempt),
@@ -217,7 +217,7 @@ impl Cluster {
         }
     }
 
-    fn take_call(&mut self, node: NodeId, attempt: Attempt, call: Call) {
+    fn take_call(&mut self, node: NodeId, attempt: Attempt, call: Call, witness: Option<Witness>) {
         let clock = self.nodes[node].clock.read(self.now);
         let process = self.process(node);
         let Copy::Open(database) = &mut process.copy else {
@@ -226,7 +226,7 @@ impl Cluster {
         };
         process.next_ticket += 1;
         process.tickets.insert(Ticket(process.next_ticket), attempt);
-        database.submit(clock, Ticket(process.next_ticket), call);
+        database.submit(clock, Ticket(process.next_ticket), call, witness);
         self.drive(node);
     }
 

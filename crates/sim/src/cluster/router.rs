@@ -104,6 +104,7 @@ impl Cluster {
         let now = self.now;
         let process = self.process(node);
         let leader = process.replica().and_then(|replica| replica.leader());
+        let witness = process.replica().and_then(|replica| replica.witness());
         let (origin, router) = (process.run, &mut process.router);
         let settled_below = router.settled_below();
         let pending = router.pending.get_mut(&client).expect("it has a call");
@@ -127,7 +128,9 @@ impl Cluster {
             true => self.swarm.attempt_patience,
             false => millis(&mut self.random, 16, 200),
         };
-        self.transmit(node, target, Local::Call(attempt, call));
+        // A real node has no word to send when its copy is busy.
+        let witness = witness.filter(|_| !attempt.number.is_multiple_of(4));
+        self.transmit(node, target, Local::Call(attempt, call, witness));
         self.tell(node, patience.min(time_left), Local::Retry(attempt));
     }
 
