@@ -169,9 +169,8 @@ impl Role {
         let leads = matches!(self, Self::Candidate(_) | Self::Active(_));
         match message {
             Message::Fence { epoch } => {
-                if self.obey(cx, from, epoch).is_some() {
-                    let standing = cx.standing();
-                    cx.send(from, Message::Fenced { epoch, standing });
+                if let Some(passive) = self.obey(cx, from, epoch) {
+                    passive.owes_standing = true;
                 }
             }
             Message::Lead { epoch } => drop(self.obey(cx, from, epoch).map(Passive::offer)),
