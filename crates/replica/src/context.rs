@@ -47,8 +47,6 @@ pub(crate) struct Context {
     promised: (Epoch, Option<NodeId>),
     pub highest_version: u64,
     pub trusted: bool,
-    /// When the leases that this copy may have granted have run out.
-    pub granted_until: Option<Duration>,
     pub unwilling_until: Duration,
     pub io_started: BTreeMap<IoId, Duration>,
     pub log_reads: BTreeMap<ReadId, (Reader, Position)>,
@@ -73,7 +71,6 @@ impl Context {
             up: BTreeSet::new(),
             actions: VecDeque::new(),
             trusted: Sabotage::TrustRestartedDisk.is_on(),
-            granted_until: None,
             unwilling_until: Duration::ZERO,
             io_started: BTreeMap::new(),
             log_reads: BTreeMap::new(),
@@ -93,10 +90,6 @@ impl Context {
 
     pub fn since(&self, then: Duration) -> Duration {
         self.now.saturating_sub(then)
-    }
-
-    pub fn is_bound_by_lease(&self) -> bool {
-        self.granted_until.is_some_and(|until| self.now < until)
     }
 
     pub fn promised(&self) -> Epoch {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_store::{Epoch, MapBuilder, MapImage, MapPart, Position, Record};
 
-use crate::active::{LEASE, WINDOW_BYTES};
+use crate::active::WINDOW_BYTES;
 use crate::bridge::Bridge;
 use crate::context::Context;
 use crate::failover::Canvass;
@@ -24,8 +24,6 @@ pub(crate) struct Passive {
     stage: Stage,
     /// When the leader asked this copy to replace it.
     pub asked_to_take_over: Option<Duration>,
-    /// The leader's fence waits for this copy's leases to run out.
-    pub owes_standing: bool,
 }
 
 enum Stage {
@@ -64,7 +62,6 @@ impl Passive {
             began: now,
             stage,
             asked_to_take_over: None,
-            owes_standing: false,
         }
     }
 
@@ -85,7 +82,7 @@ impl Passive {
     }
 
     pub fn is_settled(&self) -> bool {
-        !self.owes_standing && !matches!(self.stage, Stage::Offered(..) | Stage::Bridging(..))
+        !matches!(self.stage, Stage::Offered(..) | Stage::Bridging(..))
     }
 
     pub fn is_seeding(&self) -> bool {
@@ -140,10 +137,7 @@ impl Passive {
         }
         stream.commit = stream.commit.max(append.commit);
         stream.trusted_at = stream.trusted_at.or(append.published_end);
-        if append.probe > stream.ack.probe {
-            stream.ack.probe = append.probe;
-            cx.granted_until = Some(cx.now + LEASE);
-        }
+        stream.ack.probe = stream.ack.probe.max(append.probe);
     }
 
     pub fn seed(
@@ -235,10 +229,6 @@ impl Passive {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        if !cx.is_bound_by_lease() && std::mem::take(&mut self.owes_standing) {
-            let (epoch, standing) = (self.epoch, cx.standing());
-            cx.send(self.leader, Message::Fenced { epoch, standing });
-        }
         if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
             Canvass::take_over(cx);
         }

@@ -3,7 +3,6 @@ use std::time::Duration;
 
 use candor_store::{Epoch, Event, JobError, JobId, PageId, ReadPages, Store, WritePages};
 
-use crate::active::LEASE;
 use crate::chores::Chores;
 use crate::context::Context;
 use crate::failover::Canvass;
@@ -40,8 +39,6 @@ impl Replica {
     pub fn handle(&mut self, now: Duration, input: Input) {
         let cx = &mut self.cx;
         cx.now = now;
-        // An earlier run of the process may have granted a lease.
-        cx.granted_until.get_or_insert(now + LEASE);
         if !matches!(
             input,
             Input::Message(_, Message::Append(_) | Message::Ack(_))
@@ -256,12 +253,12 @@ impl Replica {
     /// What a job has read may be told to a client only once a proof that was requested after the
     /// client asked [`Replica::is_proven`], in the same epoch. A change needs none: its commit is one.
     /// A good `witness` saves the round trip.
-    pub fn request_proof(&mut self, witness: Option<Witness>, now: Duration) -> Option<Proof> {
+    pub fn request_proof(&mut self, witness: Option<Witness>) -> Option<Proof> {
         let Role::Active(active) = &mut self.role else {
             return None;
         };
         let witnessed = witness.and_then(|witness| active.hear_witness(&self.cx, witness));
-        Some(witnessed.unwrap_or_else(|| active.request_lease_or_proof(now)))
+        Some(witnessed.unwrap_or_else(|| active.request_proof()))
     }
 
     /// To send along with a call, whose client must have asked before now.

@@ -169,8 +169,9 @@ impl Role {
         let leads = matches!(self, Self::Candidate(_) | Self::Active(_));
         match message {
             Message::Fence { epoch } => {
-                if let Some(passive) = self.obey(cx, from, epoch) {
-                    passive.owes_standing = true;
+                if self.obey(cx, from, epoch).is_some() {
+                    let standing = cx.standing();
+                    cx.send(from, Message::Fenced { epoch, standing });
                 }
             }
             Message::Lead { epoch } => drop(self.obey(cx, from, epoch).map(Passive::offer)),

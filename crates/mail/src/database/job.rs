@@ -161,7 +161,7 @@ impl Database {
             self.reply_bytes += job.reply_bytes;
             // A change that wrote nothing has no commit of its own to prove this copy active.
             if new_end == end && job.proof.is_none() {
-                job.proof = self.replica.request_proof(None, now.monotonic);
+                job.proof = self.replica.request_proof(None);
             }
         }
         let uncommitted = new_end - self.replica.store().applied().position;

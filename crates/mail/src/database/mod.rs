@@ -149,7 +149,7 @@ impl Database {
         }
         // Asked for now, the proof travels while the pages are read.
         let (proof, bytes) = match &call.request.operation {
-            Operation::Query(_) => (self.replica.request_proof(witness, now.monotonic), 0),
+            Operation::Query(_) => (self.replica.request_proof(witness), 0),
             Operation::Change(change) => {
                 // They share the change's write and messages, and are saved if it is.
                 self.start_saving_claims();

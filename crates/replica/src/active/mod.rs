@@ -4,7 +4,6 @@ mod ackers;
 mod dispatch;
 mod feed;
 mod lag;
-mod lease;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +16,6 @@ use dispatch::{Dispatch, Progress};
 pub(crate) use feed::WINDOW_BYTES;
 use feed::{Feed, GATHER_FOR, News};
 use lag::LagClock;
-pub(crate) use lease::LEASE;
-use lease::Lease;
 
 use crate::context::Context;
 use crate::failover::outranks;
@@ -41,7 +38,6 @@ pub(crate) struct Active {
     ackers: Ackers,
     lag: LagClock,
     dispatch: Dispatch,
-    lease: Lease,
     /// When something that is held back may have to leave.
     pub alarm: Option<Duration>,
     /// The highest probe that a counted acker has echoed.
@@ -64,7 +60,6 @@ impl Active {
             ackers: Ackers::default(),
             lag: LagClock::new(cx.now),
             dispatch: Dispatch::default(),
-            lease: Lease::default(),
             alarm: None,
             proven: 0,
             tell_commit: false,
@@ -98,17 +93,6 @@ impl Active {
         let counts =
             counted.any(|(node, ack)| (node, ack.session) == (witness.node, witness.session));
         counts.then_some(Proof(self.proven))
-    }
-
-    /// A lease that holds now is proof already.
-    pub fn request_lease_or_proof(&mut self, now: Duration) -> Proof {
-        if !self.lease.holds(now) {
-            return self.request_proof();
-        }
-        if self.lease.wants_renewal(now) {
-            self.dispatch.request_probe();
-        }
-        Proof(self.proven)
     }
 
     pub fn is_proven(&self, proof: Proof) -> bool {
@@ -224,11 +208,6 @@ impl Active {
     fn commit(&mut self, cx: &mut Context) {
         let progress = self.progress(cx);
         self.proven = progress.proven;
-        for (_, ack) in self.ackers.counted(&self.feeds, cx) {
-            if ack.caught_up {
-                self.lease.granted(ack.probe);
-            }
-        }
         let mut on_acker = progress.on_acker;
         if Sabotage::AckBeforePassive.is_on() && self.is_published() {
             on_acker = cx.store.durable();
@@ -267,7 +246,6 @@ impl Active {
         let is_urgent = tells_commit || self.dispatch.is_acker_late(progress, cx.now);
         (self.dispatch).choose_first(self.ackers.counted(&self.feeds, cx));
         self.dispatch.release(progress, is_urgent, cx.now);
-        self.lease.probe_left(self.dispatch.probe(), cx.now);
         cx.store.write_log_through(self.dispatch.released());
         let news = self.news(cx);
         let mut holds_back = news.released < progress.end;

@@ -101,7 +101,7 @@ impl Candidate {
         // Silence is never taken to mean that a record is gone: only the source can say that.
         self.fetching
             .take_if(|fetch| cx.since(fetch.asked_at) > 4 * ASK_AGAIN_AFTER);
-        if self.fetching.is_some() || !self.fetched.is_empty() || cx.is_bound_by_lease() {
+        if self.fetching.is_some() || !self.fetched.is_empty() {
             return Outcome::Working;
         }
         let knows_more = |its: &Standing| rule::outdates(its, &self.claim);
