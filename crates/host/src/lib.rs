@@ -12,6 +12,7 @@ mod peers;
 mod push;
 mod relays;
 mod router;
+mod shared_log;
 mod way;
 mod wire;
 
