@@ -267,10 +267,7 @@ impl HostedCopy {
         match action {
             Action::Io(id, request) => {
                 let deliver = deliver();
-                host.submit_io(
-                    request,
-                    Box::new(move |result| deliver(Input::Io(id, result))),
-                );
+                (host.0.disk).submit(request, move |result| deliver(Input::Io(id, result)));
             }
             // Under the lock, so that messages leave in the order in which they were made.
             Action::Send(node, message) => drop(host.send(node, Frame::Replica(self.id, message))),

@@ -24,7 +24,6 @@ use crate::incidents::{IncidentExtract, Recorder};
 use crate::peers::OpenQuestions;
 use crate::push::Debts;
 use crate::router::Route;
-use crate::shared_log::SharedLog;
 use crate::wire::{Frame, Question, Response};
 use crate::{background, lifecycle, push};
 
@@ -81,7 +80,6 @@ pub(crate) struct Shared {
     pub routes: Vec<Route>,
     pub questions: OpenQuestions,
     pub debts: Debts,
-    pub shared_log: SharedLog,
     pub foreign_copies: AtomicUsize,
     pub fatal: watch::Sender<Option<String>>,
 }
@@ -129,7 +127,6 @@ impl Host {
                 .collect(),
             questions: OpenQuestions::new(&layout.nodes),
             debts: Debts::default(),
-            shared_log: SharedLog::default(),
             foreign_copies: AtomicUsize::new(0),
             fatal: watch::Sender::new(None),
             layout,

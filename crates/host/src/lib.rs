@@ -12,7 +12,6 @@ mod peers;
 mod push;
 mod relays;
 mod router;
-mod shared_log;
 mod way;
 mod wire;
 
