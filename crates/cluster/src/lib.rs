@@ -9,7 +9,8 @@ pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, Coord
 pub use crowd::{Crowd, Origin};
 pub use layout::{Layout, LayoutError};
 pub use links::{
-    Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret, certified_name,
+    Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
+    after_ready_tasks, certified_name,
 };
 
 #[cfg(feature = "fuzzing")]

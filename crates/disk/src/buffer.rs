@@ -2,6 +2,7 @@ use std::fmt;
 use std::ops::{Deref, DerefMut};
 use std::slice;
 
+use parking_lot::Mutex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 /// The unit of every read and write, and the alignment that direct I/O needs.
@@ -13,21 +14,59 @@ struct Block([u8; BLOCK_BYTES]);
 
 static ZEROS: Block = Block([0; BLOCK_BYTES]);
 
+const SPARE_BYTES_A_SIZE: usize = 4 << 20;
+
+type Spares = Mutex<Vec<Box<[Block]>>>;
+
+/// Dropped buffers of 1, 2, 4 and 8 blocks. A read into one needs no zeroing first, and aligned
+/// memory takes the allocator's slow path.
+fn spares_of(blocks: usize) -> Option<&'static Spares> {
+    static SPARES: [Spares; 4] = [const { Mutex::new(Vec::new()) }; 4];
+    static OFF: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("NOSPARE").is_some());
+    if *OFF {
+        return None;
+    }
+    let size = blocks.is_power_of_two().then(|| blocks.ilog2())?;
+    SPARES.get(size as usize)
+}
+
 /// A whole number of blocks, aligned for direct I/O.
-#[derive(Clone)]
 pub struct Buffer(Box<[Block]>);
 
 impl Buffer {
     /// Zeros: at least `bytes` of them, rounded up to whole blocks.
     pub fn zeroed(bytes: usize) -> Self {
-        Self(vec![Block([0; BLOCK_BYTES]); bytes.div_ceil(BLOCK_BYTES)].into())
+        let Some(mut buffer) = Self::spare(bytes) else {
+            return Self::fresh(bytes);
+        };
+        buffer.fill(0);
+        buffer
+    }
+
+    /// Like [`Buffer::zeroed`], but it may hold another's old bytes. All must be overwritten.
+    pub fn to_overwrite(bytes: usize) -> Self {
+        Self::spare(bytes).unwrap_or_else(|| Self::fresh(bytes))
     }
 
     /// A copy of `bytes`, padded with zeros to whole blocks.
     pub fn padded(bytes: &[u8]) -> Self {
-        let mut buffer = Self::zeroed(bytes.len());
-        buffer[..bytes.len()].copy_from_slice(bytes);
+        let mut buffer = Self::to_overwrite(bytes.len());
+        let (copy, padding) = buffer.split_at_mut(bytes.len());
+        copy.copy_from_slice(bytes);
+        padding.fill(0);
         buffer
+    }
+
+    fn fresh(bytes: usize) -> Self {
+        Self(vec![Block([0; BLOCK_BYTES]); bytes.div_ceil(BLOCK_BYTES)].into())
+    }
+
+    fn spare(bytes: usize) -> Option<Self> {
+        spares_of(bytes.div_ceil(BLOCK_BYTES))?
+            .lock()
+            .pop()
+            .map(Self)
     }
 
     /// A copy of whole, aligned blocks, which is not zeroed first. `None` is a block of zeros.
@@ -38,6 +77,27 @@ impl Buffer {
             all.extend_from_slice(slice::from_ref(block.expect("it lies in a buffer")));
         }
         Self(all.into())
+    }
+}
+
+impl Clone for Buffer {
+    fn clone(&self) -> Self {
+        let Some(mut buffer) = Self::spare(self.len()) else {
+            return Self(self.0.clone());
+        };
+        buffer.copy_from_slice(self);
+        buffer
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if let Some(spares) = spares_of(self.0.len()) {
+            let mut spares = spares.lock();
+            if spares.len() * self.len() < SPARE_BYTES_A_SIZE {
+                spares.push(std::mem::take(&mut self.0));
+            }
+        }
     }
 }
 
@@ -64,5 +124,31 @@ impl DerefMut for Buffer {
 impl fmt::Debug for Buffer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Buffer({} bytes)", self.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_bytes_show_in_no_zeroed_padded_or_cloned_buffer() {
+        const BYTES: usize = 2 * BLOCK_BYTES;
+        let spoil = || drop(Buffer::padded(&[0xee; BYTES]));
+        spoil();
+        let zeros = Buffer::zeroed(BYTES - 1);
+        assert_eq!(zeros[..], [0; BYTES]);
+        spoil();
+        assert_eq!(Buffer::padded(&[0; BLOCK_BYTES + 1])[..], [0; BYTES]);
+        spoil();
+        assert_eq!(zeros.clone()[..], [0; BYTES]);
+    }
+
+    #[test]
+    fn spare_buffers_are_bounded() {
+        const BYTES: usize = 8 * BLOCK_BYTES;
+        let most = SPARE_BYTES_A_SIZE / BYTES;
+        drop(vec![Buffer::zeroed(BYTES); 2 * most]);
+        assert_eq!(spares_of(8).unwrap().lock().len(), most);
     }
 }

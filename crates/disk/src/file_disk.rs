@@ -4,26 +4,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
-
 use crate::block::Span;
 use crate::handle::Handle;
-use crate::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation};
+use crate::open_file::{OpenFile, OpenFiles};
+use crate::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation, Request, Shortcut};
 
 /// Real files below one folder, with direct I/O where the file system allows it.
 pub struct FileDisk {
     folder: PathBuf,
     /// The folders above `folder` whose entries may be new, innermost first.
     outer_folders: Vec<PathBuf>,
-    files: RwLock<FxHashMap<FileId, Arc<OpenFile>>>,
+    files: Arc<OpenFiles>,
     direct: AtomicBool,
-}
-
-struct OpenFile {
-    handle: Handle,
-    /// Starts false for an existing file too: whoever created it may have died before syncing.
-    entries_are_durable: AtomicBool,
 }
 
 impl FileDisk {
@@ -44,7 +36,7 @@ impl FileDisk {
         Ok(Self {
             folder,
             outer_folders,
-            files: RwLock::default(),
+            files: Arc::default(),
             direct: true.into(),
         })
     }
@@ -56,13 +48,17 @@ impl FileDisk {
 
     /// Drops the database's handles. Calls under way finish, and a later call opens its file again.
     pub fn close(&self, database: DatabaseId) {
-        let closing: Vec<_> = self
-            .files
-            .write()
-            .extract_if(|file, _| file.database == database)
-            .collect();
-        // Only now, with the lock released, do the descriptors close.
-        drop(closing);
+        self.files.close(database);
+    }
+
+    /// A killed process leaves the writes that took a [`Shortcut`] to the kernel. Until they have
+    /// ended, one could land on top of a newer write. Call this before any file is used.
+    pub fn wait_for_earlier_writes(&self, databases: impl IntoIterator<Item = DatabaseId>) {
+        for database in databases {
+            for kind in FileKind::ALL {
+                Handle::wait_for_others(&self.path(FileId { database, kind }));
+            }
+        }
     }
 
     fn path(&self, file: FileId) -> PathBuf {
@@ -70,24 +66,15 @@ impl FileDisk {
     }
 
     fn opened(&self, file: FileId, create: bool) -> io::Result<Arc<OpenFile>> {
-        if let Some(open) = self.files.read().get(&file) {
-            return Ok(open.clone());
+        if let Some(open) = self.files.get(file) {
+            return Ok(open);
         }
         let path = self.path(file);
         if create && let Some(parent) = path.parent() {
             fs::create_dir_all(parent)?;
         }
-        let open = Arc::new(OpenFile {
-            handle: Handle::open(&path, create)?,
-            entries_are_durable: false.into(),
-        });
-        let shared = self
-            .files
-            .write()
-            .entry(file)
-            .or_insert_with(|| open.clone())
-            .clone();
-        Ok(shared)
+        let open = OpenFile::new(Handle::open(&path, create)?);
+        Ok(self.files.add(file, open))
     }
 
     /// Only a write creates the file. Any other operation on an absent one yields the default.
@@ -151,14 +138,21 @@ impl Disk for FileDisk {
     }
 
     fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError> {
-        Span::of_write(file, offset, from)?;
+        let span = Span::of_write(file, offset, from)?;
         self.run(file, Operation::Write, |open| {
-            open.handle.write(offset, from)
+            // The others are small, and seldom written.
+            if matches!(file.kind, FileKind::Pages | FileKind::Log) {
+                open.handle.grow_ahead(offset..span.end_offset());
+            }
+            let written = open.handle.write(offset, from);
+            open.note_write();
+            written
         })
     }
 
     fn sync(&self, file: FileId) -> Result<(), DiskError> {
         let synced = self.run(file, Operation::Sync, |open| {
+            let writes = open.writes();
             open.handle.sync()?;
             // Commits wait for the log's syncs, so the log is looked for with the other files.
             if file.kind != FileKind::Log {
@@ -167,13 +161,13 @@ impl Disk for FileDisk {
                     kind: FileKind::Log,
                     ..file
                 };
-                let open_log = self.files.read().get(&log).cloned();
+                let open_log = self.files.get(log);
                 open_log.map_or(Ok(()), |open| self.expect_in_place(log, &open))?;
             }
-            if !open.entries_are_durable.load(Ordering::Acquire) {
+            if !open.was_ever_synced() {
                 self.sync_entries(file)?;
-                open.entries_are_durable.store(true, Ordering::Release);
             }
+            open.note_sync(writes);
             Ok(())
         });
         // The copy will be opened again. It must not find the old descriptors, which may be dead,
@@ -183,5 +177,9 @@ impl Disk for FileDisk {
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         self.run(file, Operation::Read, |open| open.handle.length())
+    }
+
+    fn shortcut(&self, request: &Request) -> Option<Shortcut> {
+        Shortcut::find(&self.files, request)
     }
 }

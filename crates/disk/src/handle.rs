@@ -2,22 +2,32 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use rustix::fs::{Advice, Mode, OFlags};
+use rustix::fs::{Advice, FallocateFlags, FlockOperation, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
 use crate::{BLOCK_BYTES, Buffer};
 
 /// The kernel's IOV_MAX.
-const MOST_SLICES: usize = 1024;
+pub(crate) const MOST_SLICES: usize = 1024;
+/// The magic numbers of ext4 and XFS. They overwrite in place, and can do so without waiting.
+const PLAIN_FILE_SYSTEMS: [u64; 2] = [0xef53, 0x5846_5342];
+/// A file grows ahead in steps of this many bytes, but by a sixteenth of its length at most.
+const GROWTH_STEPS: Range<u64> = 1 << 20..8 << 20;
 
 pub(crate) struct Handle {
     file: File,
     direct: AtomicBool,
+    /// If so, the handle holds a shared lock on the file, for [`Handle::wait_for_others`].
+    on_plain_file_system: bool,
+    /// The file's length, as far as this handle knows. It only chooses between ways of doing I/O.
+    known_length: AtomicU64,
 }
 
 impl Handle {
@@ -29,14 +39,55 @@ impl Handle {
             Err(Errno::INVAL) => (open(flags)?, false),
             opened => (opened?, true),
         };
+        let file = File::from(descriptor);
         let handle = Self {
-            file: descriptor.into(),
+            on_plain_file_system: is_on_plain_file_system(&file)
+                && rustix::fs::flock(&file, FlockOperation::NonBlockingLockShared).is_ok(),
+            known_length: file.metadata()?.len().into(),
+            file,
             direct: direct.into(),
         };
         if !direct {
             handle.drop_cached_pages()?;
         }
         Ok(handle)
+    }
+
+    /// Waits until no handle has the file open. The kernel keeps one, and so its lock, for as long
+    /// as I/O on it is under way. A file that cannot be opened fails again when it is used.
+    pub fn wait_for_others(path: &Path) {
+        if let Ok(file) = File::open(path)
+            && is_on_plain_file_system(&file)
+        {
+            let _ = retry_on_intr(|| rustix::fs::flock(&file, FlockOperation::LockExclusive));
+        }
+    }
+
+    /// Whether I/O that ends there is likely to need nothing but the device.
+    pub fn is_plain_through(&self, end: u64) -> bool {
+        self.on_plain_file_system
+            && self.is_direct()
+            && end <= self.known_length.load(Ordering::Relaxed)
+    }
+
+    /// A write that extends a file locks out all its other reads and writes until it has landed.
+    /// So a large file is extended in steps, by blocks that read as zeros.
+    pub fn grow_ahead(&self, write: Range<u64>) {
+        let length = self.known_length.load(Ordering::Relaxed);
+        let Some(scale) = (write.end / 16).checked_ilog2() else {
+            return;
+        };
+        let step = GROWTH_STEPS.end.min(1 << scale);
+        let appends = write.end > length && write.start < length + step;
+        if !self.on_plain_file_system || !appends || step < GROWTH_STEPS.start || knob("NOGROW") {
+            return;
+        }
+        let end = write.end.next_multiple_of(step);
+        // If there is no room for the step, there may still be room for the write.
+        if rustix::fs::fallocate(&self.file, FallocateFlags::empty(), length, end - length).is_ok()
+        {
+            self.known_length.fetch_max(end, Ordering::Relaxed);
+        }
     }
 
     pub fn is_direct(&self) -> bool {
@@ -81,6 +132,7 @@ impl Handle {
                 return Err(io::ErrorKind::WriteZero.into());
             }
             offset += written as u64;
+            self.known_length.fetch_max(offset, Ordering::Relaxed);
             IoSlice::advance_slices(&mut left, written);
         }
         Ok(())
@@ -127,6 +179,20 @@ impl Handle {
     fn drop_cached_pages(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
+}
+
+impl AsFd for Handle {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
+fn knob(name: &str) -> bool {
+    std::env::var_os(name).is_some()
+}
+
+fn is_on_plain_file_system(file: &File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|about| PLAIN_FILE_SYSTEMS.contains(&(about.f_type as u64)))
 }
 
 #[cfg(test)]

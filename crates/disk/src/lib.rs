@@ -9,7 +9,9 @@ mod file;
 mod file_disk;
 mod handle;
 mod memory;
+mod open_file;
 mod request;
+mod shortcut;
 
 use std::sync::Arc;
 
@@ -25,6 +27,7 @@ pub use file::{DatabaseId, FileId, FileKind};
 pub use file_disk::FileDisk;
 pub use memory::MemoryDisk;
 pub use request::{Outcome, Request};
+pub use shortcut::Shortcut;
 
 /// One data disk, which holds the files of many databases. Calls block.
 ///
@@ -42,7 +45,9 @@ pub trait Disk: Send + Sync {
         pieces: usize,
         piece_bytes: usize,
     ) -> Result<(Vec<Buffer>, usize), DiskError> {
-        let mut pieces: Vec<_> = (0..pieces).map(|_| Buffer::zeroed(piece_bytes)).collect();
+        let mut pieces: Vec<_> = (0..pieces)
+            .map(|_| Buffer::to_overwrite(piece_bytes))
+            .collect();
         let present = self.read(file, offset, &mut pieces)?;
         Ok((pieces, present))
     }
@@ -66,6 +71,11 @@ pub trait Disk: Send + Sync {
     fn sync(&self, file: FileId) -> Result<(), DiskError>;
 
     fn length(&self, file: FileId) -> Result<u64, DiskError>;
+
+    /// Offered if one read or write of the kernel's can do all that the request asks. Never blocks.
+    fn shortcut(&self, _request: &Request) -> Option<Shortcut> {
+        None
+    }
 }
 
 impl<D: Disk + ?Sized> Disk for Arc<D> {
@@ -83,5 +93,9 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         D::length(self, file)
+    }
+
+    fn shortcut(&self, request: &Request) -> Option<Shortcut> {
+        D::shortcut(self, request)
     }
 }

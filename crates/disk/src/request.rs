@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Buffer, Disk, DiskError, FileId};
+use crate::{BLOCK_BYTES, Buffer, Disk, DiskError, FileId};
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -46,6 +46,19 @@ impl Request {
             | Self::Write { file, .. }
             | Self::Sync { file }
             | Self::Length { file } => *file,
+        }
+    }
+
+    /// How much it reads or writes.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Read {
+                pieces,
+                piece_bytes,
+                ..
+            } => pieces * piece_bytes.next_multiple_of(BLOCK_BYTES),
+            Self::Write { data, .. } => data.iter().map(|buffer| buffer.len()).sum(),
+            Self::Sync { .. } | Self::Length { .. } => 0,
         }
     }
 

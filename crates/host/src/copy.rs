@@ -26,6 +26,8 @@ const MAX_WARNINGS_A_SECOND: u32 = 20;
 pub(crate) struct HostedCopy {
     pub id: DatabaseId,
     state: Mutex<State>,
+    /// Results that a task is about to hand in.
+    results: Mutex<Vec<Work>>,
     /// The copy wants ticks again, or has failed.
     pub stirred: Notify,
     /// The copy has an alarm again.
@@ -85,6 +87,7 @@ impl HostedCopy {
         Arc::new(Self {
             id,
             state: Mutex::new(state),
+            results: Mutex::default(),
             stirred: Notify::new(),
             alarm_set: Notify::new(),
         })
@@ -234,6 +237,23 @@ impl HostedCopy {
         }
     }
 
+    /// Leaves the work to a task, which takes all that has come by then in one go.
+    fn post(self: &Arc<Self>, host: Host, work: Work) {
+        if crate::disk::KNOBS.inline {
+            return self.drive(&host, [work]);
+        }
+        let mut results = self.results.lock();
+        results.push(work);
+        if results.len() == 1 {
+            drop(results);
+            let copy = self.clone();
+            host.0.runtime.clone().spawn(async move {
+                let results = std::mem::take(&mut *copy.results.lock());
+                copy.drive(&host, results);
+            });
+        }
+    }
+
     fn notice_changes(&self, host: &Host, open: &mut Open) {
         if !open.is_ticking && open.database.wants_ticks() {
             open.is_ticking = true;
@@ -262,7 +282,7 @@ impl HostedCopy {
     fn start(self: &Arc<Self>, host: &Host, generation: u64, action: Action) {
         let deliver = || {
             let (copy, host) = (self.clone(), host.clone());
-            move |input| copy.drive(&host, [Work::Result(generation, input)])
+            move |input| copy.post(host, Work::Result(generation, input))
         };
         match action {
             Action::Io(id, request) => {

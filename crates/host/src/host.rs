@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -19,7 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::copy::{HostedCopy, Work};
-use crate::disk_pool::DiskPool;
+use crate::disk::DiskQueue;
 use crate::incidents::{IncidentExtract, Recorder};
 use crate::peers::OpenQuestions;
 use crate::push::Debts;
@@ -69,7 +70,7 @@ pub(crate) struct Shared {
     /// Tells this run's changes from those of the node's earlier runs.
     pub run: u64,
     pub runtime: Handle,
-    pub disk: DiskPool,
+    pub disk: Arc<DiskQueue>,
     pub cache: Arc<PageCache>,
     pub pacer: Pacer,
     pub recorder: Recorder,
@@ -91,7 +92,7 @@ impl Host {
         disk: Arc<dyn Disk>,
         peer_listener: TcpListener,
         coordinator: Coordinator,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let HostSettings {
             me,
             layout,
@@ -108,7 +109,7 @@ impl Host {
             started: Instant::now(),
             run: crate::random(),
             runtime: Handle::current(),
-            disk: DiskPool::new(disk, copies.len()),
+            disk: DiskQueue::start(disk, copies.len())?,
             cache: PageCache::new(settings.cache_bytes),
             pacer: Pacer::default(),
             recorder: Recorder::start(me, &settings.data_folder),
@@ -142,7 +143,7 @@ impl Host {
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));
-        host
+        Ok(host)
     }
 
     pub fn me(&self) -> NodeId {

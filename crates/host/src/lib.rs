@@ -3,7 +3,7 @@
 
 mod background;
 mod copy;
-mod disk_pool;
+mod disk;
 mod host;
 mod incidents;
 mod lifecycle;

@@ -118,7 +118,7 @@ pub async fn write_lane(
 }
 
 /// Goes to the back of the runtime's queue. Unlike `yield_now`, it does not poll the sockets.
-async fn after_ready_tasks() {
+pub async fn after_ready_tasks() {
     let mut has_waited = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut has_waited, true) {

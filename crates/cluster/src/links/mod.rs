@@ -28,6 +28,7 @@ pub use framing::{MAX_FRAME_BYTES, Parts};
 pub use handshake::Secret;
 use handshake::{Identity, RunId};
 pub use lane::Lane;
+pub use lane::after_ready_tasks;
 use peer::PeerTask;
 use queue::FrameSender;
 pub use wire::{PeerTls, certified_name};

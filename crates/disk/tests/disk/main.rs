@@ -1,5 +1,6 @@
 mod exactness;
 mod faults;
 mod honest;
+mod shortcuts;
 mod support;
 mod threads;

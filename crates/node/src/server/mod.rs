@@ -72,7 +72,8 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
     let lock = tokio::task::spawn_blocking(move || data_folder::claim(&folder, owner)).await??;
     // Disk threads may write until the process has ended, so only its end may release the folder.
     std::mem::forget(lock);
-    let (disk, injector) = open_disk(&config)?;
+    let settings = config.clone();
+    let (disk, injector) = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
     let peer_listener = bind(config.listen.peer, "peers").await?;
     let doors = Doors::bind(&config, open_files).await?;
 
@@ -98,7 +99,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
         repair: config.repair,
         data_folder: config.data_dir.clone(),
     };
-    let host = Host::start(settings, disk, peer_listener, coordinator.clone());
+    let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
     doors.open(
         &config,
         tls,
@@ -128,6 +129,8 @@ fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Injector>
     let folder = &config.data_dir;
     let disk =
         FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
+    let layout = config.cluster.layout();
+    disk.wait_for_earlier_writes(layout.database_ids());
     let disk: Arc<dyn Disk> = Arc::new(disk);
     if !config.faulty_disks {
         return Ok((disk, None));
@@ -140,7 +143,6 @@ fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Injector>
     // A cache fault spills into nameless files, which vanish with the fault or the process.
     let options = FaultOptions::server(seed, std::env::temp_dir());
     let disk = Arc::new(FaultyDisk::new(disk, options));
-    let layout = config.cluster.layout();
     let hosted = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
     let injector = Injector::new(disk.clone(), hosted.collect());
     Ok((disk, Some(injector)))

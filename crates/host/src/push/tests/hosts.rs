@@ -71,7 +71,7 @@ impl Rig {
             let (address, secret) = (address.clone(), SECRET);
             let address = CoordinatorAddress::BuiltIn { address, secret };
             let coordinator = Coordinator::new(address, layout.clone()).unwrap();
-            Host::start(settings, Arc::new(MemoryDisk::new()), listener, coordinator)
+            Host::start(settings, Arc::new(MemoryDisk::new()), listener, coordinator).unwrap()
         });
         // A first activation must hear from every copy, so it falls to the node in the middle.
         let handed_over = async {

@@ -6,22 +6,24 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use candor_disk::{Disk, DiskError, FileKind, Outcome, Request};
+use candor_disk::{Disk, FileKind, Request};
 use parking_lot::{Condvar, Mutex};
+
+use super::Then;
 
 const READ_THREADS: usize = 32;
 const BACKGROUND_THREADS: usize = 16;
 
 type Task = Box<dyn FnOnce() + Send>;
 
-pub(crate) struct DiskPool {
-    pub disk: Arc<dyn Disk>,
+pub(super) struct Pool {
+    disk: Arc<dyn Disk>,
     log: Arc<Workers>,
     reads: Arc<Workers>,
     background: Arc<Workers>,
 }
 
-impl DiskPool {
+impl Pool {
     pub fn new(disk: Arc<dyn Disk>, copies: usize) -> Self {
         Self {
             disk,
@@ -32,12 +34,7 @@ impl DiskPool {
         }
     }
 
-    /// `then` runs on the pool's thread, which saves waking another.
-    pub fn submit(
-        &self,
-        request: Request,
-        then: impl FnOnce(Result<Outcome, DiskError>) + Send + 'static,
-    ) {
+    pub fn submit(&self, request: Request, then: Then) {
         let workers = match &request {
             Request::Read { .. } | Request::Length { .. } => &self.reads,
             Request::Write { file, .. } if file.kind == FileKind::Log => &self.log,

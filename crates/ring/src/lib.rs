@@ -1,0 +1,133 @@
+//! Disk requests over io_uring, for those that have a [`Shortcut`].
+//!
+//! This crate holds the only unsafe statement of the product. The safe wrappers of io_uring cannot
+//! flag a transfer `RWF_NOWAIT` or `RWF_DSYNC`.
+
+mod bell;
+mod flight;
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use candor_disk::{DiskError, Outcome, Request, Shortcut};
+use io_uring::types::{Fd, SubmitArgs, Timespec};
+use io_uring::{IoUring, cqueue, opcode, squeue};
+use rustix::event::PollFlags;
+use rustix::io::Errno;
+
+pub use bell::Bell;
+use flight::Flight;
+
+/// The most requests that are in flight at once.
+pub const CAPACITY: usize = 127;
+/// Stands for the bell where other entries have the number of their slot.
+const BELL: u64 = u64::MAX;
+
+/// Belongs to the thread that made it: the kernel refuses any other.
+pub struct Ring<T> {
+    uring: IoUring,
+    /// A flight stays in its slot, untouched, until the kernel has reported its end.
+    slots: Vec<Option<(Flight, T)>>,
+    free: Vec<usize>,
+    bell: Bell,
+    hears_bell: bool,
+}
+
+pub enum Ending {
+    Done(Result<Outcome, DiskError>),
+    /// It needs a thread after all.
+    Declined(Request),
+}
+
+impl<T> Ring<T> {
+    /// Fails before Linux 6.1, and where io_uring is forbidden.
+    pub fn new() -> io::Result<Self> {
+        // With deferred work, a completion does not wake the thread before it is wanted.
+        let uring = (IoUring::builder().setup_single_issuer())
+            .setup_defer_taskrun()
+            .build(CAPACITY as u32 + 1)?;
+        Ok(Self {
+            uring,
+            slots: (0..CAPACITY).map(|_| None).collect(),
+            free: (0..CAPACITY).collect(),
+            bell: Bell::new()?,
+            hears_bell: false,
+        })
+    }
+
+    /// Ends a turn from another thread. If none is under way, it ends the next.
+    pub fn bell(&self) -> Bell {
+        self.bell.clone()
+    }
+
+    pub fn in_flight(&self) -> usize {
+        CAPACITY - self.free.len()
+    }
+
+    /// The request starts with the next turn. A full ring hands it back.
+    pub fn add(&mut self, shortcut: Shortcut, request: Request, tag: T) -> Option<(Request, T)> {
+        let Some(slot) = self.free.pop() else {
+            return Some((request, tag));
+        };
+        let (flight, _) = self.slots[slot].insert((Flight::new(shortcut, request), tag));
+        let entry = flight.entry().user_data(slot as u64);
+        self.push(&entry);
+        None
+    }
+
+    /// Starts what was added, and waits for the bell or for a request to end. From Linux 6.12
+    /// it sleeps through `gathering` whatever happens. It may also return with nothing.
+    pub fn turn(&mut self, gathering: Duration) -> io::Result<Vec<(T, Ending)>> {
+        if !std::mem::replace(&mut self.hears_bell, true) {
+            let bell = Fd(self.bell.as_raw_fd());
+            let listen = opcode::PollAdd::new(bell, PollFlags::IN.bits().into()).multi(true);
+            self.push(&listen.build().user_data(BELL));
+        }
+        let entered = if gathering.is_zero() || !self.uring.params().is_feature_min_timeout() {
+            self.uring.submit_and_wait(1)
+        } else {
+            // Without a second, longer timeout, the kernel would not wait on after the first.
+            let longest = Timespec::new().sec(1);
+            let micros = gathering.as_micros().try_into().unwrap_or(u32::MAX);
+            let patience = SubmitArgs::new().min_wait_usec(micros).timespec(&longest);
+            self.uring.submitter().submit_with_args(CAPACITY, &patience)
+        };
+        let mut endings = Vec::new();
+        for completion in self.uring.completion() {
+            if completion.user_data() == BELL {
+                self.hears_bell = cqueue::more(completion.flags());
+                continue;
+            }
+            let slot = completion.user_data() as usize;
+            let (flight, tag) = self.slots[slot].take().expect("an entry ends once");
+            self.free.push(slot);
+            endings.push((tag, flight.land(completion.result())));
+        }
+        match entered {
+            Err(error) if endings.is_empty() && !is_early_return(&error) => Err(error),
+            _ => Ok(endings),
+        }
+    }
+
+    #[expect(unsafe_code)]
+    fn push(&mut self, entry: &squeue::Entry) {
+        // SAFETY: what the entry points to must stay valid until its completion. The bell's entry
+        // points to no memory. Any other points to heap memory that a flight in `slots` owns, as it
+        // owns the descriptor. Nothing touches or frees a flight before its completion has been
+        // read, not even `drop`.
+        let pushed = unsafe { self.uring.submission().push(entry) };
+        pushed.expect("the queue has room for every slot, and for the bell");
+    }
+}
+
+impl<T> Drop for Ring<T> {
+    fn drop(&mut self) {
+        // Closing the ring does not wait for the device, which may still use these buffers.
+        (self.slots.drain(..).flatten()).for_each(|(flight, _)| std::mem::forget(flight));
+    }
+}
+
+fn is_early_return(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::INTR | Errno::TIME))
+}
