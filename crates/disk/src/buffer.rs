@@ -22,11 +22,6 @@ type Spares = Mutex<Vec<Box<[Block]>>>;
 /// memory takes the allocator's slow path.
 fn spares_of(blocks: usize) -> Option<&'static Spares> {
     static SPARES: [Spares; 4] = [const { Mutex::new(Vec::new()) }; 4];
-    static OFF: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("NOSPARE").is_some());
-    if *OFF {
-        return None;
-    }
     let size = blocks.is_power_of_two().then(|| blocks.ilog2())?;
     SPARES.get(size as usize)
 }

@@ -79,7 +79,7 @@ impl Handle {
         };
         let step = GROWTH_STEPS.end.min(1 << scale);
         let appends = write.end > length && write.start < length + step;
-        if !self.on_plain_file_system || !appends || step < GROWTH_STEPS.start || knob("NOGROW") {
+        if !self.on_plain_file_system || !appends || step < GROWTH_STEPS.start {
             return;
         }
         let end = write.end.next_multiple_of(step);
@@ -185,10 +185,6 @@ impl AsFd for Handle {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.file.as_fd()
     }
-}
-
-fn knob(name: &str) -> bool {
-    std::env::var_os(name).is_some()
 }
 
 fn is_on_plain_file_system(file: &File) -> bool {

@@ -239,9 +239,6 @@ impl HostedCopy {
 
     /// Leaves the work to a task, which takes all that has come by then in one go.
     fn post(self: &Arc<Self>, host: Host, work: Work) {
-        if crate::disk::KNOBS.inline {
-            return self.drive(&host, [work]);
-        }
         let mut results = self.results.lock();
         results.push(work);
         if results.len() == 1 {

@@ -8,13 +8,11 @@ mod flight;
 
 use std::io;
 use std::os::fd::AsRawFd;
-use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome, Request, Shortcut};
-use io_uring::types::{Fd, SubmitArgs, Timespec};
+use io_uring::types::Fd;
 use io_uring::{IoUring, cqueue, opcode, squeue};
 use rustix::event::PollFlags;
-use rustix::io::Errno;
 
 pub use bell::Bell;
 use flight::Flight;
@@ -43,7 +41,7 @@ pub enum Ending {
 impl<T> Ring<T> {
     /// Fails before Linux 6.1, and where io_uring is forbidden.
     pub fn new() -> io::Result<Self> {
-        // With deferred work, a completion does not wake the thread before it is wanted.
+        // With deferred work, completions do not interrupt the thread, and are reaped in batches.
         let uring = (IoUring::builder().setup_single_issuer())
             .setup_defer_taskrun()
             .build(CAPACITY as u32 + 1)?;
@@ -61,10 +59,6 @@ impl<T> Ring<T> {
         self.bell.clone()
     }
 
-    pub fn in_flight(&self) -> usize {
-        CAPACITY - self.free.len()
-    }
-
     /// The request starts with the next turn. A full ring hands it back.
     pub fn add(&mut self, shortcut: Shortcut, request: Request, tag: T) -> Option<(Request, T)> {
         let Some(slot) = self.free.pop() else {
@@ -76,23 +70,14 @@ impl<T> Ring<T> {
         None
     }
 
-    /// Starts what was added, and waits for the bell or for a request to end. From Linux 6.12
-    /// it sleeps through `gathering` whatever happens. It may also return with nothing.
-    pub fn turn(&mut self, gathering: Duration) -> io::Result<Vec<(T, Ending)>> {
+    /// Starts what was added, and waits for the bell, a signal, or the end of a request.
+    pub fn turn(&mut self) -> io::Result<Vec<(T, Ending)>> {
         if !std::mem::replace(&mut self.hears_bell, true) {
             let bell = Fd(self.bell.as_raw_fd());
             let listen = opcode::PollAdd::new(bell, PollFlags::IN.bits().into()).multi(true);
             self.push(&listen.build().user_data(BELL));
         }
-        let entered = if gathering.is_zero() || !self.uring.params().is_feature_min_timeout() {
-            self.uring.submit_and_wait(1)
-        } else {
-            // Without a second, longer timeout, the kernel would not wait on after the first.
-            let longest = Timespec::new().sec(1);
-            let micros = gathering.as_micros().try_into().unwrap_or(u32::MAX);
-            let patience = SubmitArgs::new().min_wait_usec(micros).timespec(&longest);
-            self.uring.submitter().submit_with_args(CAPACITY, &patience)
-        };
+        let entered = self.uring.submit_and_wait(1);
         let mut endings = Vec::new();
         for completion in self.uring.completion() {
             if completion.user_data() == BELL {
@@ -105,7 +90,9 @@ impl<T> Ring<T> {
             endings.push((tag, flight.land(completion.result())));
         }
         match entered {
-            Err(error) if endings.is_empty() && !is_early_return(&error) => Err(error),
+            Err(error) if endings.is_empty() && error.kind() != io::ErrorKind::Interrupted => {
+                Err(error)
+            }
             _ => Ok(endings),
         }
     }
@@ -126,8 +113,4 @@ impl<T> Drop for Ring<T> {
         // Closing the ring does not wait for the device, which may still use these buffers.
         (self.slots.drain(..).flatten()).for_each(|(flight, _)| std::mem::forget(flight));
     }
-}
-
-fn is_early_return(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::INTR | Errno::TIME))
 }

@@ -1,7 +1,6 @@
 //! These are skipped where io_uring is forbidden, or where the file system offers no shortcuts.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use candor_disk::*;
 use candor_ring::{CAPACITY, Ending, Ring};
@@ -12,7 +11,6 @@ const LOG: FileId = FileId {
     kind: FileKind::Log,
 };
 const BLOCKS: usize = 4 * CAPACITY;
-const GATHERING: Duration = Duration::from_micros(200);
 
 struct Rig {
     folder: TempDir,
@@ -36,10 +34,10 @@ impl Rig {
         (self.ring).add(self.disk.shortcut(&request).unwrap(), request, tag)
     }
 
-    fn finish(&mut self) -> Vec<(usize, Ending)> {
+    fn finish(&mut self, count: usize) -> Vec<(usize, Ending)> {
         let mut endings = Vec::new();
-        while self.ring.in_flight() > 0 {
-            endings.extend(self.ring.turn(GATHERING).unwrap());
+        while endings.len() < count {
+            endings.extend(self.ring.turn().unwrap());
         }
         endings
     }
@@ -74,7 +72,7 @@ fn a_full_ring_of_writes_is_read_back_and_each_result_has_its_own_tag() {
         assert!(rig.add(request, tag).is_none());
     }
     assert!(rig.add(reading(0, 1), CAPACITY).is_some());
-    for (_, ending) in rig.finish() {
+    for (_, ending) in rig.finish(CAPACITY) {
         match ending {
             Ending::Done(result) => drop(result.unwrap()),
             Ending::Declined(request) => drop(request.run(&rig.disk).unwrap()),
@@ -85,7 +83,7 @@ fn a_full_ring_of_writes_is_read_back_and_each_result_has_its_own_tag() {
         assert!(rig.add(reading(4 * tag, 3), tag).is_none());
     }
     let mut done = 0;
-    for (tag, ending) in rig.finish() {
+    for (tag, ending) in rig.finish(CAPACITY) {
         // Other tests may fill the device's queue.
         let Ending::Done(result) = ending else {
             continue;
@@ -110,7 +108,7 @@ fn requests_on_a_file_that_was_cut_behind_our_back_are_declined() {
     file.set_len(BLOCK_BYTES as u64).unwrap();
     for request in [reading(0, 2), writing(8, &[1], true)] {
         rig.add(request, 0);
-        assert!(matches!(rig.finish()[..], [(_, Ending::Declined(_))]));
+        assert!(matches!(rig.finish(1)[..], [(_, Ending::Declined(_))]));
     }
 }
 
@@ -120,7 +118,7 @@ fn the_bell_ends_a_turn_each_time() {
     for _ in 0..3 {
         let bell = rig.ring.bell();
         let ringing = std::thread::spawn(move || bell.ring());
-        assert!(rig.ring.turn(GATHERING).unwrap().is_empty());
+        assert!(rig.ring.turn().unwrap().is_empty());
         ringing.join().unwrap();
     }
 }

@@ -19,21 +19,8 @@ use results::Results;
 use ring::RingThread;
 use share::Share;
 
-pub struct Knobs {
-    pub inline: bool,
-    gather: std::time::Duration,
-    share: usize,
-    ring: bool,
-}
-fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-pub static KNOBS: std::sync::LazyLock<Knobs> = std::sync::LazyLock::new(|| Knobs {
-    inline: knob("INLINE", 0) == 1,
-    gather: std::time::Duration::from_micros(knob("GATHER", 400)),
-    share: knob("SHARE", 1024) as usize * 1024,
-    ring: knob("RING", 1) == 1,
-});
+/// About a millisecond of a fast disk's time. More in flight adds waiting, but no speed.
+const PAGE_WRITE_BYTES_IN_FLIGHT: usize = 1 << 20;
 
 type Then = Box<dyn FnOnce(Result<Outcome, DiskError>) + Send>;
 
@@ -53,9 +40,9 @@ impl DiskQueue {
         Ok(Arc::new(Self {
             disk,
             pool,
-            ring: ring.ok().filter(|_| KNOBS.ring),
+            ring: ring.ok(),
             results: Results::start()?,
-            page_writes: Mutex::new(Share::new(KNOBS.share)),
+            page_writes: Mutex::new(Share::new(PAGE_WRITE_BYTES_IN_FLIGHT)),
         }))
     }
 
@@ -67,23 +54,19 @@ impl DiskQueue {
     ) {
         let (queue, then): (_, Then) = (self.clone(), Box::new(then));
         if !matches!(request, Request::Write { file, .. } if file.kind == FileKind::Pages) {
-            return self.run(request, Box::new(move |result| queue.deliver(then, result)));
+            return self.run(
+                request,
+                Box::new(move |result| queue.results.add(then, result)),
+            );
         }
         let bytes = request.bytes();
         let then = Box::new(move |result| {
             queue.page_writes.lock().ended(bytes);
             queue.run_page_writes();
-            queue.deliver(then, result);
+            queue.results.add(then, result);
         });
         self.page_writes.lock().add(bytes, (request, then));
         self.run_page_writes();
-    }
-
-    fn deliver(&self, then: Then, result: Result<Outcome, DiskError>) {
-        if KNOBS.inline {
-            return then(result);
-        }
-        self.results.add(then, result);
     }
 
     fn run_page_writes(&self) {

@@ -16,8 +16,6 @@ use tokio::sync::Notify;
 use super::Then;
 use super::pool::Pool;
 
-/// With this many in flight, the thread wakes for batches of requests instead of for each.
-const BUSY_REQUESTS: usize = 4;
 /// The ring refuses to be entered only while the kernel is short of memory.
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -74,13 +72,7 @@ impl RingThread {
                     pool.submit(request, then);
                 }
             }
-            let is_busy = ring.in_flight() >= BUSY_REQUESTS;
-            let gathering = if is_busy {
-                super::KNOBS.gather
-            } else {
-                Duration::ZERO
-            };
-            let endings = ring.turn(gathering).unwrap_or_else(|error| {
+            let endings = ring.turn().unwrap_or_else(|error| {
                 tracing::warn!("cannot start disk requests: {error}");
                 std::thread::sleep(RETRY);
                 Vec::new()
