@@ -111,6 +111,8 @@ pub enum Message {
         /// The next record boundary that the sender knows. If its log starts later, that is where.
         boundary: Position,
     },
+    /// The pages that the records of the next `Append` declare.
+    Supplies(Vec<(PageId, Bytes)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +136,8 @@ pub struct Ack {
     pub(crate) caught_up: bool,
     pub(crate) disk_works: bool,
     pub(crate) disk_lies: bool,
+    /// From where to where in the log the declared pages are synced.
+    pub(crate) supplies: (Position, Position),
 }
 
 impl Message {

@@ -108,6 +108,7 @@ impl Passive {
                 caught_up: false,
                 disk_works: true,
                 disk_lies: false,
+                supplies: Default::default(),
             },
             sent: None,
         });
@@ -266,6 +267,8 @@ impl Stream {
         self.ack.durable = cx.store.durable();
         self.ack.disk_works = cx.disk_works();
         self.ack.disk_lies = cx.disk_lies;
+        let synced = cx.store.supplies_synced();
+        self.ack.supplies = (synced.start, synced.end);
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {
             cx.trusted = true;

@@ -114,6 +114,7 @@ struct Draft {
     /// Absent if the page starts afresh.
     before: Option<VerifiedPage>,
     image: Buffer,
+    is_declared: bool,
 }
 
 pub(crate) struct Transaction<'a> {
@@ -132,7 +133,12 @@ impl<'a> Transaction<'a> {
             return Err(Interrupt::TooLarge);
         }
         let image = (before.as_ref()).map_or_else(|| Buffer::zeroed(PAGE_BYTES), |b| b.to_buffer());
-        self.drafts.insert(page, Draft { before, image });
+        let draft = Draft {
+            before,
+            image,
+            is_declared: false,
+        };
+        self.drafts.insert(page, draft);
         Ok(())
     }
 
@@ -142,7 +148,7 @@ impl<'a> Transaction<'a> {
 
     pub fn expected_record_bytes(&self) -> usize {
         let bytes = |draft: &Draft| {
-            if draft.before.is_some() {
+            if draft.before.is_some() || draft.is_declared {
                 512
             } else {
                 PAGE_BYTES
@@ -169,7 +175,10 @@ impl<'a> Transaction<'a> {
                 version: record.lsn(),
             };
             let after = VerifiedPage::seal(draft.image, stamp);
-            record.add(page, self.view.position(page), before, &after);
+            match draft.is_declared {
+                true => record.declare(page, self.view.position(page), &after),
+                false => record.add(page, self.view.position(page), before, &after),
+            }
             images.push((page, after));
         }
         images
@@ -200,6 +209,15 @@ impl WritePages for Transaction<'_> {
 
     fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
         self.draft(page, None)?;
+        Ok(self.payload_mut(page))
+    }
+
+    fn declare(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
+        self.draft(page, None)?;
+        self.drafts
+            .get_mut(&page)
+            .expect("just drafted")
+            .is_declared = true;
         Ok(self.payload_mut(page))
     }
 }

@@ -51,6 +51,7 @@ pub(crate) enum Then {
     },
     LogBlockRead(Position),
     LogWritten,
+    SuppliesSynced(Position),
     Resume(Routine<Finished>),
 }
 

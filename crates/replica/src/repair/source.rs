@@ -83,7 +83,7 @@ impl Source {
     }
 }
 
-fn share(page: VerifiedPage) -> Bytes {
+pub(crate) fn share(page: VerifiedPage) -> Bytes {
     struct Shared(VerifiedPage);
     impl AsRef<[u8]> for Shared {
         fn as_ref(&self) -> &[u8] {

@@ -13,6 +13,7 @@ mod seeds;
 mod sources;
 mod standby;
 mod storms;
+mod survival;
 mod witnesses;
 
 use std::panic;

@@ -116,7 +116,8 @@ impl Store {
         let last = &checkpoints.root;
         let snapshot = std::mem::take(&mut checkpoints.needs_snapshot) || last.map.wants_snapshot();
         if !checkpoints.saving_seed {
-            let pages = changed.iter().map(|page| page.0).collect();
+            let mut pages = changed.iter().map(|page| page.0).collect();
+            pages -= std::mem::take(&mut self.pager.declared.changed);
             self.read_back
                 .add(&self.config, last.checkpoint.position, pages);
         }
