@@ -111,8 +111,6 @@ pub enum Message {
         /// The next record boundary that the sender knows. If its log starts later, that is where.
         boundary: Position,
     },
-    /// The pages that the records of the next `Append` declare.
-    Supplies(Vec<(PageId, Bytes)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,8 +134,6 @@ pub struct Ack {
     pub(crate) caught_up: bool,
     pub(crate) disk_works: bool,
     pub(crate) disk_lies: bool,
-    /// From where to where in the log the declared pages are synced.
-    pub(crate) supplies: (Position, Position),
 }
 
 impl Message {

@@ -108,7 +108,6 @@ impl Passive {
                 caught_up: false,
                 disk_works: true,
                 disk_lies: false,
-                supplies: Default::default(),
             },
             sent: None,
         });
@@ -267,8 +266,6 @@ impl Stream {
         self.ack.durable = cx.store.durable();
         self.ack.disk_works = cx.disk_works();
         self.ack.disk_lies = cx.disk_lies;
-        let synced = cx.store.supplies_synced();
-        self.ack.supplies = (synced.start, synced.end);
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {
             cx.trusted = true;

@@ -119,9 +119,6 @@ impl Replica {
                     .log_patrol
                     .peer_answered(cx, from, at, records, boundary);
             }
-            Message::Supplies(images) => {
-                (images.iter()).for_each(|(page, image)| cx.store.supply(*page, image));
-            }
             message => self.role.receive(cx, from, message),
         }
     }
@@ -281,11 +278,6 @@ impl Replica {
     /// Repair goes on trying, and a page leaves the set when it succeeds.
     pub fn unrepairable(&self) -> (&BTreeSet<PageId>, u64) {
         self.repair.fetcher.unrepairable()
-    }
-
-    /// The pages that this epoch's record at `position` declares are synced here and on an acker.
-    pub fn has_saved_declared(&self, position: candor_store::Position) -> bool {
-        matches!(&self.role, Role::Active(active) if active.has_saved_declared(&self.cx, position))
     }
 
     pub fn new_job(&mut self) -> JobId {

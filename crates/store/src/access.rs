@@ -4,8 +4,6 @@
 //! memory it gets an [`Interrupt`], passes it up with `?`, and is run again from the start once the
 //! page is there. An interrupted job's changes are thrown away, so it must have no other effects.
 
-use std::ops::Range;
-
 use crate::{PageId, Payload};
 
 /// The most pages that one job may touch.
@@ -43,17 +41,6 @@ pub trait WritePages: ReadPages {
 
     /// Starts the page afresh from zeros, without reading it. This works on a damaged page too.
     fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt>;
-
-    /// Like `overwrite`, but the log may get only the page's checksum. Nothing may rely on such a
-    /// page until two copies have synced it, and it must never be edited.
-    fn declare(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
-        self.overwrite(page)
-    }
-
-    /// Runs of allocated pages that hold just these bytes already, and are the caller's from now on.
-    fn take_staged(&mut self, _bytes: &[u8]) -> Option<Vec<Range<u32>>> {
-        None
-    }
 }
 
 /// A job's own error type, through which interrupts pass.

@@ -22,9 +22,6 @@ const _: () = assert!(PAYLOAD_BYTES.is_multiple_of(PIECE_BYTES));
 /// A change this small is copied out of its record, so that it does not keep a large one alive.
 const DETACH_BELOW_BYTES: usize = PAYLOAD_BYTES / 4;
 
-/// In place of `fresh`: the page starts afresh, with bytes that are not in the log.
-const DECLARED: u16 = 2;
-
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct Header {
@@ -43,7 +40,6 @@ pub(crate) struct Change {
     pub previous: Position,
     /// The page starts from zeros, so its earlier content is not needed.
     pub fresh: bool,
-    pub declared: bool,
     pub checksum: Checksum,
     spans: Bytes,
 }
@@ -71,17 +67,6 @@ impl Change {
         out[start..spans].copy_from_slice(header.as_bytes());
     }
 
-    pub fn declare(out: &mut Vec<u8>, page: PageId, previous: Position, after: &VerifiedPage) {
-        let header = Header {
-            page: page.0.into(),
-            fresh: DECLARED.into(),
-            length: 0.into(),
-            previous: previous.0.into(),
-            checksum: after.checksum(),
-        };
-        out.extend_from_slice(header.as_bytes());
-    }
-
     /// Takes one change off the front of `bytes`, unless it is malformed.
     pub fn decode(bytes: &mut Bytes, version: Lsn) -> Option<Self> {
         let (header, rest) = Header::read_from_prefix(bytes).ok()?;
@@ -96,7 +81,6 @@ impl Change {
             version,
             previous: Position(header.previous.get()),
             fresh: header.fresh.get() != 0,
-            declared: header.fresh.get() == DECLARED,
             checksum: header.checksum,
             spans: bytes.split_to(length),
         })

@@ -114,7 +114,6 @@ struct Draft {
     /// Absent if the page starts afresh.
     before: Option<VerifiedPage>,
     image: Buffer,
-    is_declared: bool,
 }
 
 pub(crate) struct Transaction<'a> {
@@ -133,12 +132,7 @@ impl<'a> Transaction<'a> {
             return Err(Interrupt::TooLarge);
         }
         let image = (before.as_ref()).map_or_else(|| Buffer::zeroed(PAGE_BYTES), |b| b.to_buffer());
-        let draft = Draft {
-            before,
-            image,
-            is_declared: false,
-        };
-        self.drafts.insert(page, draft);
+        self.drafts.insert(page, Draft { before, image });
         Ok(())
     }
 
@@ -148,7 +142,7 @@ impl<'a> Transaction<'a> {
 
     pub fn expected_record_bytes(&self) -> usize {
         let bytes = |draft: &Draft| {
-            if draft.before.is_some() || draft.is_declared {
+            if draft.before.is_some() {
                 512
             } else {
                 PAGE_BYTES
@@ -175,10 +169,7 @@ impl<'a> Transaction<'a> {
                 version: record.lsn(),
             };
             let after = VerifiedPage::seal(draft.image, stamp);
-            match draft.is_declared {
-                true => record.declare(page, self.view.position(page), &after),
-                false => record.add(page, self.view.position(page), before, &after),
-            }
+            record.add(page, self.view.position(page), before, &after);
             images.push((page, after));
         }
         images
@@ -209,15 +200,6 @@ impl WritePages for Transaction<'_> {
 
     fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
         self.draft(page, None)?;
-        Ok(self.payload_mut(page))
-    }
-
-    fn declare(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
-        self.draft(page, None)?;
-        self.drafts
-            .get_mut(&page)
-            .expect("just drafted")
-            .is_declared = true;
         Ok(self.payload_mut(page))
     }
 }

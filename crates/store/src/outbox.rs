@@ -51,7 +51,6 @@ pub(crate) enum Then {
     },
     LogBlockRead(Position),
     LogWritten,
-    SuppliesSynced(Position),
     Resume(Routine<Finished>),
 }
 

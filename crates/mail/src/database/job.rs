@@ -8,7 +8,6 @@ use candor_tree::Progress;
 
 use super::sizes::reply_bytes;
 use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
-use crate::model::staging::{self, StagingId};
 use crate::model::{self, Stop};
 use crate::{Call, Change, Operation, Refusal, Reply};
 
@@ -18,7 +17,6 @@ pub(super) struct Job {
     stage: Stage,
     /// It has begun a long change, whose answer it will find in the receipt.
     has_begun: bool,
-    pub is_staged: bool,
     proof: Option<Proof>,
     pub progressed: Duration,
     pub awaited_repair: Option<PageId>,
@@ -47,7 +45,6 @@ impl Job {
             call,
             stage: Stage::Run,
             has_begun: false,
-            is_staged: false,
             proof,
             progressed: now,
             awaited_repair: None,
@@ -69,7 +66,6 @@ impl Database {
         job.awaited_repair = None;
         let (call, replica) = (&job.call, &mut self.replica);
         let is_quarantined = self.quarantine.holds(&call.request.account);
-        let staging = StagingId(time.epoch, id);
         let mut wrote = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => return self.answer(id),
@@ -91,26 +87,9 @@ impl Database {
                 self.awaiting_quarantine.insert(id);
                 return;
             }
-            (Stage::Run, Operation::Change(change))
-                if !job.is_staged && !is_quarantined && staging::is_worthwhile(change) =>
-            {
-                match replica.write(id, |pages| staging::stage(pages, staging, change)) {
-                    Ok(()) => {
-                        (job.is_staged, job.progressed) = (true, now.monotonic);
-                        return self.awaiting_pages.push_back((end, id));
-                    }
-                    Err(stop) => Err(stop),
-                }
-            }
             (Stage::Run, Operation::Change(change)) => replica
                 .write(id, |pages| {
-                    let make = |pages: &mut dyn candor_store::WritePages| {
-                        model::change(pages, call, change, time, self.stride, is_quarantined)
-                    };
-                    match job.is_staged {
-                        true => staging::take_over(pages, staging, change, make),
-                        false => make(pages),
-                    }
+                    model::change(pages, call, change, time, self.stride, is_quarantined)
                 })
                 .map(|reply| {
                     job.has_begun |= reply.is_none();

@@ -72,8 +72,6 @@ pub struct Database {
     ready: VecDeque<JobId>,
     awaiting_memory: BTreeSet<JobId>,
     awaiting_commit: VecDeque<(Position, JobId)>,
-    /// With the record that declares the job's staged pages.
-    awaiting_pages: VecDeque<(Position, JobId)>,
     /// One for each uncommitted transaction of a call. It commits even if its call is given up.
     changing: VecDeque<(Position, AccountKey)>,
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
@@ -99,7 +97,6 @@ impl Database {
             ready: VecDeque::new(),
             awaiting_memory: BTreeSet::new(),
             awaiting_commit: VecDeque::new(),
-            awaiting_pages: VecDeque::new(),
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
@@ -208,7 +205,6 @@ impl Database {
         }
         self.ready.clear();
         self.awaiting_commit.clear();
-        self.awaiting_pages.clear();
         self.changing.clear();
         self.awaiting_proof.clear();
         self.claims = Claims::default();
@@ -242,7 +238,6 @@ impl Database {
 
     fn finish(&mut self, id: JobId, result: Result<Reply, Refusal>) {
         if let Some(job) = self.jobs.remove(&id) {
-            self.upkeep.wants_tidying |= job.is_staged;
             self.change_bytes -= job.change_bytes;
             self.reply_bytes -= job.reply_bytes;
             self.awaiting_memory.remove(&id);
@@ -260,11 +255,6 @@ impl Database {
             .awaiting_commit
             .pop_front_if(|(end, _)| *end <= applied)
         {
-            self.ready.push_back(id);
-        }
-        while let Some((_, id)) = self.awaiting_pages.pop_front_if(|(record, id)| {
-            self.replica.has_saved_declared(*record) || !self.jobs.contains_key(id)
-        }) {
             self.ready.push_back(id);
         }
         while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {

@@ -6,7 +6,6 @@ use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
 
 use super::{Clock, Database, Output};
-use crate::model::staging::{self, StagingId};
 use crate::model::{self, Saving, Stop};
 use crate::quarantine::{Outcome, Quarantine};
 use crate::{Owner, QuarantineReport, Refusal};
@@ -146,12 +145,7 @@ impl Database {
     fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
         let time = self.time(now);
         let is_held = |root| self.quarantine.holds_tree(root);
-        let oldest_live = self.jobs.iter().find(|(_, job)| job.is_staged);
-        let oldest_live = StagingId(time.epoch, oldest_live.map_or(JobId(u64::MAX), |it| *it.0));
-        let tidied = (self.replica).write(id, |pages| match staging::sweep(pages, oldest_live)? {
-            Progress::More => Ok(Progress::More),
-            Progress::Done => model::tidy(pages, time, &is_held),
-        });
+        let tidied = (self.replica).write(id, |pages| model::tidy(pages, time, &is_held));
         match tidied {
             Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
             Err(Stop::Interrupted(Interrupt::Wait)) => {}

@@ -32,7 +32,6 @@ mod records;
 mod removal;
 mod renaming;
 pub(crate) mod renewal;
-pub(crate) mod staging;
 mod stop;
 mod stored;
 mod subscriptions;

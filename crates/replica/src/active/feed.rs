@@ -11,7 +11,6 @@ use candor_store::{Epoch, MapParts, Position, ReadId, Record};
 use super::dispatch::GROUP_BYTES;
 use crate::context::{BATCH_BYTES, Context, Reader};
 use crate::message::{Ack, Append, Session};
-use crate::repair::share;
 use crate::standing::{Standing, common_end};
 use crate::{Message, NodeId, Notice};
 
@@ -20,7 +19,6 @@ pub(crate) const WINDOW_BYTES: u64 = 8 << 20;
 /// The standby is sent something this often, unless a good deal gathers sooner.
 pub(super) const GATHER_FOR: Duration = Duration::from_millis(25);
 const GATHER_BYTES: u64 = 2 * GROUP_BYTES;
-const SUPPLY_PAGES: usize = 32;
 const GREET_EVERY: Duration = Duration::from_millis(250);
 /// Without an answer for this long, a message may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -180,7 +178,6 @@ impl Feed {
         if let Some(last) = self.ack {
             ack.durable = ack.durable.max(last.durable);
             ack.probe = ack.probe.max(last.probe);
-            ack.supplies = ack.supplies.max(last.supplies);
             ack.caught_up |= last.caught_up;
         }
         self.ack = Some(ack);
@@ -229,14 +226,9 @@ impl Feed {
     }
 
     fn is_owing(&self, cx: &Context, news: News) -> bool {
-        let declared = cx.store.last_declaration();
-        let is_awaited = declared.epoch == cx.store.end().last.epoch;
         self.ack.is_none_or(|ack| {
             ack.durable < cx.store.end().position
                 || ack.probe < news.probe
-                || (is_awaited
-                    && ack.supplies.0 <= declared.position
-                    && ack.supplies.1 <= declared.position)
                 || (news.published && !ack.caught_up)
         })
     }
@@ -333,13 +325,6 @@ impl Stream {
                 .map(|record| record.len() as u64)
                 .sum::<u64>();
         (self.told, self.told_at) = (Some(news), cx.now);
-        let supplies = cx.store.supplies(from..self.next);
-        let supplies: Vec<_> = supplies
-            .map(|(page, it)| (page, share(it.clone())))
-            .collect();
-        for supplies in supplies.chunks(SUPPLY_PAGES) {
-            cx.send(node, Message::Supplies(supplies.to_vec()));
-        }
         let append = Append {
             session: self.session,
             from,

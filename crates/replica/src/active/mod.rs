@@ -43,8 +43,6 @@ pub(crate) struct Active {
     /// The highest probe that a counted acker has echoed.
     proven: u64,
     pub tell_commit: bool,
-    /// The last committed record that declared pages.
-    declared: Position,
     /// The last passive that was asked to take over, and when.
     handed_over: Option<(NodeId, Duration)>,
     /// Since when no passive that counts has been there.
@@ -65,7 +63,6 @@ impl Active {
             alarm: None,
             proven: 0,
             tell_commit: false,
-            declared: Position::START,
             handed_over: None,
             alone_since: None,
         }
@@ -216,18 +213,6 @@ impl Active {
             on_acker = cx.store.durable();
         }
         cx.store.commit(on_acker.min(cx.store.durable()));
-        // The passives may write declared pages only when they know, and a client waits for that.
-        let declared = cx.store.last_declaration().position;
-        if std::mem::replace(&mut self.declared, declared) != declared {
-            self.dispatch.request_probe();
-        }
-    }
-
-    /// I6, for the pages that the record at `position` declares.
-    pub fn has_saved_declared(&self, cx: &Context, position: Position) -> bool {
-        cx.store.supplies_synced().contains(&position)
-            && (self.ackers.counted(&self.feeds, cx))
-                .any(|(_, ack)| (ack.supplies.0..ack.supplies.1).contains(&position))
     }
 
     fn progress(&self, cx: &Context) -> Progress {

@@ -24,7 +24,6 @@ use log_patrol::LogPatrol;
 pub use pacer::{Pacer, RepairSettings};
 use patrol::Patrol;
 use source::Source;
-pub(crate) use source::share;
 
 use crate::context::Context;
 

@@ -83,7 +83,7 @@ impl Source {
     }
 }
 
-pub(crate) fn share(page: VerifiedPage) -> Bytes {
+fn share(page: VerifiedPage) -> Bytes {
     struct Shared(VerifiedPage);
     impl AsRef<[u8]> for Shared {
         fn as_ref(&self) -> &[u8] {

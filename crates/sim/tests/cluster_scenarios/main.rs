@@ -13,7 +13,6 @@ mod seeds;
 mod sources;
 mod standby;
 mod storms;
-mod survival;
 mod witnesses;
 
 use std::panic;

@@ -174,12 +174,6 @@ impl RecordBuilder {
         self.changes += 1;
     }
 
-    pub fn declare(&mut self, page: PageId, previous: Position, after: &VerifiedPage) {
-        Change::declare(&mut self.bytes, page, previous, after);
-        self.digest = self.digest.moved(page, previous, self.after.position);
-        self.changes += 1;
-    }
-
     pub fn finish(mut self, identity: Identity, commit: Position) -> Record {
         self.bytes
             .resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);

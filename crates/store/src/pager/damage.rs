@@ -78,7 +78,7 @@ impl Pager {
         (self.backlog.get(page)).or_else(|| Some(&self.damaged.get(&page)?.recent))
     }
 
-    pub(super) fn take_damaged(&mut self, page: PageId) -> Option<Damaged> {
+    fn take_damaged(&mut self, page: PageId) -> Option<Damaged> {
         let damaged = self.damaged.remove(&page)?;
         self.damaged_bytes -= damaged.memory_bytes();
         Some(damaged)

@@ -125,10 +125,7 @@ impl Pager {
             {
                 self.owed.remove(&page);
             }
-            // It may have been declared anew meanwhile.
-            if !self.damaged.contains_key(&page) {
-                self.pending.remove(page.0);
-            }
+            self.pending.remove(page.0);
             if let Some(mut redo) = self.backlog.take(page) {
                 redo.forget_through(version);
                 redo.on_disk = OnDisk::Exactly(version);

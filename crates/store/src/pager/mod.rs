@@ -10,7 +10,6 @@
 
 mod backlog;
 mod damage;
-mod declared;
 mod flush;
 mod load;
 mod redo;
@@ -66,7 +65,6 @@ pub(crate) struct Pager {
     pub pending: RoaringBitmap,
     /// Pages that stopped being damaged, for the jobs that wait on them.
     pub healed: Vec<PageId>,
-    pub declared: declared::Declared,
     #[cfg(feature = "sabotage")]
     pub unchecked: FxHashMap<PageId, VerifiedPage>,
 }
@@ -94,7 +92,6 @@ impl Pager {
             reached: FxHashSet::default(),
             pending: image.pending,
             healed: Vec::new(),
-            declared: Default::default(),
             #[cfg(feature = "sabotage")]
             unchecked: FxHashMap::default(),
         }
@@ -131,7 +128,6 @@ impl Pager {
         &mut self,
         record: &Record,
         images: Vec<VerifiedPage>,
-        supplied: impl Fn(PageId) -> Option<VerifiedPage>,
         recovered: bool,
         out: &mut Outbox,
     ) -> Result<(), Diverged> {
@@ -147,11 +143,7 @@ impl Pager {
             if let Some(image) = &image {
                 self.cache.insert(change.page, image.clone());
             }
-            self.declared.changed.remove(change.page.0);
-            if change.declared {
-                let image = image.or_else(|| supplied(change.page));
-                self.apply_declared(&change, image, recovered, out);
-            } else if self.damaged.contains_key(&change.page) {
+            if self.damaged.contains_key(&change.page) {
                 self.apply_to_damaged(change, image, out);
             } else {
                 self.add_to_backlog(change, recovered);

@@ -116,8 +116,7 @@ impl Store {
         let last = &checkpoints.root;
         let snapshot = std::mem::take(&mut checkpoints.needs_snapshot) || last.map.wants_snapshot();
         if !checkpoints.saving_seed {
-            let mut pages = changed.iter().map(|page| page.0).collect();
-            pages -= std::mem::take(&mut self.pager.declared.changed);
+            let pages = changed.iter().map(|page| page.0).collect();
             self.read_back
                 .add(&self.config, last.checkpoint.position, pages);
         }

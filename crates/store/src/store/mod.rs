@@ -13,7 +13,6 @@ mod checkpoints;
 mod read_back;
 mod repair;
 mod replicate;
-mod supply;
 mod transact;
 
 use std::collections::BTreeMap;
@@ -54,7 +53,6 @@ pub struct Store {
     leader: Option<Leader>,
     check: Option<Check>,
     read_back: ReadBack,
-    supplies: supply::Supplies,
     bookmark: PageId,
     /// The pages that each inspection has yet to get from the disk.
     inspections: BTreeMap<ReadId, usize>,
@@ -98,7 +96,6 @@ impl Store {
         }
         let mut store = Self {
             read_back,
-            supplies: supply::Supplies::new(image.point.position),
             bookmark: recovered.root.bookmark,
             inspections: BTreeMap::new(),
             mend: None,
@@ -162,7 +159,6 @@ impl Store {
             self.waiting.page_healed(page, &mut self.out);
             self.flush_now = true;
         }
-        self.advance_supplies();
         self.advance_check();
         self.advance_checkpoint();
         // Until a seed is saved a restart finds the old map, which a patched page would be ahead of.
@@ -227,7 +223,6 @@ impl Store {
                 self.log.written();
                 self.apply();
             }
-            Then::SuppliesSynced(through) => self.supplies.sync_ended(through),
             Then::Resume(routine) => self.proceed(routine.resume(result)),
         }
     }
@@ -270,10 +265,9 @@ impl Store {
         for record in records.take_while(|record| record.end().position <= limit) {
             let images = (self.leader.as_mut()).map_or_else(Vec::new, |l| l.take_images(record));
             let recovered = record.position() < self.recovered_end;
-            let supplied = |page| self.supplies.get(page, record.lsn());
             if self
                 .pager
-                .apply(record, images, supplied, recovered, &mut self.out)
+                .apply(record, images, recovered, &mut self.out)
                 .is_err()
             {
                 diverged = Some(record.position());

@@ -217,7 +217,6 @@ impl Store {
         self.known_commit = self.known_commit.max(point.position);
         self.checkpoints.start_over();
         self.read_back = Default::default();
-        self.supplies = super::supply::Supplies::new(point.position);
         self.restart_check();
         true
     }

@@ -196,11 +196,6 @@ impl Store {
         }
         #[cfg(feature = "sabotage")]
         self.pager.flush_uncommitted(&images, &mut self.out);
-        for (change, (page, image)) in record.changes().zip(&images) {
-            if change.declared {
-                self.supplies.keep(*page, image.clone());
-            }
-        }
         leader.newest.extend(images.iter().cloned());
         leader.queue.extend(images);
         assert!(

@@ -138,14 +138,6 @@ impl Value<'_> {
         } else {
             let mut stored = [&[PAGED], U32::new(bytes.len() as u32).as_bytes()].concat();
             let mut pieces = bytes.chunks(PAYLOAD_BYTES);
-            for run in pages.take_staged(bytes).into_iter().flatten() {
-                pieces.by_ref().take(run.len()).for_each(drop);
-                let extent = StoredExtent {
-                    start: run.start.into(),
-                    length: (run.len() as u16).into(),
-                };
-                stored.extend_from_slice(extent.as_bytes());
-            }
             while pieces.len() > 0 {
                 let extent = space::allocate_run(pages, pieces.len() as u32)?;
                 for (page, piece) in extent.pages().zip(&mut pieces) {
