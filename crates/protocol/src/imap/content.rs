@@ -10,7 +10,7 @@ use super::outcome::Failure;
 use super::user::User;
 use crate::{MailService, pace};
 
-/// Few headers are longer, and this much usually lies on one page. The first block packs into less.
+/// Few headers are longer, and this much usually lies on one page. A first block of text fits in it.
 pub const LIKELY_HEADER_BYTES: u64 = 12 * 1024;
 /// Less than this is not worth a round trip: the next section is likely to lie close by.
 const LEAST_READ_BYTES: u64 = 16 * 1024;
