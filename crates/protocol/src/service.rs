@@ -7,11 +7,6 @@ pub trait MailService: Clone + Send + Sync + 'static {
     /// happened once or not at all. The wait is bounded.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send;
 
-    /// Accounts with the same number can share an upload. `None` if that is not known.
-    fn database_of(&self, _: &Address) -> Option<u32> {
-        None
-    }
-
     /// A call on the server's own behalf: it rests on no login, and watches no folder.
     fn ask(
         &self,

@@ -47,18 +47,6 @@ pub struct Quota {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadId(pub [u8; 16]);
 
-impl UploadId {
-    /// A shared upload belongs to its database, and any account there may claim it.
-    pub fn is_shared(self) -> bool {
-        self.0[15] == u8::MAX
-    }
-
-    pub fn with_sharing(mut self, is_shared: bool) -> Self {
-        self.0[15] = u8::MAX * u8::from(is_shared);
-        self
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct InternalDate {
     pub unix_seconds: i64,

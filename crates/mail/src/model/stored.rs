@@ -119,7 +119,6 @@ pub(super) fn content(
     let part = within(0, start);
     out.extend_from_slice(&stored.prefix[part.start as usize..part.end as usize]);
     if let Some((upload, bytes)) = stored.uploaded {
-        let tree = uploads::home(tree, upload);
         let (key, end) = (keys::upload(upload), start.saturating_add(bytes));
         read_value(pages, Value::new(tree, &key), within(start, end), &mut out)?;
         start = end;

@@ -16,14 +16,6 @@ use crate::{Address, PIECE_BYTES, Refusal, UploadId};
 
 pub(super) const KEPT_SECONDS: u64 = 60 * 60;
 
-/// The tree that holds the upload and counts its users. Shared ones borrow the graveyard's.
-pub(super) fn home(own: Tree, upload: UploadId) -> Tree {
-    match upload.is_shared() {
-        true => super::graveyard::TREE,
-        false => own,
-    }
-}
-
 pub(super) fn add_piece(
     pages: &mut dyn WritePages,
     address: &Address,
@@ -37,11 +29,11 @@ pub(super) fn add_piece(
     }
     let mut mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
     // Not against what is left of the quota, which a long change may have half changed.
-    if !upload.is_shared() && !mailbox.could_hold(offset.saturating_add(piece.len() as u64)) {
+    if !mailbox.could_hold(offset.saturating_add(piece.len() as u64)) {
         return Err(Refusal::OverQuota.into());
     }
     let tree = mailbox.ensure_tree(pages)?;
-    extend(pages, home(tree, upload), upload, offset, piece, now)
+    extend(pages, tree, upload, offset, piece, now)
 }
 
 pub(super) fn extend(
@@ -63,7 +55,7 @@ pub(super) fn abandon(
     upload: UploadId,
 ) -> Result<()> {
     let mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
-    if let Some(tree) = mailbox.tree.map(|tree| home(tree, upload))
+    if let Some(tree) = mailbox.tree
         && tree.get(pages, &keys::upload_users(upload))?.is_none()
     {
         Value::new(tree, &keys::upload(upload)).discard(pages)?;
@@ -78,7 +70,6 @@ pub(super) fn claim(
     upload: UploadId,
     bytes: u64,
 ) -> Result<()> {
-    let tree = home(tree, upload);
     let finished = Value::new(tree, &keys::upload(upload)).finish(pages, bytes);
     finished.map_err(explain)?;
     let key = keys::upload_users(upload);
@@ -87,7 +78,7 @@ pub(super) fn claim(
 }
 
 pub(super) fn release(pages: &mut dyn WritePages, tree: Tree, upload: UploadId) -> Result<()> {
-    let (tree, key) = (home(tree, upload), keys::upload_users(upload));
+    let key = keys::upload_users(upload);
     let users = reduce(records::require(pages, tree, &key)?, 1)?;
     if users > 0 {
         return records::put(pages, tree, &key, &users);

@@ -21,10 +21,6 @@ impl MailService for HostService {
         let _busy = self.floor.busy();
         self.host.call(request).await
     }
-
-    fn database_of(&self, account: &Address) -> Option<u32> {
-        Some(self.host.database_of(account).0.into())
-    }
 }
 
 impl Push for HostService {

@@ -1,5 +1,3 @@
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use candor_mail::{
     Answer, Block, Change, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request,
@@ -14,8 +12,6 @@ use crate::MailService;
 const MAX_CALLS_AT_ONCE: usize = 64;
 /// A call to another node may copy its piece, so fewer large ones go at once.
 const MAX_BYTES_AT_ONCE: usize = 8 * PIECE_BYTES;
-/// A shorter body is not worth the commit that sharing adds.
-const LEAST_SHARED_BYTES: usize = 2048;
 
 /// The progress of one message to each of its targets. Dropping it abandons unfinished uploads.
 pub(super) struct Deliveries<S: MailService> {
@@ -28,8 +24,6 @@ struct Delivery {
     target: Target,
     /// Present while the target may hold pieces that belong to no message.
     upload: Option<UploadId>,
-    /// The place of an earlier target in the same database, which uploads for this one too.
-    leader: Option<usize>,
     /// Absent while under way.
     outcome: Option<Result<Saved, Refusal>>,
 }
@@ -39,25 +33,11 @@ impl<S: MailService> Deliveries<S> {
         let begin = |target| Delivery {
             target,
             upload: None,
-            leader: None,
             outcome: None,
         };
-        let mut list: Vec<_> = targets.into_iter().map(begin).collect();
-        let mut leaders = BTreeMap::new();
-        for place in 0..list.len() {
-            if let Some(database) = service.database_of(&list[place].target.account)
-                && let leader = *leaders.entry(database).or_insert(place)
-                && leader != place
-                && let Ok(upload) = list[leader].upload.map_or_else(new_upload_id, Ok)
-            {
-                let upload = Some(upload.with_sharing(true));
-                (list[leader].upload, list[place].upload) = (upload, upload);
-                list[place].leader = Some(leader);
-            }
-        }
         Self {
             service,
-            list,
+            list: targets.into_iter().map(begin).collect(),
             uploaded_bytes: 0,
         }
     }
@@ -73,20 +53,10 @@ impl<S: MailService> Deliveries<S> {
     }
 
     pub async fn upload(&mut self, piece: Bytes) {
-        self.upload_for(|_| true, piece.clone()).await;
-        self.uploaded_bytes += piece.len() as u64;
-    }
-
-    async fn upload_for(&mut self, is_meant: fn(&Delivery) -> bool, piece: Bytes) {
         let (service, offset) = (&self.service, self.uploaded_bytes);
         let upload = |it| Delivery::upload(it, service, offset, piece.clone());
-        let senders = (self.list.iter_mut()).filter(|it| it.leader.is_none() && is_meant(it));
-        for_each_under_way(senders.collect(), piece.len(), upload).await;
-        for place in 0..self.list.len() {
-            if (self.list[place].leader).is_some_and(|leader| self.list[leader].outcome.is_some()) {
-                (self.list[place].outcome).get_or_insert(Err(Refusal::Unavailable));
-            }
-        }
+        for_each_under_way(&mut self.list, piece.len(), upload).await;
+        self.uploaded_bytes += piece.len() as u64;
     }
 
     pub async fn append(
@@ -95,12 +65,6 @@ impl<S: MailService> Deliveries<S> {
         blocks: &[Block],
         structure: Structure,
     ) -> Vec<Result<Saved, Refusal>> {
-        if self.uploaded_bytes == 0 && last_piece.len() < LEAST_SHARED_BYTES {
-            self.list.iter_mut().for_each(|it| it.upload = None);
-        } else if !last_piece.is_empty() {
-            self.upload_for(Delivery::is_shared, last_piece.clone())
-                .await;
-        }
         let (service, uploaded) = (&self.service, self.uploaded_bytes);
         let append = |it| {
             Delivery::append(
@@ -112,7 +76,7 @@ impl<S: MailService> Deliveries<S> {
                 &structure,
             )
         };
-        for_each_under_way(self.list.iter_mut().collect(), last_piece.len(), append).await;
+        for_each_under_way(&mut self.list, last_piece.len(), append).await;
         let outcomes = self.list.iter_mut().map(|delivery| delivery.outcome.take());
         outcomes
             .map(|outcome| outcome.expect("appending settles every delivery"))
@@ -153,7 +117,7 @@ impl<S: MailService> Deliveries<S> {
 }
 
 async fn for_each_under_way<'a, F: Future<Output = ()>>(
-    list: Vec<&'a mut Delivery>,
+    list: &'a mut [Delivery],
     call_bytes: usize,
     call: impl Fn(&'a mut Delivery) -> F,
 ) {
@@ -171,10 +135,6 @@ async fn for_each_under_way<'a, F: Future<Output = ()>>(
 }
 
 impl Delivery {
-    fn is_shared(&self) -> bool {
-        self.upload.is_some_and(UploadId::is_shared)
-    }
-
     async fn upload(&mut self, service: &impl MailService, offset: u64, piece: Bytes) {
         let sent = async {
             let upload = self.upload.map_or_else(new_upload_id, Ok)?;
@@ -197,10 +157,6 @@ impl Delivery {
         blocks: &[Block],
         structure: &Structure,
     ) {
-        let (uploaded_bytes, last_piece) = match self.is_shared() {
-            true => (uploaded_bytes + last_piece.len() as u64, Bytes::new()),
-            false => (uploaded_bytes, last_piece),
-        };
         let target = &self.target;
         let change = Change::Append {
             folder: target.folder.clone(),
@@ -252,7 +208,7 @@ fn new_upload_id() -> Result<UploadId, Refusal> {
         tracing::error!(%error, "the system gives no random numbers, so long messages are put off");
         Refusal::Unavailable
     })?;
-    Ok(UploadId(id).with_sharing(false))
+    Ok(UploadId(id))
 }
 
 impl<S: MailService> Drop for Deliveries<S> {
