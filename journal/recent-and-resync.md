@@ -2,6 +2,8 @@
 
 ## \Recent
 
+This was the first design. [cost-of-a-command.md](cost-of-a-command.md) says what replaced it.
+
 **Problem.** IMAP4rev1 shows a new message as recent in one session only, and the sessions are on different nodes.
 So reading has to decide something, and our reads write nothing.
 
