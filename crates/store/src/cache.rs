@@ -62,9 +62,15 @@ impl Tenant {
         Self { cache, id }
     }
 
-    /// Some committed version of the page, not always the newest.
+    /// Some committed version of the page, not always the newest. This counts as a use, and a page
+    /// that is not used soon after it is inserted goes before all those that were.
     pub fn get(&self, page: PageId) -> Option<VerifiedPage> {
         self.cache.pages.get(&(self.id, page))
+    }
+
+    /// Like [`Self::get`], but does not count as a use.
+    pub fn peek(&self, page: PageId) -> Option<VerifiedPage> {
+        self.cache.pages.peek(&(self.id, page))
     }
 
     pub fn insert(&self, page: PageId, image: VerifiedPage) {

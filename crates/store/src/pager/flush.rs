@@ -61,7 +61,7 @@ impl Pager {
             let redo = self.backlog.get(page).expect("queued pages have redo");
             // After a restart the disk may hold a version from beyond the log: look first.
             let must_look = matches!(redo.on_disk, OnDisk::AtLeast(_));
-            match self.assemble(page, None).filter(|_| !must_look) {
+            match self.assemble(page).filter(|_| !must_look) {
                 Some((image, rebuilt)) => {
                     // A follower's index pages will change again. Its bodies will not be read.
                     if rebuilt && !redo.starts_fresh() && redo.base.is_none() {

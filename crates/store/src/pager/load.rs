@@ -166,7 +166,7 @@ impl Pager {
                 false => Event::Fault(fault.clone()),
             });
         }
-        let in_memory = || self.assemble(page, None).filter(|_| !is_evidence);
+        let in_memory = || self.assemble(page).filter(|_| !is_evidence);
         let image = redone.or_else(|| Some(in_memory()?.0));
         match &image {
             Some(image) => self.heal(page, Some(image.clone()), out),
@@ -209,7 +209,7 @@ impl Pager {
         }
         Loaded {
             page,
-            image: self.assemble(page, None).map(|(image, _)| image),
+            image: self.assemble(page).map(|(image, _)| image),
             fault: None,
         }
     }

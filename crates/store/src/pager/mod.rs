@@ -39,6 +39,10 @@ use crate::{Config, Damage, LogPoint, Lsn, PAGE_BYTES, PageFault, PageId, Positi
 /// A page with this much redo is written without waiting for a checkpoint.
 const MAX_REDO_BYTES: usize = 4 * PAGE_BYTES;
 
+/// The pages of a longer record must earn their place in the cache by being read. One read brings
+/// back a long body, and its room would spare many short ones a read each.
+const MAX_FAVOURED_RECORD_BYTES: usize = 8 * PAGE_BYTES;
+
 pub(crate) struct Pager {
     config: Config,
     cache: Tenant,
@@ -132,6 +136,7 @@ impl Pager {
         out: &mut Outbox,
     ) -> Result<(), Diverged> {
         self.map.epochs.observe(record.lsn());
+        let is_favoured = record.bytes().len() <= MAX_FAVOURED_RECORD_BYTES;
         let mut images = images.into_iter();
         for change in record.changes() {
             if self.map.position(change.page) != change.previous {
@@ -142,6 +147,9 @@ impl Pager {
             let image = images.next();
             if let Some(image) = &image {
                 self.cache.insert(change.page, image.clone());
+                if is_favoured && change.fresh {
+                    self.cache.get(change.page);
+                }
             }
             if self.damaged.contains_key(&change.page) {
                 self.apply_to_damaged(change, image, out);
@@ -177,7 +185,7 @@ impl Pager {
 
     /// The page at the map's version, if that needs no I/O. `older` is any committed image of it.
     pub fn current(&self, page: PageId, older: Option<&VerifiedPage>) -> Option<VerifiedPage> {
-        let (image, rebuilt) = self.assemble(page, older)?;
+        let (image, rebuilt) = self.assemble_from(page, self.cache.get(page), older)?;
         if rebuilt {
             self.cache.insert(page, image.clone());
         }
@@ -185,12 +193,21 @@ impl Pager {
     }
 
     /// Like [`Self::current`], but leaves the cache alone, and says whether it lacks the image.
-    fn assemble(&self, page: PageId, older: Option<&VerifiedPage>) -> Option<(VerifiedPage, bool)> {
+    fn assemble(&self, page: PageId) -> Option<(VerifiedPage, bool)> {
+        self.assemble_from(page, self.cache.peek(page), None)
+    }
+
+    fn assemble_from(
+        &self,
+        page: PageId,
+        cached: Option<VerifiedPage>,
+        older: Option<&VerifiedPage>,
+    ) -> Option<(VerifiedPage, bool)> {
         let position = self.map.position(page);
         if position == Lsn::NEVER.position {
             return Some((VerifiedPage::blank(), false));
         }
-        let cached = match self.cache.get(page) {
+        let cached = match cached {
             Some(image) if image.version().position == position => return Some((image, false)),
             other => other,
         };

@@ -1,6 +1,7 @@
 //! One named test for each way in which a disk can lie to a store, and for what replication needs.
 
 mod bad_files;
+mod caching;
 mod commit;
 mod crashes;
 mod following;

@@ -1,0 +1,40 @@
+//! What the cache keeps, when there is not room for everything.
+
+use std::ops::Range;
+
+use candor_store::{PAGE_BYTES, PageCache, PageId, WritePages};
+
+use crate::harness::{JOB, Node, config, new_disk};
+
+const CACHE_PAGES: u32 = 200;
+
+fn write_body(node: &mut Node, body: Range<u32>) {
+    let fill = |pages: &mut dyn WritePages| {
+        (body.clone()).try_for_each(|page| pages.overwrite(PageId(page)).map(|it| it.fill(7)))
+    };
+    node.propose(fill).unwrap();
+    node.commit_all();
+    node.save();
+}
+
+fn is_in_memory(node: &mut Node, page: u32) -> bool {
+    let result = (node.store).read(JOB, |pages| pages.read(PageId(page)).map(drop));
+    result.is_ok()
+}
+
+#[test]
+fn a_flood_of_long_bodies_does_not_push_out_the_short_ones() {
+    let cache = PageCache::new(CACHE_PAGES as usize * PAGE_BYTES);
+    let mut node = Node::create(new_disk(0), config(1), cache);
+    node.open_epoch(1);
+    let flood = |node: &mut Node, first: u32| {
+        for start in (first..first + 4 * CACHE_PAGES).step_by(16) {
+            write_body(node, start..start + 16);
+        }
+    };
+    flood(&mut node, 1000);
+    (0..50).for_each(|page| write_body(&mut node, page..page + 1));
+    flood(&mut node, 2000);
+    assert!((0..50).all(|page| is_in_memory(&mut node, page)));
+    assert!(!is_in_memory(&mut node, 2000));
+}
