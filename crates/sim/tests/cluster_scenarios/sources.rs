@@ -278,6 +278,34 @@ fn read_back_saves_a_page_that_all_three_lost_and_nobody_reads() {
     }
 }
 
+/// With the scrubber alone, a week could pass in which that mail has a single good copy.
+#[test]
+fn a_write_that_any_two_copies_lost_is_repaired_before_its_log_is_recycled() {
+    for keeper in 0..3 {
+        scenario(|cluster, nodes| {
+            cluster.set_repair(unscrubbed());
+            stop_clients(cluster);
+            lap_the_ring(cluster);
+            // Using up the free pages makes the place of the next body known.
+            deliver_long(cluster, COLD..COLD + 8);
+            stop_clients(cluster);
+            let page = PageId(cluster.replica(nodes[0]).store().page_count() + 8);
+            let losers = [1, 2].map(|step| nodes[(keeper + step) % 3]);
+            for node in losers {
+                let rule = Rule::new(Fault::Drop, cluster.file(FileKind::Pages));
+                (cluster.disk(node)).script(rule.touching(bytes_of(page)).times(1));
+            }
+            deliver_long(cluster, COLD..COLD + 1);
+            stop_clients(cluster);
+            assert!(harmed_on_all(cluster, &losers).contains(&page));
+            lap_the_ring(cluster);
+            for node in losers {
+                assert!(cluster.harmed_pages(node).is_empty());
+            }
+        });
+    }
+}
+
 fn assert_unrepairable(cluster: &Cluster, nodes: &[NodeId], page: PageId) {
     for &node in nodes {
         assert!(cluster.replica(node).unrepairable().0.contains(&page));
