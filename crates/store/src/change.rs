@@ -86,10 +86,8 @@ impl Change {
         })
     }
 
+    /// If the change is fresh, the payload must be zeros.
     pub fn apply(&self, payload: &mut Payload) {
-        if self.fresh {
-            payload.fill(0);
-        }
         for (offset, bytes) in self.spans() {
             payload[offset..offset + bytes.len()].copy_from_slice(bytes);
         }

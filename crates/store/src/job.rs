@@ -13,6 +13,9 @@ use crate::{Position, ReadPages, VerifiedPage, WritePages};
 
 const MAX_PREFETCH_PAGES: usize = 128;
 
+/// Most jobs touch no more, and so never have their table of pages grow.
+const USUAL_JOB_PAGES: usize = 14;
+
 pub(crate) type Images = FxHashMap<PageId, VerifiedPage>;
 
 /// A job's pages. It keeps them between attempts, so even a tiny cache cannot starve it.
@@ -28,7 +31,8 @@ pub(crate) struct View<'a> {
 }
 
 impl<'a> View<'a> {
-    pub fn new(pager: &'a Pager, uncommitted: Option<&'a Images>, held: Images) -> Self {
+    pub fn new(pager: &'a Pager, uncommitted: Option<&'a Images>, mut held: Images) -> Self {
+        held.reserve(USUAL_JOB_PAGES.saturating_sub(held.len()));
         Self {
             pager,
             uncommitted,

@@ -110,7 +110,7 @@ impl Log {
     }
 
     fn index(&self, position: Position) -> usize {
-        (self.tail).partition_point(|record| record.end().position <= position)
+        (self.tail).partition_point(|record| record.end_position() <= position)
     }
 
     /// The last record boundary in memory at or before `position`.
@@ -131,7 +131,7 @@ impl Log {
 
     /// Frees the memory of records that end at or before `position`.
     pub fn release(&mut self, position: Position) {
-        while let Some(record) = (self.tail).pop_front_if(|first| first.end().position <= position)
+        while let Some(record) = (self.tail).pop_front_if(|first| first.end_position() <= position)
         {
             self.tail_start = record.end();
         }

@@ -36,11 +36,15 @@ struct Header {
 
 /// A record that is whole and well formed. Clones share its bytes.
 #[derive(Clone)]
-pub struct Record(Bytes);
+pub struct Record {
+    bytes: Bytes,
+    /// The header says so too, but searching the tail must not touch the bytes of each record.
+    position: Position,
+}
 
 impl std::fmt::Debug for Record {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Record({}, {} bytes)", self.lsn(), self.0.len())
+        write!(f, "Record({}, {} bytes)", self.lsn(), self.bytes.len())
     }
 }
 
@@ -48,13 +52,18 @@ impl Record {
     /// The length of a record that changes no page.
     pub const EMPTY_BYTES: u64 = HEADER_BYTES as u64;
 
+    fn new(bytes: Bytes) -> Self {
+        let position = Header::of(&bytes).lsn().position;
+        Self { bytes, position }
+    }
+
     /// Checks the record at the front of `bytes`, and takes it off.
     pub fn take(bytes: &mut Bytes, identity: Identity) -> Result<Self, Damage> {
         let length = envelope::open(bytes, envelope::RECORD, identity)?.len();
         if length < HEADER_BYTES || !length.is_multiple_of(ALIGNMENT) {
             return Err(Damage::Corrupt);
         }
-        let record = Self(bytes.split_to(length));
+        let record = Self::new(bytes.split_to(length));
         let sound = record.changes().count() == record.header().changes.get() as usize
             && record.commit() <= record.position()
             && record.position() >= Position::START
@@ -71,13 +80,11 @@ impl Record {
     }
 
     fn header(&self) -> &Header {
-        Header::ref_from_prefix(&self.0)
-            .expect("checked on the way in")
-            .0
+        Header::of(&self.bytes)
     }
 
     pub fn bytes(&self) -> &Bytes {
-        &self.0
+        &self.bytes
     }
 
     pub fn lsn(&self) -> Lsn {
@@ -85,7 +92,12 @@ impl Record {
     }
 
     pub fn position(&self) -> Position {
-        self.lsn().position
+        self.position
+    }
+
+    /// The position of [`Self::end`].
+    pub(crate) fn end_position(&self) -> Position {
+        self.position + self.bytes.len() as u64
     }
 
     /// How far the log was known to be committed when this record was written.
@@ -100,7 +112,7 @@ impl Record {
 
     pub fn end(&self) -> LogPoint {
         LogPoint {
-            position: self.position() + self.0.len() as u64,
+            position: self.end_position(),
             last: self.lsn(),
             hash: self.header().envelope.checksum,
             digest: Digest(self.header().digest.get()),
@@ -120,12 +132,18 @@ impl Record {
     }
 
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change> + use<> {
-        let (mut rest, lsn) = (self.0.slice(HEADER_BYTES..), self.lsn());
+        let (mut rest, lsn) = (self.bytes.slice(HEADER_BYTES..), self.lsn());
         (0..self.header().changes.get()).map_while(move |_| Change::decode(&mut rest, lsn))
     }
 }
 
 impl Header {
+    fn of(record: &[u8]) -> &Self {
+        Self::ref_from_prefix(record)
+            .expect("checked on the way in")
+            .0
+    }
+
     fn lsn(&self) -> Lsn {
         Lsn {
             epoch: Epoch(self.epoch.get()),
@@ -193,6 +211,6 @@ impl RecordBuilder {
         if self.bytes.capacity() > 2 * self.bytes.len() {
             self.bytes.shrink_to_fit();
         }
-        Record(self.bytes.into())
+        Record::new(self.bytes.into())
     }
 }

@@ -1,13 +1,15 @@
 //! Every page's redo, with a count of the memory that it takes and the order to write it in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
 
 use super::redo::Redo;
 use crate::PageId;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    pages: BTreeMap<PageId, Redo>,
+    pages: FxHashMap<PageId, Redo>,
     bytes: usize,
     /// Due pages that the writer has not looked at yet.
     queue: BTreeSet<PageId>,
@@ -20,8 +22,18 @@ impl Backlog {
         self.pages.get(&page)
     }
 
+    /// In no particular order.
     pub fn pages(&self) -> impl Iterator<Item = PageId> {
         self.pages.keys().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    /// Gives back the room of the pages that have been written, so that an idle copy keeps none.
+    pub fn shrink(&mut self) {
+        self.pages.shrink_to_fit();
     }
 
     pub fn bytes(&self) -> usize {

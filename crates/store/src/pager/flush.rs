@@ -44,7 +44,7 @@ impl Pager {
             self.backlog.make_all_due();
         }
         self.flush(true, out);
-        self.backlog.pages().next().is_none()
+        self.backlog.is_empty()
     }
 
     pub fn has_due_pages(&self) -> bool {
@@ -147,8 +147,9 @@ impl Pager {
 
     /// Once nothing is owed: the pages that could not be written, because they are damaged.
     pub fn settle_checkpoint(&mut self) -> Option<RoaringBitmap> {
-        self.owed
-            .is_empty()
-            .then(|| std::mem::take(&mut self.defaulted))
+        self.owed.is_empty().then(|| {
+            self.backlog.shrink();
+            std::mem::take(&mut self.defaulted)
+        })
     }
 }

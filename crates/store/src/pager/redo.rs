@@ -20,6 +20,7 @@ pub(super) struct Redo {
     pub on_disk: OnDisk,
     /// An image to start from, when the disk's cannot be used.
     pub base: Option<VerifiedPage>,
+    /// Only the first can be fresh.
     changes: Vec<Change>,
     change_bytes: usize,
     /// The page should be written as soon as it can be.
@@ -77,17 +78,22 @@ impl Redo {
             if image.version() == wanted.version {
                 return Some(image.clone());
             }
-            if let Ok(next) = (self.changes).binary_search_by_key(&position, |c| c.previous) {
+            if let Ok(next) = (self.changes).binary_search_by_key(&position, |c| c.previous)
+                && !self.changes[next].fresh
+            {
                 return replay(image.to_buffer(), &self.changes[next..], wanted);
             }
         }
         let fresh = self.starts_fresh().then(|| Buffer::zeroed(PAGE_BYTES))?;
-        self.replay_over(fresh, wanted)
+        replay(fresh, &self.changes, wanted)
     }
 
     /// Applies every change to bytes of any origin. That gives the wanted version from any image
     /// on the chain, and from a torn mix of them; the logged checksum rejects everything else.
-    pub fn replay_over(&self, image: Buffer, wanted: Stamp) -> Option<VerifiedPage> {
+    pub fn replay_over(&self, mut image: Buffer, wanted: Stamp) -> Option<VerifiedPage> {
+        if self.starts_fresh() {
+            image.fill(0);
+        }
         replay(image, &self.changes, wanted)
     }
 }

@@ -262,7 +262,7 @@ impl Store {
         let limit = self.committed.min(self.log.durable());
         let records = self.log.records_from(self.pager.applied.position);
         let mut diverged = None;
-        for record in records.take_while(|record| record.end().position <= limit) {
+        for record in records.take_while(|record| record.end_position() <= limit) {
             let images = (self.leader.as_mut()).map_or_else(Vec::new, |l| l.take_images(record));
             let recovered = record.position() < self.recovered_end;
             if self
