@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use candor_store::{PageId, Position, ReadId};
+use candor_store::{PageId, ReadId};
 use roaring::RoaringBitmap;
 
 use super::READ_PAGES;
@@ -16,15 +16,8 @@ const REPAIR_PATIENCE: Duration = Duration::from_secs(10);
 /// A disk that loses one page's repair this often will not take it at all.
 const MAX_REREADS: u8 = 3;
 
-/// How many copies read back each stretch of pages, while all is well.
-const READERS: usize = 1;
-
 #[derive(Default)]
-pub(super) struct ReadBack {
-    batch: Option<Batch>,
-    /// Pages that changed before this may have been missed by a peer, so this copy reads them all.
-    alone_until: Position,
-}
+pub(super) struct ReadBack(Option<Batch>);
 
 struct Batch {
     pages: RoaringBitmap,
@@ -41,15 +34,15 @@ struct Batch {
 
 impl ReadBack {
     pub fn is_idle(&self) -> bool {
-        self.batch.is_none()
+        self.0.is_none()
     }
 
     pub fn bad_pages(&self) -> &[PageId] {
-        self.batch.as_ref().map_or(&[], |batch| &batch.bad)
+        self.0.as_ref().map_or(&[], |batch| &batch.bad)
     }
 
     pub fn inspected(&mut self, cx: &Context, id: ReadId) {
-        if let Some(batch) = &mut self.batch
+        if let Some(batch) = &mut self.0
             && let Some((_, pages)) = batch.reading.take_if(|(ours, _)| *ours == id)
         {
             batch.bad.extend(
@@ -62,11 +55,7 @@ impl ReadBack {
 
     /// The repair is a write like any other, so the page has still to be seen right.
     pub fn repaired(&mut self, page: PageId) {
-        if let Some(batch) = self
-            .batch
-            .as_mut()
-            .filter(|batch| batch.pages.contains(page.0))
-        {
+        if let Some(batch) = self.0.as_mut().filter(|batch| batch.pages.contains(page.0)) {
             let repairs = batch.repairs.entry(page).or_default();
             if *repairs < MAX_REREADS {
                 *repairs += 1;
@@ -76,19 +65,8 @@ impl ReadBack {
     }
 
     pub fn advance(&mut self, cx: &mut Context, fetcher: &Fetcher) {
-        let place = place_among_copies(cx);
-        if place.is_none() {
-            self.alone_until = cx.store.end().position;
-        }
-        if self.batch.is_none() {
-            let share = place.filter(|_| cx.store.log_start() > self.alone_until);
-            let is_ours = |&page: &u32| {
-                let stretch = page as usize / READ_PAGES;
-                share.is_none_or(|(place, copies)| (stretch + place) % copies < READERS)
-            };
-            let pages = cx.store.begin_read_back();
-            let pages = pages.map(|pages| pages.iter().filter(is_ours).collect::<RoaringBitmap>());
-            self.batch = pages.map(|pages| Batch {
+        if self.0.is_none() {
+            self.0 = cx.store.begin_read_back().map(|pages| Batch {
                 unread: pages.iter().rev().map(PageId).collect(),
                 pages,
                 repairs: BTreeMap::new(),
@@ -98,7 +76,7 @@ impl ReadBack {
                 last_read: cx.now,
             });
         }
-        let Some(batch) = self.batch.as_mut().filter(|batch| batch.reading.is_none()) else {
+        let Some(batch) = self.0.as_mut().filter(|batch| batch.reading.is_none()) else {
             return;
         };
         if batch.unread.is_empty() && cx.since(batch.last_read) >= crate::TICK / 10 {
@@ -130,19 +108,8 @@ impl ReadBack {
             && (batch.bad.is_empty() || cx.since(batch.last_read) > REPAIR_PATIENCE)
         {
             cx.store.finish_read_back();
-            self.batch = None;
+            self.0 = None;
             self.advance(cx, fetcher);
         }
     }
-}
-
-/// And their number, if every copy can be expected to read its share.
-fn place_among_copies(cx: &Context) -> Option<(usize, usize)> {
-    if !cx.trusted || cx.pacer.faults() > 0 {
-        return None;
-    }
-    let copies = &cx.coordinator.known.as_ref()?.copies;
-    let place = copies.iter().position(|&node| node == cx.me)?;
-    let are_up = (copies.iter()).all(|node| *node == cx.me || cx.up.contains(node));
-    are_up.then_some((place, copies.len()))
 }
