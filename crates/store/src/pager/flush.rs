@@ -11,13 +11,17 @@ use super::redo::OnDisk;
 use crate::outbox::{Outbox, Then};
 use crate::{PageId, VerifiedPage};
 
-const MAX_FLUSHES_IN_FLIGHT: usize = 8;
+/// Few enough to leave the disk to the log and to readers.
+const FLUSHES_IN_FLIGHT: usize = 8;
+/// When writers would soon have to wait. Scattered pages take a request each, so a disk that is
+/// slow to answer gets through them in time only if it has many at once.
+const HURRIED_FLUSHES_IN_FLIGHT: usize = 64;
 /// Waiting for this many due pages lets adjacent bodies share a write.
 const BATCH_PAGES: usize = 32;
 
 impl Pager {
     /// Starts writing due pages. Without `now`, a few of them may wait for more.
-    pub fn flush(&mut self, now: bool, out: &mut Outbox) {
+    pub fn flush(&mut self, now: bool, is_checkpoint_late: bool, out: &mut Outbox) {
         let crowded = self.backlog.bytes() > self.config.backlog_bytes / 2;
         if crowded && self.backlog.queued() == 0 && self.flushes_in_flight == 0 {
             self.backlog.make_all_due();
@@ -25,7 +29,7 @@ impl Pager {
         if !(now || crowded || self.backlog.queued() >= BATCH_PAGES || !self.owed.is_empty()) {
             return;
         }
-        while self.flushes_in_flight < MAX_FLUSHES_IN_FLIGHT
+        while self.may_start_flush(crowded || is_checkpoint_late)
             && let Some(page) = self.backlog.next_due()
         {
             let mut run = vec![page];
@@ -38,12 +42,21 @@ impl Pager {
         }
     }
 
+    /// Hurrying takes more requests, but no more memory than the usual few may.
+    fn may_start_flush(&self, is_hurried: bool) -> bool {
+        let pages = self.writing.len() + self.loading.len();
+        self.flushes_in_flight < FLUSHES_IN_FLIGHT
+            || (is_hurried
+                && self.flushes_in_flight < HURRIED_FLUSHES_IN_FLIGHT
+                && pages < (FLUSHES_IN_FLIGHT - 1) * MAX_IO_PAGES as usize)
+    }
+
     /// Writes the whole backlog. Returns true once none is left.
     pub fn flush_all(&mut self, out: &mut Outbox) -> bool {
         if self.backlog.queued() == 0 && self.flushes_in_flight == 0 {
             self.backlog.make_all_due();
         }
-        self.flush(true, out);
+        self.flush(true, false, out);
         self.backlog.is_empty()
     }
 

@@ -89,8 +89,17 @@ impl Store {
         }
     }
 
+    pub(super) fn unsaved_bytes(&self) -> u64 {
+        self.applied().position - self.checkpoint().position
+    }
+
+    /// A checkpoint begins at half the window, and writers wait at the whole.
+    pub(super) fn is_checkpoint_late(&self) -> bool {
+        self.unsaved_bytes() > self.config.window_bytes() * 5 / 8
+    }
+
     pub(super) fn advance_checkpoint(&mut self) {
-        let unsaved = self.applied().position - self.checkpoint().position;
+        let unsaved = self.unsaved_bytes();
         let checkpoints = &mut self.checkpoints;
         if matches!(checkpoints.stage, Stage::Idle)
             && (checkpoints.requested || unsaved >= self.config.window_bytes() / 2)

@@ -163,7 +163,8 @@ impl Store {
         self.advance_checkpoint();
         // Until a seed is saved a restart finds the old map, which a patched page would be ahead of.
         if !self.checkpoints.is_saving_seed() {
-            self.pager.flush(self.flush_now, &mut self.out);
+            let is_late = self.is_checkpoint_late();
+            self.pager.flush(self.flush_now, is_late, &mut self.out);
         }
         self.flush_now &= self.pager.has_due_pages();
         self.waiting.wake(self.has_room_to_write(), &mut self.out);

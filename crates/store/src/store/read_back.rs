@@ -56,6 +56,11 @@ impl Store {
         self.unconfirmed_bytes() < self.read_back_limit()
     }
 
+    /// Nearly half of the time for the read-back has gone, and writers wait when all has.
+    pub fn is_read_back_late(&self) -> bool {
+        self.unconfirmed_bytes() > self.read_back_limit() - self.config.log_bytes * 3 / 16
+    }
+
     /// Pages whose log is soon needed for new records. [`Store::inspect`] them, repair those that
     /// are bad, and then call [`Store::finish_read_back`].
     pub fn begin_read_back(&mut self) -> Option<RoaringBitmap> {

@@ -36,8 +36,9 @@ impl Store {
     }
 
     pub(super) fn has_room_to_apply(&self) -> bool {
-        let unsaved = self.applied().position - self.checkpoint().position;
-        self.pager.has_room() && unsaved < self.config.window_bytes() && self.may_recycle_more()
+        self.pager.has_room()
+            && self.unsaved_bytes() < self.config.window_bytes()
+            && self.may_recycle_more()
     }
 
     /// Root before log reuse: nothing after the durable checkpoint is ever overwritten.

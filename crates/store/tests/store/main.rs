@@ -12,6 +12,7 @@ mod log_damage;
 mod lost_writes;
 mod mending;
 mod misdirected;
+mod pacing;
 mod patches;
 mod read_back;
 mod rebuilds;

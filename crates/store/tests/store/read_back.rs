@@ -36,7 +36,9 @@ fn writers_wait_until_the_pages_of_the_oldest_log_have_been_read_back() {
     let mut node = reading_back();
     assert_eq!(node.begin_read_back(), None, "the cache might still answer");
     let stale = node.make_stale(3, 1);
+    assert!(!node.is_read_back_late());
     assert!(!try_to_lap(&mut node));
+    assert!(node.is_read_back_late());
     assert!(node.log_start() <= stale.expected.position);
 
     let pages = node.begin_read_back().unwrap();

@@ -15,6 +15,8 @@ use crate::repair::fetcher::Fetcher;
 const REPAIR_PATIENCE: Duration = Duration::from_secs(10);
 /// A disk that loses one page's repair this often will not take it at all.
 const MAX_REREADS: u8 = 3;
+/// As much as one write of the log can hold, so that however slow the disk is, reading keeps up.
+const HURRIED_READ_PAGES: usize = 4 * READ_PAGES;
 
 #[derive(Default)]
 pub(super) struct ReadBack(Option<Batch>);
@@ -85,7 +87,11 @@ impl ReadBack {
                 .extend(std::mem::take(&mut batch.busy).into_iter().rev());
         }
         if !batch.unread.is_empty() {
-            let rest = batch.unread.len().saturating_sub(READ_PAGES);
+            let count = match cx.store.is_read_back_late() {
+                true => HURRIED_READ_PAGES,
+                false => READ_PAGES,
+            };
+            let rest = batch.unread.len().saturating_sub(count);
             let (id, pages) = (
                 ReadId(cx.next_id()),
                 batch.unread.drain(rest..).rev().collect::<Vec<_>>(),
