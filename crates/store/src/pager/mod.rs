@@ -177,8 +177,9 @@ impl Pager {
         if change.fresh && self.pending.remove(page.0) {
             (redo.on_disk, redo.due) = (OnDisk::Bad, true);
         }
-        // A body is written once, so nothing is gained by waiting. Small changes wait for more.
-        redo.due |= change.is_large() || redo.memory_bytes() > MAX_REDO_BYTES;
+        // A body is written once, so nothing is gained by waiting, and its last page would split the
+        // write that it can share with its neighbours. Small edits wait for more.
+        redo.due |= change.fresh || change.is_large() || redo.memory_bytes() > MAX_REDO_BYTES;
         redo.push(change);
         self.backlog.put(page, redo);
     }
