@@ -73,6 +73,11 @@ impl Tenant {
         self.cache.pages.peek(&(self.id, page))
     }
 
+    /// Counts a use of the page.
+    pub fn favour(&self, page: PageId) {
+        self.get(page);
+    }
+
     pub fn insert(&self, page: PageId, image: VerifiedPage) {
         self.cache.pages.insert((self.id, page), image);
     }

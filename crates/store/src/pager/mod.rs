@@ -148,7 +148,7 @@ impl Pager {
             if let Some(image) = &image {
                 self.cache.insert(change.page, image.clone());
                 if is_favoured && change.fresh {
-                    self.cache.get(change.page);
+                    self.cache.favour(change.page);
                 }
             }
             if self.damaged.contains_key(&change.page) {

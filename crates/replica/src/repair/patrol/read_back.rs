@@ -15,7 +15,7 @@ use crate::repair::fetcher::Fetcher;
 const REPAIR_PATIENCE: Duration = Duration::from_secs(10);
 /// A disk that loses one page's repair this often will not take it at all.
 const MAX_REREADS: u8 = 3;
-/// As much as one write of the log can hold, so that however slow the disk is, reading keeps up.
+/// As much as one write of the log can hold, so that reading keeps pace on a slow disk.
 const HURRIED_READ_PAGES: usize = 4 * READ_PAGES;
 
 #[derive(Default)]
