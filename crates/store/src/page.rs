@@ -16,7 +16,7 @@ use crate::envelope::{self, Checksum, ENVELOPE_BYTES, Envelope};
 use crate::sabotage::Sabotage;
 use crate::{Damage, Epoch, Identity, Lsn, PageId, Position};
 
-pub const PAGE_BYTES: usize = 32 * 1024;
+pub const PAGE_BYTES: usize = 16 * 1024;
 const HEADER_BYTES: usize = size_of::<Header>();
 pub const PAYLOAD_BYTES: usize = PAGE_BYTES - HEADER_BYTES;
 

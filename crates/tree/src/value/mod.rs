@@ -23,7 +23,7 @@ pub(crate) use drafts::reclaim_drafts_of;
 pub use drafts::{reclaim_drafts, visit_drafts};
 
 /// The longest chunk. Chunks of just this size waste no room.
-pub const CHUNK_BYTES: usize = 8 * PAYLOAD_BYTES;
+pub const CHUNK_BYTES: usize = 16 * PAYLOAD_BYTES;
 /// A chunk up to this size is kept in its tree, and takes no page of its own.
 pub const INLINE_BYTES: usize = PAYLOAD_BYTES / 8;
 /// The most that one call of [`Value::read`] returns.
