@@ -158,6 +158,13 @@ impl Pager {
         std::mem::take(&mut self.changed)
     }
 
+    /// Like [`Self::begin_checkpoint`], but every page defaults at once. The pages still count as
+    /// changed, so that they are read back once the next checkpoint has written them.
+    pub fn begin_checkpoint_without_writes(&mut self) -> BTreeSet<PageId> {
+        self.defaulted = self.backlog.pages().map(|page| page.0).collect();
+        self.changed.clone()
+    }
+
     /// Once nothing is owed: the pages that could not be written, because they are damaged.
     pub fn settle_checkpoint(&mut self) -> Option<RoaringBitmap> {
         self.owed.is_empty().then(|| {

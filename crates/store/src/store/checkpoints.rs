@@ -29,6 +29,8 @@ pub(super) struct Checkpoints {
     needs_snapshot: bool,
     /// The root still describes the state from before a seed.
     saving_seed: bool,
+    /// The running checkpoint writes no pages, so it is not the one that anybody asked for.
+    only_makes_room: bool,
     /// When a tick first saw changes beyond the checkpoint.
     unsaved_since: Option<Duration>,
 }
@@ -42,6 +44,7 @@ impl Checkpoints {
             requested: needs_snapshot,
             needs_snapshot,
             saving_seed: false,
+            only_makes_room: false,
             unsaved_since: None,
         }
     }
@@ -96,6 +99,22 @@ impl Store {
     /// A checkpoint begins at half the window, and writers wait at the whole.
     pub(super) fn is_checkpoint_late(&self) -> bool {
         self.unsaved_bytes() > self.config.window_bytes() * 5 / 8
+    }
+
+    /// If the disk has lost its last roots, the log that is found at start can fill the ring, and
+    /// leave no room for the records that say what is committed. No page may be written before
+    /// that is known, so this checkpoint lists the whole backlog as pending instead.
+    pub(super) fn make_room_in_ring(&mut self) {
+        let next_end = self.end().position + self.config.max_record_bytes();
+        let is_idle = matches!(self.checkpoints.stage, Stage::Idle);
+        if is_idle && self.unsaved_bytes() > 0 && !self.ring_reaches(next_end) {
+            (self.checkpoints.only_makes_room, self.checkpoints.requested) = (true, true);
+            self.checkpoints.stage = Stage::WritingPages {
+                changed: self.pager.begin_checkpoint_without_writes(),
+                image: self.pager.image(),
+            };
+            self.advance_checkpoint();
+        }
     }
 
     pub(super) fn advance_checkpoint(&mut self) {
@@ -154,8 +173,10 @@ impl Store {
     }
 
     pub(super) fn checkpoint_done(&mut self, root: Root) {
-        self.out.push(Event::Checkpointed(root.sequence));
         let checkpoints = &mut self.checkpoints;
+        if !std::mem::take(&mut checkpoints.only_makes_room) {
+            self.out.push(Event::Checkpointed(root.sequence));
+        }
         checkpoints.root = root;
         checkpoints.root_is_amended = false;
         checkpoints.stage = Stage::Idle;

@@ -153,7 +153,7 @@ impl Store {
         self.log
             .release(self.applied().position.min(self.keep_from.max(over_budget)));
         if self.is_recovering() {
-            return;
+            return self.make_room_in_ring();
         }
         for page in std::mem::take(&mut self.pager.healed) {
             self.waiting.page_healed(page, &mut self.out);

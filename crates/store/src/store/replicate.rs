@@ -42,9 +42,13 @@ impl Store {
     }
 
     /// Root before log reuse: nothing after the durable checkpoint is ever overwritten.
-    pub(super) fn fits_in_ring(&self, record: &Record) -> bool {
-        let needed = record.end().position - self.checkpoint().last.position.max(self.log_start());
+    pub(super) fn ring_reaches(&self, end: Position) -> bool {
+        let needed = end - self.checkpoint().last.position.max(self.log_start());
         needed + 2 * BLOCK_BYTES as u64 <= self.config.log_bytes
+    }
+
+    pub(super) fn fits_in_ring(&self, record: &Record) -> bool {
+        self.ring_reaches(record.end_position())
             && self.seed.is_none()
             && !self.checkpoints.is_saving_seed()
     }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use candor_disk::{Disk, FileDisk, FileKind};
-use candor_store::{Epoch, MIN_LOG_BYTES, PAGE_BYTES, PageCache, PageId};
+use candor_disk::{Disk, Fault, FileDisk, FileKind, Rule};
+use candor_store::{Epoch, MIN_LOG_BYTES, OpenMode, PAGE_BYTES, PageCache, PageId, Record};
 use candor_tree::{Tree, TreeError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,4 +100,25 @@ fn two_copies_that_open_one_epoch_on_the_same_log_write_the_same_record() {
     knowing.lead(Epoch(2)).unwrap();
     unknowing.lead(Epoch(2)).unwrap();
     assert_eq!(knowing.end(), unknowing.end());
+}
+
+#[test]
+fn a_copy_whose_lost_roots_leave_its_ring_full_still_takes_the_next_record() {
+    let mut leader = Node::leader();
+    leader.lap_the_ring(20);
+    leader.fill(21, 1);
+    let fits = |record: &Record| record.end().position.0 < MIN_LOG_BYTES - 8192;
+    let (first, rest) = (leader.history).split_at(leader.history.partition_point(fits));
+    let mut follower = Node::follower();
+    let lose_roots = Rule::new(Fault::Drop, file(FileKind::Root)).times(100);
+    follower.faulty().script(lose_roots);
+    first.chunks(1).for_each(|record| follower.feed(record));
+    follower.reopen(OpenMode::Existing).unwrap();
+    assert!(follower.is_recovering());
+    assert!(!follower.has_saved(1), "no page has been written");
+
+    follower.feed(rest);
+    follower.model = leader.model.clone();
+    follower.cache.clear();
+    follower.assert_serves_all_but(&[]);
 }
