@@ -39,12 +39,20 @@ impl<T: Copy + Ord> Flight<T> {
             (self.through, self.late_at) = (through, now + PATIENCE);
         }
     }
+
+    /// Moves on to `latest`, unless that would hide that something earlier is late.
+    fn watch(&mut self, latest: T, answered: T, now: Duration) {
+        if self.awaited_until(answered, now).is_none() {
+            self.leave(latest, now);
+        }
+    }
 }
 
 /// How far the active has got.
 #[derive(Clone, Copy)]
 pub(super) struct Progress {
     pub end: Position,
+    pub durable: Position,
     pub committed: Position,
     /// Synced on a passive that counts.
     pub on_acker: Position,
@@ -55,6 +63,9 @@ pub(super) struct Progress {
 #[derive(Default)]
 pub(super) struct Dispatch {
     records: Flight<Position>,
+    /// The acker is timed from this copy's own sync. When all disks are slow, as they are under
+    /// load, asking the standby as well would only make more work for them.
+    synced: Flight<Position>,
     /// The oldest probe that is unanswered, more or less.
     probes: Flight<u64>,
     last_probe: u64,
@@ -90,10 +101,11 @@ impl Dispatch {
     }
 
     pub fn is_acker_late(&self, progress: Progress, now: Duration) -> bool {
-        self.records.is_late(progress.on_acker, now) || self.probes.is_late(progress.proven, now)
+        self.synced.is_late(progress.on_acker, now) || self.probes.is_late(progress.proven, now)
     }
 
     /// Lets go of whatever has nothing to wait for. If `is_urgent`, that is everything.
+    /// Ask [`Self::is_acker_late`] first: this moves on from what is late.
     pub fn release(&mut self, progress: Progress, is_urgent: bool, now: Duration) {
         let is_urgent = is_urgent || self.first.is_none();
         if is_urgent
@@ -103,16 +115,17 @@ impl Dispatch {
             self.records.leave(progress.end, now);
         }
         self.last_probe += u64::from(std::mem::take(&mut self.wants_probe));
-        if self.probes.awaited_until(progress.proven, now).is_none() {
-            self.probes.leave(self.last_probe, now);
-        }
+        self.probes.watch(self.last_probe, progress.proven, now);
+        let synced = progress.durable.min(self.released());
+        self.synced.watch(synced, progress.on_acker, now);
     }
 
     /// When the next awaited answer will be late.
     pub fn deadline(&self, progress: Progress, now: Duration) -> Option<Duration> {
         let records = self.records.awaited_until(progress.committed, now);
         let probes = self.probes.awaited_until(progress.proven, now);
-        records.into_iter().chain(probes).min()
+        let synced = self.synced.awaited_until(progress.on_acker, now);
+        [records, synced, probes].into_iter().flatten().min()
     }
 }
 
@@ -137,6 +150,7 @@ mod tests {
     fn progress(end: u64, committed: u64, proven: u64) -> Progress {
         Progress {
             end: Position(end),
+            durable: Position(end),
             committed: Position(committed),
             on_acker: Position(committed),
             proven,
@@ -183,6 +197,22 @@ mod tests {
         assert!(dispatch.is_acker_late(progress, deadline));
         dispatch.release(progress, false, deadline);
         assert_eq!(dispatch.released(), Position(200));
+    }
+
+    #[test]
+    fn an_acker_is_not_late_for_being_as_slow_as_this_copys_own_disk() {
+        let (mut dispatch, synced) = (awaiting_answers(), progress(200, 100, 1));
+        let unsynced = Progress {
+            durable: Position(100),
+            ..synced
+        };
+        dispatch.release(unsynced, false, NOW);
+        let later = NOW + 10 * PATIENCE;
+        assert!(!dispatch.is_acker_late(unsynced, later));
+        dispatch.release(synced, false, later);
+        assert!(!dispatch.is_acker_late(synced, later));
+        assert_eq!(dispatch.deadline(synced, later), Some(later + PATIENCE));
+        assert!(dispatch.is_acker_late(synced, later + PATIENCE));
     }
 
     #[test]

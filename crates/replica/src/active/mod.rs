@@ -222,6 +222,7 @@ impl Active {
         }
         Progress {
             end: cx.store.end().position,
+            durable: cx.store.durable(),
             committed: cx.store.committed(),
             on_acker,
             proven,
