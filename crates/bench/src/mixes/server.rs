@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -45,9 +45,9 @@ pub struct Options {
     /// Each Candor node's cache
     #[arg(long, default_value_t = 256, conflicts_with = "start")]
     pub cache_mib: u32,
-    /// Switch Candor's scrubber off, to learn what it costs
-    #[arg(long, conflicts_with = "start")]
-    no_scrubbing: bool,
+    /// When Candor's scrubber runs
+    #[arg(long, default_value = "always", conflicts_with = "start")]
+    scrubbing: Scrubbing,
     /// More options for `candor dev`, such as "--databases 12"
     #[arg(
         long,
@@ -61,6 +61,25 @@ pub struct Options {
     direct: bool,
     #[command(flatten)]
     site: Site,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Scrubbing {
+    /// At its usual rate and without rests, as on a server with real amounts of mail
+    Always,
+    /// It rests at first and between passes, so a short run may see none of it
+    AsConfigured,
+    Never,
+}
+
+impl Scrubbing {
+    fn settings(self) -> Option<Value> {
+        match self {
+            Self::Always => Some(json!({"scrub_every_seconds": 0})),
+            Self::AsConfigured => None,
+            Self::Never => Some(json!({"scrub_mib_per_second": 0})),
+        }
+    }
 }
 
 pub enum Server {
@@ -113,9 +132,10 @@ impl Server {
             let dev = format!("--users {users} --cache-mib {cache_mib} {faulty} {dev}");
             let cluster = Cluster::start(&options.site, &dev).await?;
             cluster.await_health().await?;
-            for node in cluster.nodes.iter().filter(|_| options.no_scrubbing) {
-                let settings = json!({"scrub_mib_per_second": 0});
-                cluster.admin(node.id).set_repair(settings).await?;
+            if let Some(settings) = options.scrubbing.settings() {
+                for node in &cluster.nodes {
+                    cluster.admin(node.id).set_repair(settings.clone()).await?;
+                }
             }
             return Ok(Self::Candor(cluster));
         };
