@@ -161,9 +161,12 @@ impl Users {
         self.carry_out(to, Plan::Deliver(vec![to])).await
     }
 
-    /// Leaves the user with a session.
+    /// Leaves the user with a session. It lists the newest mail, since some servers parse a message
+    /// only when it is first listed, and a window should not pay for the mail that was loaded.
     pub async fn connect(&self, user: UserId) -> anyhow::Result<()> {
-        self.carry_out(user, Plan::Poll).await.map(drop)
+        let newest = self.all[user.0].mailbox.lock().hold_newest(LISTED_MESSAGES);
+        let list = Plan::Fetch(Items::Summary, newest);
+        self.carry_out(user, list).await.map(drop)
     }
 
     fn plan(&self, kind: Kind, random: &mut ChaCha8Rng) -> Option<(UserId, Plan)> {
