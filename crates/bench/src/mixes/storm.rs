@@ -19,7 +19,7 @@ use crate::load::{Latencies, UserId};
 
 const PAGES: u64 = 40_000;
 /// A few pages are written again, or repaired, before they can be counted as lost.
-const SPARE_PAGES: u64 = 1000;
+const SPARE_PAGES: u64 = 2000;
 const AFFECTED_LIMIT_MS: f64 = 250.0;
 /// A p99 of fewer reads says nothing.
 const MIN_AFFECTED_READS: usize = 100;
@@ -28,6 +28,7 @@ const BEFORE_THE_LOSS: Duration = Duration::from_secs(2);
 /// Background repair has done little by then, so it cannot flatter the figure.
 const EARLY: Duration = Duration::from_secs(1);
 const FILL_POLL: Duration = Duration::from_millis(50);
+const LOSS_POLL: Duration = Duration::from_millis(20);
 /// Counting the damage holds up the faulty disk.
 const REPAIR_POLL: Duration = Duration::from_millis(500);
 
@@ -98,11 +99,22 @@ impl<'a> Storm<'a> {
         ensure!(window > BEFORE_THE_LOSS + EARLY, "too few --seconds");
         let ends = Instant::now() + window;
         sleep(BEFORE_THE_LOSS).await;
-        self.victim.fault(json!({"action": "lose-cache"})).await?;
         // Or the node would answer from memory for much of the lost mail.
         (self.victim.fault(json!({"action": "drop-page-cache"}))).await?;
-        let at = Instant::now();
-        let pages = self.victim.ledger().await?.damaged_pages;
+        // The loss is immediate, but its answer waits until the injector has freed its files.
+        let lose = self.victim.fault(json!({"action": "lose-cache"}));
+        let ((), loss) = tokio::try_join!(lose, self.follow_repair(Instant::now(), ends))?;
+        Ok(loss)
+    }
+
+    async fn follow_repair(&self, at: Instant, ends: Instant) -> anyhow::Result<Loss> {
+        let pages = loop {
+            sleep(LOSS_POLL).await;
+            let ledger = self.victim.ledger().await?;
+            if ledger.pages_at_stake == 0 {
+                break ledger.damaged_pages;
+            }
+        };
         let mut repaired_at = None;
         while repaired_at.is_none() && Instant::now() + REPAIR_POLL < ends {
             sleep(REPAIR_POLL).await;
