@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use candor_disk::{Disk, Fault, FileDisk, FileKind, Rule};
-use candor_store::{Epoch, MIN_LOG_BYTES, OpenMode, PAGE_BYTES, PageCache, PageId, Record};
+use candor_disk::{BLOCK_BYTES, Disk, Fault, FileDisk, FileKind, Rule};
+use candor_store::{
+    Epoch, MIN_LOG_BYTES, OpenMode, PAGE_BYTES, PageCache, PageId, Position, Record,
+};
 use candor_tree::{Tree, TreeError};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -107,7 +109,8 @@ fn a_copy_whose_lost_roots_leave_its_ring_full_still_takes_the_next_record() {
     let mut leader = Node::leader();
     leader.lap_the_ring(20);
     leader.fill(21, 1);
-    let fits = |record: &Record| record.end().position.0 < MIN_LOG_BYTES - 8192;
+    let limit = Position::START + (MIN_LOG_BYTES - 2 * BLOCK_BYTES as u64);
+    let fits = |record: &Record| record.end().position <= limit;
     let (first, rest) = (leader.history).split_at(leader.history.partition_point(fits));
     let mut follower = Node::follower();
     let lose_roots = Rule::new(Fault::Drop, file(FileKind::Root)).times(100);
