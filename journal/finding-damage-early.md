@@ -17,8 +17,8 @@ changed between two checkpoints are read back, and their log stays until that is
   it takes in the newest writes too, which are then read too early, and some twice. So each checkpoint
   hands over its set of changed pages. Only after a restart does the map supply them.
 - *One copy* reading back would be enough to save the page, at a third of the reads. But then each
-  copy's recycling would wait on another node. For now every copy reads back its own writes, which
-  adds as many bytes read as page bytes written. The cheaper way has not been built.
+  copy's recycling would wait on another node. So every copy reads back its own writes, which
+  adds as many bytes read as page bytes written. `read-back.md` measures the cheaper way.
 - A bad page holds the log for at most 10 s. After that, keeping a whole database running counts for
   more than one page's last resort.
 
