@@ -15,7 +15,8 @@ shows the most that can be gained. The runs used a filter with the same effect o
 | one | 20, 20 | 0.19 | 790, 944 | 7.4% |
 
 The machine was busy, so the profile is the better guide: one reader saves about 5% of the CPU, and two save half of that.
-That profile dates from before bodies were packed. No byte less is written, and writing is what fills the disk.
+That was before packed bodies and io_uring. With them, a pair of runs gave 1,958 for three readers and 1,769 for one,
+and the profiles differ by about 2%. No byte less is written, and writing is what fills the disk.
 
 **What it costs.** At the fleet's peak, read-back comes about 9 minutes after the write. The scrubber takes nearly 7 days
 for a full server, so on average it comes after more than 3.
@@ -30,6 +31,6 @@ Reading a sample is weaker again: a page that all three lost, and that is not in
 
 **Chosen: all three.** Copies write the same pages at the same time, so losing the same write twice is what this
 product is built for. With one reader, a disk that dies in the following days then takes mail with it. Two readers
-avoid that, but 2.5% does not pay for making one node's recycling depend on another's word.
+avoid that, but 1 to 3% does not pay for making one node's recycling depend on another's word.
 
 The scenario `a_write_that_any_two_copies_lost_is_repaired_before_its_log_is_recycled` holds this. The prototype fails it.
