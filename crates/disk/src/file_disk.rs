@@ -3,6 +3,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use crate::block::Span;
 use crate::handle::Handle;
@@ -53,12 +54,28 @@ impl FileDisk {
 
     /// A killed process leaves the writes that took a [`Shortcut`] to the kernel. Until they have
     /// ended, one could land on top of a newer write. Call this before any file is used.
-    pub fn wait_for_earlier_writes(&self, databases: impl IntoIterator<Item = DatabaseId>) {
+    pub fn wait_for_earlier_writes(
+        &self,
+        databases: impl IntoIterator<Item = DatabaseId>,
+        patience: Duration,
+    ) -> io::Result<()> {
+        let began = Instant::now();
         for database in databases {
             for kind in FileKind::ALL {
-                Handle::wait_for_others(&self.path(FileId { database, kind }));
+                let path = self.path(FileId { database, kind });
+                while Handle::is_in_use(&path) {
+                    if began.elapsed() >= patience {
+                        let problem = format!(
+                            "{} is locked: a write of an earlier process hangs, or another program has it",
+                            path.display()
+                        );
+                        return Err(io::Error::new(ErrorKind::TimedOut, problem));
+                    }
+                    std::thread::sleep(Duration::from_millis(5));
+                }
             }
         }
+        Ok(())
     }
 
     fn path(&self, file: FileId) -> PathBuf {

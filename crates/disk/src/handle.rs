@@ -24,7 +24,7 @@ const GROWTH_STEPS: Range<u64> = 1 << 20..8 << 20;
 pub(crate) struct Handle {
     file: File,
     direct: AtomicBool,
-    /// If so, the handle holds a shared lock on the file, for [`Handle::wait_for_others`].
+    /// If so, the handle holds a shared lock on the file, for [`Handle::is_in_use`].
     on_plain_file_system: bool,
     /// The file's length, as far as this handle knows. It only chooses between ways of doing I/O.
     known_length: AtomicU64,
@@ -53,14 +53,13 @@ impl Handle {
         Ok(handle)
     }
 
-    /// Waits until no handle has the file open. The kernel keeps one, and so its lock, for as long
+    /// Whether any handle has the file open. The kernel keeps one, and so its lock, for as long
     /// as I/O on it is under way. A file that cannot be opened fails again when it is used.
-    pub fn wait_for_others(path: &Path) {
-        if let Ok(file) = File::open(path)
-            && is_on_plain_file_system(&file)
-        {
-            let _ = retry_on_intr(|| rustix::fs::flock(&file, FlockOperation::LockExclusive));
-        }
+    pub fn is_in_use(path: &Path) -> bool {
+        File::open(path).is_ok_and(|file| {
+            let lock = || rustix::fs::flock(&file, FlockOperation::NonBlockingLockExclusive);
+            is_on_plain_file_system(&file) && retry_on_intr(lock) == Err(Errno::WOULDBLOCK)
+        })
     }
 
     /// Whether I/O that ends there is likely to need nothing but the device.

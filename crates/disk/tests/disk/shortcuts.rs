@@ -111,9 +111,15 @@ fn a_new_process_waits_for_the_writes_of_the_last() {
     let under_way = old.shortcut(&writing(PAGES, 0, false)).unwrap();
     drop(old);
     let new = FileDisk::open(folder.path()).unwrap();
+    let databases = [FOREIGN.database, PAGES.database];
+    let error = new
+        .wait_for_earlier_writes(databases, Duration::ZERO)
+        .unwrap_err();
+    assert!(error.to_string().contains(&PAGES.to_string()), "{error}");
     let (waited, wait) = mpsc::channel();
     std::thread::spawn(move || {
-        new.wait_for_earlier_writes([FOREIGN.database, PAGES.database]);
+        new.wait_for_earlier_writes(databases, Duration::MAX)
+            .unwrap();
         waited.send(())
     });
     assert!(wait.recv_timeout(Duration::from_millis(200)).is_err());

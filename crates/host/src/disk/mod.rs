@@ -10,9 +10,11 @@ mod share;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use candor_disk::{Disk, DiskError, FileKind, Outcome, Request};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use pool::Pool;
 use results::Results;
@@ -21,6 +23,7 @@ use share::Share;
 
 /// About a millisecond of a fast disk's time. More in flight adds waiting, but no speed.
 const PAGE_WRITE_BYTES_IN_FLIGHT: usize = 1 << 20;
+const STUCK_AFTER: Duration = Duration::from_millis(50);
 
 type Then = Box<dyn FnOnce(Result<Outcome, DiskError>) + Send>;
 
@@ -30,6 +33,7 @@ pub(crate) struct DiskQueue {
     ring: Option<Arc<RingThread>>,
     results: Arc<Results>,
     page_writes: Mutex<Share<(Request, Then)>>,
+    page_write_came: Notify,
 }
 
 impl DiskQueue {
@@ -37,13 +41,16 @@ impl DiskQueue {
         let pool = Arc::new(Pool::new(disk.clone(), copies));
         let ring = RingThread::start(pool.clone())
             .inspect_err(|error| tracing::info!("no io_uring, so threads do all I/O: {error}"));
-        Ok(Arc::new(Self {
+        let queue = Arc::new(Self {
             disk,
             pool,
             ring: ring.ok(),
             results: Results::start()?,
             page_writes: Mutex::new(Share::new(PAGE_WRITE_BYTES_IN_FLIGHT)),
-        }))
+            page_write_came: Notify::new(),
+        });
+        tokio::spawn(queue.clone().watch_page_writes());
+        Ok(queue)
     }
 
     /// `then` runs in the runtime, on the one task that hands out all results.
@@ -52,26 +59,39 @@ impl DiskQueue {
         request: Request,
         then: impl FnOnce(Result<Outcome, DiskError>) + Send + 'static,
     ) {
-        let (queue, then): (_, Then) = (self.clone(), Box::new(then));
+        let (results, then): (_, Then) = (self.results.clone(), Box::new(then));
+        let then = Box::new(move |result| results.add(then, result));
         if !matches!(request, Request::Write { file, .. } if file.kind == FileKind::Pages) {
-            return self.run(
-                request,
-                Box::new(move |result| queue.results.add(then, result)),
-            );
+            return self.run(request, then);
         }
-        let bytes = request.bytes();
-        let then = Box::new(move |result| {
-            queue.page_writes.lock().ended(bytes);
-            queue.run_page_writes();
-            queue.results.add(then, result);
-        });
-        self.page_writes.lock().add(bytes, (request, then));
+        self.page_writes
+            .lock()
+            .add(request.bytes(), (request, then));
         self.run_page_writes();
+        self.page_write_came.notify_one();
     }
 
-    fn run_page_writes(&self) {
-        for (request, then) in std::iter::from_fn(|| self.page_writes.lock().next()) {
-            self.run(request, then);
+    fn run_page_writes(self: &Arc<Self>) {
+        for ((request, then), taken) in std::iter::from_fn(|| self.page_writes.lock().next()) {
+            let queue = self.clone();
+            let then = move |result| {
+                queue.page_writes.lock().ended(taken);
+                queue.run_page_writes();
+                then(result);
+            };
+            self.run(request, Box::new(then));
+        }
+    }
+
+    async fn watch_page_writes(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(STUCK_AFTER).await;
+            if self.page_writes.lock().has_waiting() {
+                self.page_writes.lock().step_around_stuck();
+                self.run_page_writes();
+            } else {
+                self.page_write_came.notified().await;
+            }
         }
     }
 
@@ -82,5 +102,57 @@ impl DiskQueue {
             return ring.submit(shortcut, request, then);
         }
         self.pool.submit(request, then);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_disk::{Buffer, DatabaseId, FileId, MemoryDisk};
+
+    use super::*;
+
+    /// Writes to the first database never end.
+    struct PartlyHung(MemoryDisk);
+
+    impl Disk for PartlyHung {
+        fn read(&self, file: FileId, offset: u64, into: &mut [Buffer]) -> Result<usize, DiskError> {
+            self.0.read(file, offset, into)
+        }
+
+        fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError> {
+            if file.database == DatabaseId(0) {
+                std::thread::sleep(Duration::MAX);
+            }
+            self.0.write(file, offset, from)
+        }
+
+        fn sync(&self, file: FileId) -> Result<(), DiskError> {
+            self.0.sync(file)
+        }
+
+        fn length(&self, file: FileId) -> Result<u64, DiskError> {
+            self.0.length(file)
+        }
+    }
+
+    #[tokio::test]
+    async fn a_page_file_that_hangs_does_not_stop_the_writes_of_another() {
+        let queue = DiskQueue::start(Arc::new(PartlyHung(MemoryDisk::new())), 2).unwrap();
+        let (ended, mut endings) = tokio::sync::mpsc::unbounded_channel();
+        for database in [0, 0, 0, 1].map(DatabaseId) {
+            let request = Request::Write {
+                file: FileId {
+                    database,
+                    kind: FileKind::Pages,
+                },
+                offset: 0,
+                data: vec![Buffer::zeroed(PAGE_WRITE_BYTES_IN_FLIGHT).into()],
+                sync: false,
+            };
+            let ended = ended.clone();
+            queue.submit(request, move |_| _ = ended.send(database));
+        }
+        let first = tokio::time::timeout(Duration::from_secs(30), endings.recv());
+        assert_eq!(first.await, Ok(Some(DatabaseId(1))));
     }
 }

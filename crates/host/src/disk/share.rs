@@ -13,6 +13,15 @@ pub(super) struct Share<T> {
     limit: usize,
     under_way: usize,
     waiting: VecDeque<(usize, T)>,
+    /// Requests that started in an earlier round no longer count.
+    round: u64,
+    has_moved: bool,
+}
+
+/// What a request that is under way has taken.
+pub(super) struct Taken {
+    cost: usize,
+    round: u64,
 }
 
 impl<T> Share<T> {
@@ -21,6 +30,8 @@ impl<T> Share<T> {
             limit,
             under_way: 0,
             waiting: VecDeque::new(),
+            round: 0,
+            has_moved: false,
         }
     }
 
@@ -29,17 +40,33 @@ impl<T> Share<T> {
     }
 
     /// The request that may start now.
-    pub fn next(&mut self) -> Option<T> {
+    pub fn next(&mut self) -> Option<(T, Taken)> {
         if self.under_way >= self.limit {
             return None;
         }
         let (bytes, request) = self.waiting.pop_front()?;
-        self.under_way += bytes + REQUEST_BYTES;
-        Some(request)
+        let (cost, round) = (bytes + REQUEST_BYTES, self.round);
+        self.under_way += cost;
+        self.has_moved = true;
+        Some((request, Taken { cost, round }))
     }
 
-    pub fn ended(&mut self, bytes: usize) {
-        self.under_way -= bytes + REQUEST_BYTES;
+    pub fn ended(&mut self, taken: Taken) {
+        if taken.round == self.round {
+            self.under_way -= taken.cost;
+        }
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// If nothing has started since the last call, those under way give their room up. They may be
+    /// to a file that hangs, which must not stop the others.
+    pub fn step_around_stuck(&mut self) {
+        if !std::mem::take(&mut self.has_moved) {
+            (self.round, self.under_way) = (self.round + 1, 0);
+        }
     }
 }
 
@@ -53,12 +80,28 @@ mod tests {
         for (bytes, name) in [(0, 'a'), (1 << 30, 'b'), (0, 'c'), (0, 'd'), (0, 'e')] {
             share.add(bytes, name);
         }
-        let start =
-            |share: &mut Share<char>| String::from_iter(std::iter::from_fn(|| share.next()));
-        assert_eq!(start(&mut share), "ab");
-        share.ended(0);
-        assert_eq!(start(&mut share), "");
-        share.ended(1 << 30);
-        assert_eq!(start(&mut share), "cd");
+        let (names, mut taken) = start(&mut share);
+        assert_eq!(names, "ab");
+        share.ended(taken.remove(0));
+        assert_eq!(start(&mut share).0, "");
+        share.ended(taken.remove(0));
+        assert_eq!(start(&mut share).0, "cd");
+    }
+
+    #[test]
+    fn a_request_that_hangs_gives_its_room_up_once() {
+        let mut share = Share::new(REQUEST_BYTES);
+        "abc".chars().for_each(|name| share.add(0, name));
+        let (_, mut hung) = start(&mut share);
+        share.step_around_stuck();
+        assert_eq!(start(&mut share).0, "");
+        share.step_around_stuck();
+        assert_eq!(start(&mut share).0, "b");
+        share.ended(hung.remove(0));
+        assert_eq!(start(&mut share).0, "");
+    }
+
+    fn start(share: &mut Share<char>) -> (String, Vec<Taken>) {
+        std::iter::from_fn(|| share.next()).unzip()
     }
 }

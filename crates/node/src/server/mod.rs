@@ -34,6 +34,7 @@ pub use listener::{Connections, bind};
 pub use service::HostService;
 pub use tls::Certificates;
 
+const EARLIER_WRITES_PATIENCE: Duration = Duration::from_secs(60);
 const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
 const LAYOUT_RETRY: Duration = Duration::from_millis(500);
 
@@ -130,7 +131,7 @@ fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Injector>
     let disk =
         FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
     let layout = config.cluster.layout();
-    disk.wait_for_earlier_writes(layout.database_ids());
+    disk.wait_for_earlier_writes(layout.database_ids(), EARLIER_WRITES_PATIENCE)?;
     let disk: Arc<dyn Disk> = Arc::new(disk);
     if !config.faulty_disks {
         return Ok((disk, None));
