@@ -38,7 +38,7 @@ when restarted disks are trusted.
   assignment's version. A copy that has seen a higher version than the coordinator's marks the record
   as doubted, and then all copies must answer. An active that can prove that it still is one puts its record back.
 - **Reads** wait for an acker to echo a probe that was sent after the read arrived. No clock is
-  trusted. It costs a round trip for each batch of reads; leases have not been tried yet.
+  trusted. A passive that passes a read on can vouch instead: `lease-or-round-trip.md`.
 - **A switchover is a failover** that the active asks for. It serves until it is fenced, so a
   coordinator that is down cannot leave the database without an active.
 
