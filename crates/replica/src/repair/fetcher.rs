@@ -311,7 +311,7 @@ impl Fetcher {
             };
             suppliers.insert(place, Supplier::Log);
         }
-        let log_start = cx.store.log_start();
+        let (log_start, rebuild_start) = (cx.store.log_start(), cx.store.rebuild_start());
         let can_try = |attempts: &Attempts, cx: &Context, page, supplier| {
             let has_peer = || {
                 suppliers
@@ -319,8 +319,9 @@ impl Fetcher {
                     .any(|&it| it != Supplier::Log && attempts.may_try(page, it))
             };
             let suits_the_log = || {
-                cx.store.version(page).position >= log_start
-                    && !(attempts.needs_long_walk(page) && has_peer())
+                let position = cx.store.version(page).position;
+                let is_last_resort = position < log_start || attempts.needs_long_walk(page);
+                position >= rebuild_start && !(is_last_resort && has_peer())
             };
             attempts.may_try(page, supplier) && (supplier != Supplier::Log || suits_the_log())
         };

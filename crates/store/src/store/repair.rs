@@ -83,6 +83,12 @@ impl Store {
         self.pager.patch(page, image, &mut self.out)
     }
 
+    /// No record before this can be in the ring. A rebuild checks each record and its result, so
+    /// it needs no known boundary, and may look further back than [`Store::log_start`].
+    pub fn rebuild_start(&self) -> Position {
+        Position(self.log.reach().0.saturating_sub(self.config.log_bytes))
+    }
+
     /// Tries to make patches for the pages from the retained log, starting from what the disk holds
     /// or from the older image given. `Event::Rebuilt` has those that it could.
     /// Each change costs a read, and no page is followed back through more than `max_changes`.
@@ -102,7 +108,7 @@ impl Store {
         };
         let pages = pages.into_iter().map(patchwork).collect();
         let tail = self.log.records_from(Position(0)).cloned().collect();
-        let history = log::History::new(self.log_start(), self.log.epochs.clone(), tail);
+        let history = log::History::new(self.rebuild_start(), self.log.epochs.clone(), tail);
         let config = self.config;
         self.proceed(Routine::start(move |io| async move {
             Finished::Rebuilt(id, rebuild::rebuild(&io, &config, history, pages).await)

@@ -1,7 +1,8 @@
 //! A page comes back from an older image and the retained log, with no peer at its version.
 
-use candor_disk::{Buffer, Disk, FileKind};
-use candor_store::{Event, MIN_LOG_BYTES, PAGE_BYTES, PageId, Patched, ReadId};
+use candor_disk::{Buffer, Disk, Fault, FileKind, Rule};
+use candor_store::{Config, Event, MIN_LOG_BYTES, OpenMode, PAGE_BYTES, PageId, Patched};
+use candor_store::{ReadId, Record, Store};
 
 use crate::harness::{Node, bytes_of, file};
 
@@ -95,6 +96,47 @@ fn nothing_is_rebuilt_from_log_that_has_been_recycled() {
     node.make_stale(3, 1);
     node.lap_the_ring(0);
     assert!(!rebuild(&mut node, 3, None, ANY_LENGTH));
+}
+
+#[test]
+fn pages_left_unwritten_to_make_room_are_rebuilt_before_the_ring_takes_their_records() {
+    let mut leader = Node::leader();
+    while leader.end().position.0 < MIN_LOG_BYTES * 7 / 8 {
+        leader.fill(20, (leader.history.len() % 255) as u8 + 1);
+    }
+    leader.edit(3, 1);
+    leader.edit(3, 2);
+    leader.lap_the_ring(20);
+    let fits = |record: &Record| record.end().position.0 < MIN_LOG_BYTES - 8192;
+    let (first, rest) = (leader.history).split_at(leader.history.partition_point(fits));
+    let mut follower = Node::follower();
+    let lose_roots = Rule::new(Fault::Drop, file(FileKind::Root)).times(100);
+    follower.faulty().script(lose_roots);
+    follower.feed(first);
+    follower.faulty().clear_script();
+
+    let config = Config {
+        reads_back: true,
+        ..*follower.config()
+    };
+    let opening = Store::open(config, follower.cache.clone(), OpenMode::Existing);
+    follower.store = opening.finish(&*follower.disk).unwrap();
+    follower.settle();
+    assert!(follower.checkpoint().position > leader.version(PageId(3)).position);
+    follower.reopen(OpenMode::Existing).unwrap();
+    assert!(follower.pending().contains(3));
+
+    for record in rest {
+        if follower.append(record.clone()).is_err() {
+            break;
+        }
+        follower.commit_all();
+    }
+    assert!(!follower.is_recovering() && !follower.has_room_to_append());
+    let to_read_back = follower.begin_read_back().expect("it holds the log up");
+    assert!(to_read_back.contains(3));
+    assert!(rebuild(&mut follower, 3, None, ANY_LENGTH));
+    assert!(follower.get(3).unwrap() == leader.model[&3]);
 }
 
 #[test]
