@@ -21,7 +21,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     for (number, request) in (1000..).zip(every_request()) {
         let call = call(number, request);
         let interest = (number % 2 == 0).then_some(1u8);
-        frames.push(encode(&(2u8, number, 0u8, 0u8, &call, interest)));
+        for witness in [None, Some((2u8, number))] {
+            frames.push(encode(&(2u8, number, 0u8, 0u8, &call, interest, witness)));
+        }
         frames.push(encode(&(3u8, number, 0u8, trio.call(call).unwrap())));
     }
     frames.extend((0..4).map(|word| start_of(&[4, 1, word, 0, 1, 0])));
