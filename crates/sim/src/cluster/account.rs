@@ -108,7 +108,10 @@ impl Account {
                 folder: folder(),
                 uids: None,
             }),
-            Deed::Open => Operation::Query(Query::Select { name: place.name() }),
+            Deed::Open => Operation::Query(match self.history.len() % 2 {
+                0 => Query::Select { name: place.name() },
+                _ => Query::Open { name: place.name() },
+            }),
             Deed::List { from, .. } => {
                 let mut uids = candor_mail::UidSet::new();
                 uids.insert_range(from..1 << 16);

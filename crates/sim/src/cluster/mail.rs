@@ -9,6 +9,8 @@ use candor_mail::{Flags, PIECE_BYTES, Packed};
 pub(super) const HEAD_BYTES: u64 = 16;
 /// Of every other message, these bytes are zeros. So one block is packed, among some that are not.
 const ZEROS: Range<u64> = 17_000..19_000;
+/// The most that a block holds when it is unpacked.
+const BLOCK_BYTES: u64 = 32 * 1024;
 const KEYWORDS: [&str; 3] = ["work", "later", "junk"];
 
 /// Decides every byte of one message.
@@ -63,7 +65,9 @@ impl Mail {
         match answer.unpack_from(offset) {
             // Blocks come whole, so it may start before the range and end after it, or be full early.
             Ok(found) if self.is_packed() => {
-                (found.len() >= wanted.len() || answer.bytes.len() == PIECE_BYTES)
+                let starts_near = (answer.offset..answer.offset + BLOCK_BYTES).contains(&offset);
+                let is_full = answer.bytes.len() == PIECE_BYTES && starts_near && !found.is_empty();
+                (found.len() >= wanted.len() || is_full)
                     && found == self.content(offset, found.len() as u64)
             }
             found => found.is_ok_and(|found| found == wanted),
