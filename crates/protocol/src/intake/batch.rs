@@ -76,22 +76,25 @@ impl<S: MailService> Batch<S> {
     /// The intake has had the whole message.
     pub async fn end_message(&mut self, flags: Flags, date: InternalDate) -> Result<(), Refusal> {
         let blocks = self.intake.pieces.end_packing();
-        let mut uploaded = None;
-        if let Some(spool) = self.resting_spool.take() {
+        let (uploaded, last_piece_bytes) = if let Some(spool) = self.resting_spool.take() {
             let mut own = mem::replace(&mut self.intake.pieces, spool);
             // The spool may have to wait for memory.
             own.release_memory().await;
             let rest = own.finish().await?;
-            uploaded = rest.deliveries.sole_upload()?;
+            let uploaded = rest.deliveries.sole_upload()?;
             self.long_messages.extend(uploaded.map(|_| rest.deliveries));
             self.intake.pieces.write(&rest.last_piece).await;
-        }
+            // A spool that has been refused takes no more, so its length would not tell.
+            (uploaded, rest.last_piece.len() as u64)
+        } else {
+            (None, self.intake.pieces.stream_bytes() - self.spooled_bytes)
+        };
         let scanner = mem::replace(&mut self.intake.scanner, Scanner::new());
         let structure = scanner.finish().encode();
         let message = BatchMessage {
             uploaded,
             structure_bytes: structure.len() as u32,
-            last_piece_bytes: (self.intake.pieces.stream_bytes() - self.spooled_bytes) as u32,
+            last_piece_bytes: last_piece_bytes as u32,
             blocks,
             flags,
             date,

@@ -127,6 +127,29 @@ async fn one_refused_piece_refuses_the_batch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refused_spool_is_not_blamed_on_a_long_message_after_it() {
+    let (world, mut client) = World::with_messages(0).await;
+    let mut is_first = true;
+    world.meddle(move |mail, request| {
+        match is_part_of_a_batch(&request.operation) && std::mem::take(&mut is_first) {
+            true => Err(Refusal::Unavailable),
+            false => mail.call(request),
+        }
+    });
+    let spooled = literal("a") + &literal(&noise(500_000)).repeat(6);
+    let long = literal(&filler(PIECE_BYTES));
+    let command = format!("a APPEND INBOX{spooled}{long}\r\n");
+    // After a stall, the end of the long message is so short that it goes into the spool.
+    let (start, end) = command.split_at(command.len() - 5000);
+    client.send(start).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    client.send(end).await;
+    let reply = client.responses().await;
+    assert!(reply.starts_with("a NO [UNAVAILABLE]"), "{reply}");
+    client.check("SEARCH ALL", &["* SEARCH", "a OK"]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_a_stalled_client_has_sent_goes_to_the_store_meanwhile() {
     let (world, mut client) = World::with_messages(0).await;
     let message = noise(3 * PIECE_BYTES);
