@@ -101,7 +101,8 @@ class Imap:
         self.tags += 1
         tag = f"t{self.tags} ".encode()
         size = "" if literal is None else f" {{{len(literal)}}}"
-        self.socket.sendall(tag + f"{command}{size}\r\n".encode())
+        command = command if isinstance(command, bytes) else command.encode()
+        self.socket.sendall(tag + command + f"{size}\r\n".encode())
         untagged = []
         while not (line := self.line()).startswith(tag):
             if line.startswith(b"+"):

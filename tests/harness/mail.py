@@ -13,7 +13,8 @@ def message(subject, size=500):
     """About `size` bytes that differ for each subject, with leading dots and 8-bit text.
 
     Tests count on it to take that much room in logs and pages, so nearly all of it is noise that
-    can't be compressed. A few lines of base64 here and there, and at the end, still get every block packed.
+    can't be compressed. A few lines of base64 here and there, and at the end, still get every block
+    packed.
     """
     head = (
         "From: Ada <ada@client.test>\r\nTo: Bob <bob@example.test>\r\n"

@@ -28,8 +28,8 @@ def names_in(reply):
 
 
 def multiappend(folder, messages):
-    literals = (f" {{{len(message)}+}}\r\n{message.decode()}" for message in messages)
-    return f"APPEND {folder}{''.join(literals)}"
+    literals = (b" {%d+}\r\n%s" % (len(message), message) for message in messages)
+    return f"APPEND {folder}".encode() + b"".join(literals)
 
 
 def examine(session, folder):
