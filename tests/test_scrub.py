@@ -29,9 +29,17 @@ class ColdPages(LyingCase):
             self.assertEqual(node.copies()[writes.database]["pages_detected"], len(writes.new))
         self.check_history()
 
+    def write_a_page_beyond(self, number):
+        """New mail first fills the pages that the load has freed, wherever in the file they are."""
+        for _ in range(10):
+            writes = self.write_mail(0)
+            if far := [page for page in writes.new.keys() - writes.index if page > number]:
+                return writes.only(far).of_a_body()
+        self.fail(f"no mail went beyond page {number}")
+
     def test_scrubber_resumes_where_it_was_after_a_restart(self):
         self.wrap_log(0)
-        late = self.write_mail(0).of_a_body()
+        late = self.write_a_page_beyond(5000)
         node = self.roles(0)[1]
         progress = lambda: node.copies()[0]["scrubbed_to"]
         node.set_repair(scrub_mib_per_second=32, scrub_every_seconds=1)
