@@ -2,11 +2,9 @@
 
 import random
 
-from harness.disk import File, Pages
+from harness.disk import BLOCK_BYTES, File, Pages
 from harness.lying import FAST_SCRUBBING, LyingCase
 from harness.system import wait_until
-
-BLOCK_BYTES = 4096
 
 
 def noise(length):
@@ -97,9 +95,9 @@ class Log(LyingCase):
     def test_pages_that_all_lost_are_rebuilt_although_the_active_s_log_lost_them_too(self):
         active = self.roles(0)[0]
         log = File(active, 0, "log")
-        start = log.size()
+        start = log.written()
         writes = self.write_mail(0)
-        log.write({start: bytes(log.size() - start - 2 * BLOCK_BYTES)})
+        log.write({start: bytes(log.written() - start - 2 * BLOCK_BYTES)})
         writes.lose_on(*reversed(self.roles(0)))
         self.read(writes.user)
         self.assertGreater(sum(node.count("from_log") for node in self.cluster.nodes), 0)
@@ -113,7 +111,7 @@ class Log(LyingCase):
         self.load.fill([self.load.new_user(0)], 10, 100_000)
         self.load.excuse(active)
         active.kill()
-        end = File(active, 0, "log").size()
+        end = File(active, 0, "log").written()
         right = self.make_holes(active, [end - back * BLOCK_BYTES for back in (200, 150, 100)])
         active.start()
         self.recover()

@@ -3,6 +3,7 @@
 import hashlib
 import os
 
+BLOCK_BYTES = 4096
 PAGE_BYTES = 16384
 LOG_BYTES = 64 << 20
 
@@ -24,6 +25,11 @@ class File:
 
     def size(self):
         return self.path.stat().st_size
+
+    def written(self):
+        """Where its last block with anything in it ends. A large file grows ahead, with zeros."""
+        used = len(self.path.read_bytes().rstrip(b"\0"))
+        return used + -used % BLOCK_BYTES
 
     def digest(self):
         return hashlib.sha256(self.path.read_bytes()).hexdigest()
