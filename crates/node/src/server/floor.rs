@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 /// About the longest that work waits behind other work while there is a thread to spare.
-const PATIENCE: Duration = Duration::from_millis(3);
+const PATIENCE: Duration = Duration::from_millis(1);
 /// Each thread keeps memory of its own, and a full server's mail needs less than one.
 const MAX_THREADS: usize = 8;
 /// While a thread stands by, work from outside the runtime waits for the next packet. With fewer
