@@ -119,6 +119,9 @@ pub struct Append {
     pub(crate) from: Position,
     pub(crate) records: Vec<Bytes>,
     pub(crate) commit: Position,
+    /// Every passive has the log up to here. The receiver keeps the rest in memory: it may have to
+    /// feed the others next, and its disk may have lost what it acknowledged.
+    pub(crate) everywhere: Position,
     /// The end of the sender's log, once it is the published active. Reaching it earns trust.
     pub(crate) published_end: Option<Position>,
     /// Echoed at once, which proves that the passive had promised no later epoch by then.

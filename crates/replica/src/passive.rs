@@ -135,6 +135,7 @@ impl Passive {
                 stream.inbox.push_back(record);
             }
         }
+        cx.store.keep_in_memory_from(append.everywhere);
         stream.commit = stream.commit.max(append.commit);
         stream.trusted_at = stream.trusted_at.or(append.published_end);
         stream.ack.probe = stream.ack.probe.max(append.probe);

@@ -48,8 +48,6 @@ impl Role {
             cx.coordinator.withdraw();
         }
         cx.store.follow();
-        // Only an active feeds other copies, so applied records need not stay in memory.
-        cx.store.keep_in_memory_from(Position(u64::MAX));
         cx.store.write_log_through(Position(u64::MAX));
         *self = next;
     }

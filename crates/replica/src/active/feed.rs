@@ -60,6 +60,8 @@ struct Stream {
 #[derive(Clone, Copy)]
 pub(super) struct News {
     pub commit: Position,
+    /// Every passive has the log up to here.
+    pub everywhere: Position,
     pub published: bool,
     pub probe: u64,
     /// Later records wait for their group.
@@ -330,6 +332,7 @@ impl Stream {
             from,
             records,
             commit: news.commit,
+            everywhere: news.everywhere,
             published_end: news.published.then(|| cx.store.end().position),
             probe: news.probe,
         };

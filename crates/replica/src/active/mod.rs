@@ -100,8 +100,10 @@ impl Active {
     }
 
     fn news(&self, cx: &Context) -> News {
+        let durable = (self.feeds.values()).map(|feed| feed.durable().unwrap_or_default());
         News {
             commit: cx.store.committed(),
+            everywhere: durable.min().unwrap_or_default(),
             published: self.is_published(),
             probe: self.dispatch.probe(),
             released: self.dispatch.released(),
@@ -256,12 +258,8 @@ impl Active {
             holds_back |= may_gather && feed.lacks_news(news);
         }
         self.alarm = (self.dispatch.deadline(progress, cx.now)).filter(|_| holds_back);
-        let needed = self
-            .feeds
-            .values()
-            .map(|feed| feed.durable().unwrap_or_default());
-        cx.store
-            .keep_in_memory_from(needed.min().unwrap_or_default());
+        let everywhere = self.news(cx).everywhere;
+        cx.store.keep_in_memory_from(everywhere);
     }
 
     /// Asks the passives in turn, since one of them may be unable to reach the coordinator.
