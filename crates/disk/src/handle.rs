@@ -77,14 +77,18 @@ impl Handle {
             return;
         };
         let step = GROWTH_STEPS.end.min(1 << scale);
-        let appends = write.end > length && write.start < length + step;
-        if !self.on_plain_file_system || !appends || step < GROWTH_STEPS.start {
+        if write.end <= length || step < GROWTH_STEPS.start {
             return;
         }
+        // The length depends on the highest byte alone, so copies agree on it. A gap stays a hole.
         let end = write.end.next_multiple_of(step);
+        let start = if write.start < length + step {
+            length
+        } else {
+            write.start
+        };
         // If there is no room for the step, there may still be room for the write.
-        if rustix::fs::fallocate(&self.file, FallocateFlags::empty(), length, end - length).is_ok()
-        {
+        if rustix::fs::fallocate(&self.file, FallocateFlags::empty(), start, end - start).is_ok() {
             self.known_length.fetch_max(end, Ordering::Relaxed);
         }
     }

@@ -70,6 +70,7 @@ pub trait Disk: Send + Sync {
     /// After an error those writes may be gone, whatever a later sync says.
     fn sync(&self, file: FileId) -> Result<(), DiskError>;
 
+    /// A large file may go on beyond its last write, with zeros.
     fn length(&self, file: FileId) -> Result<u64, DiskError>;
 
     /// Offered if one read or write of the kernel's can do all that the request asks. Never blocks.

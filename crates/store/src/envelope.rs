@@ -15,7 +15,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::{Damage, Identity};
 
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 pub const ENVELOPE_BYTES: usize = size_of::<Envelope>();
 
 #[derive(

@@ -16,7 +16,9 @@ pub enum Damage {
     Foreign,
     #[error("it belongs in another place: a write was misdirected")]
     Misplaced,
-    #[error("it has format {found}, but this program reads format {FORMAT}; run a newer Candor")]
+    #[error(
+        "it has format {found}, but this program reads format {FORMAT}; run the Candor that wrote it"
+    )]
     UnknownFormat { found: u32 },
     #[error("it holds the older version {found}: a write was lost")]
     Stale { found: Lsn },

@@ -61,7 +61,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
 
     let findings_before = findings.len();
     let image = load_map(io, config, &mut root, &mut findings).await;
-    refuse_newer_format(&findings)?;
+    refuse_other_format(&findings)?;
     let image = match image {
         Some(image) => image,
         None if mode == OpenMode::Salvage => MapImage::genesis(),
@@ -74,7 +74,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     // A seeded copy's log starts at its checkpoint. Any other must hold the record before it.
     let expects_last = root.marks.iter().any(|&mark| mark < image.point.position);
     let scan = log::scan(io, config, image.point, expects_last).await;
-    refuse_newer_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
+    refuse_other_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
     let mut known_commit = scan.known_commit.max(root.known_commit);
     // Pages hold only committed changes. Without this, the next root could call the copy new.
     if named.is_none() && io.length(config.file(FileKind::Pages)).await? > 0 {
@@ -102,9 +102,9 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
 }
 
 /// What a newer program wrote is not damage. Working around it would end in overwriting it.
-fn refuse_newer_format<'a>(findings: impl IntoIterator<Item = &'a Finding>) -> Result<(), Finding> {
-    let is_newer = |finding: &&Finding| matches!(finding.damage, Damage::UnknownFormat { .. });
-    (findings.into_iter().find(is_newer)).map_or(Ok(()), |newer| Err(newer.clone()))
+fn refuse_other_format<'a>(findings: impl IntoIterator<Item = &'a Finding>) -> Result<(), Finding> {
+    let is_other = |finding: &&Finding| matches!(finding.damage, Damage::UnknownFormat { .. });
+    (findings.into_iter().find(is_other)).map_or(Ok(()), |newer| Err(newer.clone()))
 }
 
 /// The newest usable root, a new one, or in salvage none.
@@ -132,7 +132,7 @@ async fn find_root(
             Err(finding) => bad.push(finding),
         }
     }
-    refuse_newer_format(&bad)?;
+    refuse_other_format(&bad)?;
     let with = |test: fn(&Damage) -> bool| bad.iter().find(|bad| test(&bad.damage)).cloned();
     let written = with(|damage| !matches!(damage, Damage::Blank | Damage::Truncated));
     if let Some(root) = roots.into_iter().max_by_key(|root| root.sequence) {

@@ -16,7 +16,8 @@ fn on_honest_disks(test: impl Fn(&dyn Disk)) {
 fn holes_and_the_space_past_the_end_read_as_zeros() {
     on_honest_disks(|disk| {
         assert_eq!(read(disk, PAGES, 0, PAGE_BYTES), (page(0), 0));
-        let far = 200 << 30;
+        // A large file grows to a round size.
+        let far = (200 << 30) - PAGE;
         write(disk, PAGES, far, &page(7)).unwrap();
         let expected = [page(0), page(7), page(0)].concat();
         assert_eq!(

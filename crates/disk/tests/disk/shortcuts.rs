@@ -153,3 +153,13 @@ fn a_log_does_not_grow_past_a_round_size() {
         assert_eq!(disk.length(LOG).unwrap(), LARGE_PAGES * PAGE);
     }
 }
+
+#[test]
+fn the_length_of_a_file_does_not_depend_on_the_order_of_its_writes() {
+    let length_after = |numbers: &[u64]| {
+        let (_folder, disk) = plain_disk()?;
+        (numbers.iter()).for_each(|&number| put(&disk, PAGES, LARGE_PAGES + number, 3));
+        Some(disk.length(PAGES).unwrap())
+    };
+    assert_eq!(length_after(&[0, 100, 200]), length_after(&[200, 100, 0]));
+}

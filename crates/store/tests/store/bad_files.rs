@@ -9,7 +9,7 @@ use candor_store::{Store, StoreError};
 use crate::harness::{CACHE_BYTES, Node, config, fault, file, finding, new_disk};
 use crate::tampering::{BLOCK, ODD_ROOT};
 
-const NEWER: Damage = Damage::UnknownFormat { found: 2 };
+const NEWER: Damage = Damage::UnknownFormat { found: 3 };
 const ALL_MODES: [OpenMode; 3] = [OpenMode::Existing, OpenMode::Create, OpenMode::Salvage];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,7 +48,7 @@ impl Harm {
             Self::Damaged => "checksum does not match",
             Self::Foreign => "another database",
             Self::Truncated => "the file ends",
-            Self::Newer => "has format 2",
+            Self::Newer => "has format 3",
         };
         let message = report.to_string();
         let is_named = message.contains(&file(kind).to_string()) && message.contains(cause);

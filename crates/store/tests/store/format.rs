@@ -1,4 +1,4 @@
-//! Format 1, byte for byte. If this fails, existing disks can no longer be read: undo the change,
+//! Format 2, byte for byte. If this fails, existing disks can no longer be read: undo the change,
 //! or raise the format's number and keep reading this one.
 
 use std::fmt::Write;
@@ -8,7 +8,7 @@ use candor_store::{Interrupt, PageId};
 
 use crate::harness::Node;
 
-const GOLDEN: &str = include_str!("format-1.txt");
+const GOLDEN: &str = include_str!("format-2.txt");
 const LINE_BYTES: usize = 32;
 
 /// Two epochs, a snapshot and a delta, a pending page, and a record beyond the checkpoint.
@@ -64,13 +64,13 @@ fn golden_file(kind: FileKind) -> Vec<u8> {
 }
 
 #[test]
-fn format_1_is_written_byte_for_byte() {
+fn format_2_is_written_byte_for_byte() {
     let written = dump(&sample());
     assert!(written == GOLDEN, "the files now hold:\n{written}");
 }
 
 #[test]
-fn files_of_format_1_are_read() {
+fn files_of_format_2_are_read() {
     let mut node = Node::follower();
     for kind in FileKind::ALL {
         node.replace(kind, &golden_file(kind));

@@ -58,12 +58,12 @@ impl Node {
     }
 
     /// Makes the thing at `offset` what a later program might have written: a true envelope of
-    /// format 2, around a body that means nothing in format 1.
+    /// format 3, around a body that means nothing in format 2.
     pub fn upgrade_format(&self, kind: FileKind, offset: u64) {
         let mut bytes = self.contents(kind);
         let thing = &mut bytes[offset as usize..];
         let length = sealed_length(thing);
-        thing[FORMAT_AT] = 2;
+        thing[FORMAT_AT] = 3;
         thing[ENVELOPE_BYTES..length].fill(0xA5);
         reseal(thing);
         self.replace(kind, &bytes);
