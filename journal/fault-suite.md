@@ -4,15 +4,15 @@
 coordinator could lose mail. A storage engineer would not take it as evidence.
 
 **Chosen: searches that fail in different ways.** The black-box suite was written from the brief and the
-documents, without sight of the code. Each bug is in [bugs/](bugs/).
+documents, without sight of the code. Each of the 38 bugs is in [bugs/](bugs/).
 
 | search | what only it sees | bugs found | that could lose mail, or show it wrongly |
 |---|---|---|---|
-| named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 5 | 0 |
+| named black-box tests: FUSE disks, namespaces, etcd | sockets, clocks, the real coordinator | 6 | 0 |
 | all those faults mixed at random (`tests/soak`) | what an operator would be told | 6 | 1 |
-| the cluster simulation | rare timings, with the real state machines | 7 | 4 |
+| the simulations of a cluster and of a store | rare timings, with the real state machines | 8 | 4 |
 | the model | every order of events, in a small world | 2 | 1 |
-| fuzzers, with checksums made right again | what lies behind a checksum | 7 | 0 |
+| 18 fuzzers, with checksums made right again | what lies behind a checksum | 7 | 0 |
 | reading the code as an adversary | what no test was aimed at | 9 | 3 |
 
 **What we learned.**
