@@ -30,7 +30,8 @@ them, and one joins in whenever the first has not run out of work for a while. T
 | **1 ms** | 1,661 | 17, 56 ms |
 | 3 ms | 1,710 | 24, 60 ms |
 
-A commit takes about five hops, and each can cost the patience. On a quieter day 1 ms held 7,000 a second at a p99 of 29 to 41 ms.
+A commit takes about five hops, and each can cost the patience. On a quieter day 1 ms held 7,000 a second for 7 s, at a p99 of 29 to 41 ms.
+The full comparison, with twice the mail and 15 s windows, held only 5,200 to 6,100.
 
 **Wrong guesses.**
 

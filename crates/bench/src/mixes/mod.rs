@@ -72,7 +72,7 @@ pub struct Options {
     #[arg(long, default_value_t = 3072)]
     data_mib: u32,
     /// What a Candor node may take beyond its cache, in the steady mix
-    #[arg(long, default_value_t = 256)]
+    #[arg(long, default_value_t = 384)]
     overhead_mib: u32,
     /// At the end, read back only every Nth user's mail. Answers before then are all checked
     #[arg(long, value_name = "N", default_value_t = NonZeroUsize::MIN)]
