@@ -1,10 +1,10 @@
 //! Format 2, byte for byte. If this fails, existing disks can no longer be read: undo the change,
-//! or raise the format's number and keep reading this one.
+//! or raise the format's number and keep reading this one. Format 1 was never released, and is refused.
 
 use std::fmt::Write;
 
 use candor_disk::FileKind;
-use candor_store::{Interrupt, PageId};
+use candor_store::{Interrupt, OpenMode, PageId};
 
 use crate::harness::Node;
 
@@ -49,8 +49,8 @@ fn dump(node: &Node) -> String {
     text
 }
 
-fn golden_file(kind: FileKind) -> Vec<u8> {
-    let mut lines = GOLDEN.lines();
+fn golden_file(dump: &str, kind: FileKind) -> Vec<u8> {
+    let mut lines = dump.lines();
     let length = lines.find_map(|line| line.strip_prefix(kind.name()));
     let mut bytes = vec![0; length.unwrap().trim().parse().unwrap()];
     for line in lines.take_while(|line| line.starts_with(' ')) {
@@ -73,7 +73,7 @@ fn format_2_is_written_byte_for_byte() {
 fn files_of_format_2_are_read() {
     let mut node = Node::follower();
     for kind in FileKind::ALL {
-        node.replace(kind, &golden_file(kind));
+        node.replace(kind, &golden_file(GOLDEN, kind));
     }
     node.restart();
     let expected = sample();
@@ -81,4 +81,22 @@ fn files_of_format_2_are_read() {
     assert_eq!(node.pending().iter().collect::<Vec<_>>(), [0]);
     assert_eq!(node.get(1).unwrap()[1000..1006], *b"second");
     assert!(node.get(3).unwrap() == expected.model[&3]);
+}
+
+#[test]
+fn files_of_format_1_are_refused_and_left_alone() {
+    let old = |kind| golden_file(include_str!("format-1.txt"), kind);
+    let mut node = Node::follower();
+    for kind in FileKind::ALL {
+        node.replace(kind, &old(kind));
+    }
+    for mode in [OpenMode::Existing, OpenMode::Salvage] {
+        let error = node.reopen(mode).unwrap_err().to_string();
+        assert!(error.contains("has format 1"), "{error}");
+        assert!(
+            FileKind::ALL
+                .into_iter()
+                .all(|kind| node.contents(kind) == old(kind))
+        );
+    }
 }
