@@ -23,6 +23,11 @@ pub const PASSWORD: &str = "bench";
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
 
+/// Of an account that `candor dev --users` makes.
+pub fn user_address(number: usize) -> String {
+    format!("user{number}@example.test")
+}
+
 #[derive(Deserialize)]
 struct Manifest {
     nodes: Vec<Node>,

@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::cluster::{Cluster, Node, PASSWORD, Site};
+use crate::cluster::{Cluster, Node, PASSWORD, Site, user_address};
 use crate::load::Latencies;
 
 const HOLDER: u32 = 1;
@@ -176,10 +176,6 @@ fn print_deliveries(when: &str, deliveries: &[Delivery]) {
     println!("  until pushed: {}", spread(|it| it.pushed));
 }
 
-fn user(number: usize) -> String {
-    format!("user{number}@example.test")
-}
-
 async fn start_idling(node: &Node, tls: &TlsConnector, user: String) -> anyhow::Result<Idler> {
     let mut imap = match node.imaps {
         Some(address) => {
@@ -198,7 +194,7 @@ impl Crowd {
         let trust = candor_tls::verifying_client(cluster.ca_file.as_deref())?;
         let tls = TlsConnector::from(Arc::new(trust));
         let holder = cluster.node(HOLDER);
-        let logins = (0..count).map(|number| start_idling(holder, &tls, user(number)));
+        let logins = (0..count).map(|number| start_idling(holder, &tls, user_address(number)));
         let logins = stream::iter(logins).buffered(LOGINS_AT_ONCE).try_collect();
         Ok(Self {
             idlers: timeout(10 * PATIENCE, logins).await??,
@@ -211,7 +207,11 @@ impl Crowd {
     async fn deliver(&mut self) -> anyhow::Result<Delivery> {
         self.deliveries += 1;
         let number = self.deliveries * STRIDE % self.idlers.len();
-        let (idler, user, began) = (&mut self.idlers[number], user(number), Instant::now());
+        let (idler, user, began) = (
+            &mut self.idlers[number],
+            user_address(number),
+            Instant::now(),
+        );
         let saving = async {
             self.lmtp.deliver(&user, MESSAGE).await?;
             anyhow::Ok(began.elapsed())

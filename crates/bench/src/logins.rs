@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{Cluster, Node, PASSWORD, Site};
+use crate::cluster::{Cluster, Node, PASSWORD, Site, user_address};
 use crate::load::{Arrivals, Latencies, Load, User, UserId};
 
 const RECIPIENTS: usize = 60;
@@ -46,7 +46,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     }
     let (node, (regulars, latecomers)) = (cluster.node(1), accounts.split_at(ACCOUNTS));
     let recipient = |number| User {
-        address: format!("user{number}@example.test"),
+        address: user_address(number),
         password: PASSWORD.into(),
         imap: node.imap,
         lmtp: node.lmtp,

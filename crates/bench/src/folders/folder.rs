@@ -11,7 +11,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::PASSWORD;
+use crate::cluster::{PASSWORD, user_address};
 
 const WRITERS: u32 = 64;
 const UIDS_A_COMMAND: usize = 5000;
@@ -59,7 +59,7 @@ impl Folder {
         kind: Kind,
         count: u32,
     ) -> anyhow::Result<Self> {
-        let user = format!("user{user}@example.test");
+        let user = user_address(user as usize);
         let log_in = async || Imap::log_in(connect(server).await?, &user, PASSWORD).await;
         let kept = count + EXPUNGES_SINCE as u32 - ARRIVALS_SINCE;
         let total = if kind == Kind::Fragmented {

@@ -14,8 +14,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connections::Door;
-use super::{meter, users};
-use crate::cluster::{Cluster, PASSWORD, Site};
+use super::meter;
+use crate::cluster::{Cluster, PASSWORD, Site, user_address};
 use crate::load::UserId;
 
 /// A server that uses less of a core than this, for a whole second, has no work left.
@@ -257,7 +257,7 @@ pub async fn homes(cluster: &Cluster, users: usize) -> anyhow::Result<Vec<Home>>
     let (admin, mut homes) = (cluster.admin(1), Vec::new());
     let databases = admin.status().await?.databases;
     for user in (0..users).map(UserId) {
-        let database = admin.database_of(&users::address(user)).await?;
+        let database = admin.database_of(&user_address(user.0)).await?;
         let active = databases
             .iter()
             .find(|it| it.id == database)

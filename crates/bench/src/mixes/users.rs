@@ -17,6 +17,7 @@ use super::connections::{Door, Doors, Pool};
 use super::fetch::{self, Items};
 use super::mailbox::{Digest, Mailbox, Moment, Uid};
 use super::mix::{Kind, Mix};
+use crate::cluster::user_address;
 use crate::load::{UserId, Zipf};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -27,10 +28,6 @@ const SYNCED_MESSAGES: usize = 200;
 const AUDITED_AT_ONCE: usize = 50;
 /// Writing a larger letter would hold up the other operations of its thread.
 const MAX_INLINE_BYTES: usize = 256 << 10;
-
-pub fn address(user: UserId) -> String {
-    format!("user{}@example.test", user.0)
-}
 
 pub struct Sample {
     pub kind: Kind,
@@ -98,7 +95,7 @@ impl Users {
     pub fn new(mix: Mix, seed: u64, skew: f64, doors: Vec<Door>, door_of: Vec<usize>) -> Self {
         let busiest = |count: usize| Zipf::with_exponent((0..count).map(UserId), skew);
         let user = |(number, &door)| User {
-            address: address(UserId(number)),
+            address: user_address(number),
             door,
             mailbox: Mutex::default(),
             sessions: Pool::new(MAX_SESSIONS_A_USER),

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{STORM_DATABASES, USERS, VICTIM, active_for};
-use crate::cluster::{Cluster, PASSWORD};
+use crate::cluster::{Cluster, PASSWORD, user_address};
 use crate::load::{Arrivals, Load, User, UserId, Zipf};
 
 const DELIVERIES_A_SECOND: f64 = 150.0;
@@ -50,7 +50,7 @@ impl Traffic {
     pub async fn new(cluster: &Cluster, seed: u64) -> anyhow::Result<Self> {
         let mut found = Vec::new();
         for number in 0..USERS {
-            let address = format!("user{number}@example.test");
+            let address = user_address(number);
             let database = cluster.admin(VICTIM).database_of(&address).await?;
             let before = found.iter().filter(|(_, other, _)| *other == database);
             found.push((before.count(), database, address));
