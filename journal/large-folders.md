@@ -24,8 +24,10 @@ the set's pages one after another, and running the job again for each. Now they 
 On a quiet machine, three runs stayed within the limit: at worst 1.5 warm, and 2.7 cold (the last row's SELECT, in
 CPU; 2.1 in latency).
 
-**Since the work on speed, the last row misses the limit when cold,** and the benchmark says FAIL. In three quiet runs its
-SELECT took 3.1 to 3.6 times the servers' CPU, and its QRESYNC 3.2 to 3.8. A small folder's SELECT now costs only 0.45 to
-0.65 ms, against 1.5 to 2.4. Every latency is within 2.7 times, and so is the CPU of all other cases.
+**The last row now misses the limit when cold,** and the benchmark says FAIL. In three quiet runs its SELECT took 3.1 to
+3.6 times the servers' CPU, and its QRESYNC 3.2 to 3.8. Every latency is within 2.7 times, and so is the CPU of all other cases.
+The work on speed did not make it slower. One run of the server from before it (f6dd796) fails too, with a SELECT of 3.2 times:
+2.6 ms of CPU against 0.8, where today's takes 1.5 to 2.4 against 0.45 to 0.65. The passing runs above used a meter that
+missed threads which had ended.
 
 **Left.** That SELECT has 140 KB to read and to send, and only the second option would change that.
