@@ -3,7 +3,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, Disk, DiskError, FileId, FileKind};
+use crate::{Buffer, Disk, DiskError, DiskSpace, FileId, FileKind};
 
 /// Calls made, and bytes asked for, whether or not they succeeded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,5 +83,9 @@ impl<D: Disk> Disk for CountingDisk<D> {
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         self.inner.length(file)
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        self.inner.space()
     }
 }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use crate::block::Span;
 use crate::handle::Handle;
 use crate::open_file::{OpenFile, OpenFiles};
-use crate::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operation, Request, Shortcut};
+use crate::{
+    Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, Request, Shortcut,
+};
 
 /// Real files below one folder, with direct I/O where the file system allows it.
 pub struct FileDisk {
@@ -194,6 +196,10 @@ impl Disk for FileDisk {
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         self.run(file, Operation::Read, |open| open.handle.length())
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        DiskSpace::of_folder(&self.folder)
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

@@ -12,6 +12,7 @@ mod memory;
 mod open_file;
 mod request;
 mod shortcut;
+mod space;
 
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ pub use file_disk::FileDisk;
 pub use memory::MemoryDisk;
 pub use request::{Outcome, Request};
 pub use shortcut::Shortcut;
+pub use space::DiskSpace;
 
 /// One data disk, which holds the files of many databases. Calls block.
 ///
@@ -73,6 +75,11 @@ pub trait Disk: Send + Sync {
     /// A large file may go on beyond its last write, with zeros.
     fn length(&self, file: FileId) -> Result<u64, DiskError>;
 
+    /// `None` if the disk does not tell, or has no limit.
+    fn space(&self) -> Option<DiskSpace> {
+        None
+    }
+
     /// Offered if one read or write of the kernel's can do all that the request asks. Never blocks.
     fn shortcut(&self, _request: &Request) -> Option<Shortcut> {
         None
@@ -94,6 +101,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         D::length(self, file)
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        D::space(self)
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

@@ -4,7 +4,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::block::{BLOCK_STRIDE, SharedBlock, Span, blocks_mut};
-use crate::{BLOCK_BYTES, Buffer, Disk, DiskError, FileId, Operation};
+use crate::{BLOCK_BYTES, Buffer, Cause, Disk, DiskError, DiskSpace, FileId, Operation};
 
 /// An honest, sparse disk in memory. It keeps the buffers that it is given instead of copying them.
 ///
@@ -12,6 +12,7 @@ use crate::{BLOCK_BYTES, Buffer, Disk, DiskError, FileId, Operation};
 #[derive(Default)]
 pub struct MemoryDisk {
     files: RwLock<FxHashMap<FileId, Arc<Contents>>>,
+    capacity_bytes: RwLock<Option<u64>>,
 }
 
 #[derive(Clone, Default)]
@@ -23,6 +24,16 @@ struct Contents {
 impl MemoryDisk {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// A write that needs new blocks beyond this fails, and overwrites go on. A capacity below what
+    /// is stored acts like a disk that another program has filled.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        *self.capacity_bytes.write() = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        used_bytes(&self.files.read())
     }
 
     /// Sets the file's length, which need not be whole blocks.
@@ -39,10 +50,16 @@ impl MemoryDisk {
     }
 }
 
+fn used_bytes(files: &FxHashMap<FileId, Arc<Contents>>) -> u64 {
+    let blocks = files.values().map(|contents| contents.blocks.len() as u64);
+    blocks.sum::<u64>() * BLOCK_STRIDE
+}
+
 impl Clone for MemoryDisk {
     fn clone(&self) -> Self {
         Self {
             files: RwLock::new(self.files.read().clone()),
+            capacity_bytes: RwLock::new(*self.capacity_bytes.read()),
         }
     }
 }
@@ -96,6 +113,14 @@ impl Disk for MemoryDisk {
         let span = Span::of_write(file, offset, from)?;
         if span.count > 0 {
             let mut files = self.files.write();
+            if let Some(capacity) = *self.capacity_bytes.read() {
+                let stored = files.get(&file);
+                let is_new = |block: &u64| stored.is_none_or(|it| !it.blocks.contains_key(block));
+                let new_bytes = span.blocks().filter(is_new).count() as u64 * BLOCK_STRIDE;
+                if new_bytes > capacity.saturating_sub(used_bytes(&files)) {
+                    return Err(DiskError::new(file, Operation::Write, Cause::NoSpace));
+                }
+            }
             let contents = Arc::make_mut(files.entry(file).or_default());
             contents
                 .blocks
@@ -107,6 +132,14 @@ impl Disk for MemoryDisk {
 
     fn sync(&self, _: FileId) -> Result<(), DiskError> {
         Ok(())
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        let total_bytes = (*self.capacity_bytes.read())?;
+        Some(DiskSpace {
+            total_bytes,
+            free_bytes: total_bytes.saturating_sub(self.used_bytes()),
+        })
     }
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {

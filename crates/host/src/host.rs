@@ -141,6 +141,7 @@ impl Host {
         tokio::spawn(background::recheck_coordinator(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
+        tokio::spawn(background::sample_space(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));
         Ok(host)

@@ -10,7 +10,7 @@ use candor_store::{Epoch, Finding, IoId, JobId, LogError, Position, ReadId, Reco
 use crate::coordinator::Coordinator;
 use crate::repair::{Cases, Pacer};
 use crate::standing::Standing;
-use crate::{Action, Message, NodeId, Notice};
+use crate::{Action, Message, NoRoom, NodeId, Notice, SpaceGauge};
 
 /// A disk that has sat on a request for this long counts as hung.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
@@ -36,6 +36,7 @@ pub(crate) struct Context {
     pub store: Store,
     pub coordinator: Coordinator,
     pub pacer: Pacer,
+    pub space: SpaceGauge,
     pub cases: Cases,
     /// As of the last patrol.
     pub disk_lies: bool,
@@ -59,6 +60,7 @@ impl Context {
     pub fn new(me: NodeId, store: Store, pacer: Pacer, nonce: u64) -> Self {
         pacer.note_lag(store.config().database, Duration::ZERO, Duration::ZERO);
         Self {
+            space: pacer.space(),
             pacer,
             cases: Cases::default(),
             disk_lies: false,
@@ -145,6 +147,11 @@ impl Context {
         let oldest = self.io_started.values().next();
         self.store.refused_write().is_none()
             && oldest.is_none_or(|&started| self.since(started) < DISK_PATIENCE)
+    }
+
+    /// Why this copy should be given no more data, if it should not.
+    pub fn no_room(&self) -> Option<NoRoom> {
+        (self.space.spare_bytes() == Some(0)).then_some(NoRoom::DiskFull)
     }
 
     pub fn standing(&self) -> Standing {

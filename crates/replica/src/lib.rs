@@ -17,6 +17,7 @@ mod passive;
 mod repair;
 mod replica;
 mod roles;
+mod space;
 mod standing;
 mod status;
 
@@ -34,4 +35,5 @@ pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
 pub use message::{Message, Witness};
 pub use repair::{Incident, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure};
 pub use replica::Replica;
+pub use space::{NoRoom, SpaceGauge};
 pub use status::{CopyStatus, PassiveStatus, RoleName};

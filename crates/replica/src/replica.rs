@@ -9,7 +9,7 @@ use crate::failover::Canvass;
 use crate::message::Witness;
 use crate::repair::Repair;
 use crate::roles::Role;
-use crate::{Action, CopyStatus, Input, Message, NodeId, Notice, Pacer, Proof, RoleName};
+use crate::{Action, CopyStatus, Input, Message, NoRoom, NodeId, Notice, Pacer, Proof, RoleName};
 
 /// One copy of one database, among its peers.
 ///
@@ -239,6 +239,11 @@ impl Replica {
             _ => None,
         }
         .filter(|_| self.cx.store.failure().is_none())
+    }
+
+    /// While this is set, changes that add data must be told to try again.
+    pub fn no_room(&self) -> Option<NoRoom> {
+        self.cx.no_room()
     }
 
     /// The copy that this one believes to be active, or about to be.

@@ -32,7 +32,7 @@ pub use sectors::SECTOR_BYTES;
 pub use unsynced::CutWrite;
 
 use crate::block::{SharedBlock, Span};
-use crate::{BLOCK_BYTES, Buffer, Cause, Disk, DiskError, FileId, Operation};
+use crate::{BLOCK_BYTES, Buffer, Cause, Disk, DiskError, DiskSpace, FileId, Operation};
 use cache::Cache;
 use change::WriteId;
 use chooser::Chooser;
@@ -258,5 +258,13 @@ impl<D: Disk> Disk for FaultyDisk<D> {
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         let cached = self.state.lock().records.cached_length(file);
         Ok(self.inner.length(file)?.max(cached))
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        let mut space = self.inner.space()?;
+        if self.state.lock().chooser.full {
+            space.free_bytes = 0;
+        }
+        Some(space)
     }
 }

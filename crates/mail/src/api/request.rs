@@ -144,6 +144,20 @@ pub enum Change {
     },
 }
 
+impl Change {
+    /// Such changes wait while the database has no room. The others are needed to make room.
+    pub fn adds_data(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateAccounts(_)
+                | Self::Upload { .. }
+                | Self::Append { .. }
+                | Self::AppendBatch { .. }
+                | Self::Copy { remove: false, .. }
+        )
+    }
+}
+
 pub const MAX_NEW_ACCOUNTS: usize = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,6 +66,7 @@ impl Database {
         job.awaited_repair = None;
         let (call, replica) = (&job.call, &mut self.replica);
         let is_quarantined = self.quarantine.holds(&call.request.account);
+        let lacks_room = replica.no_room().is_some();
         let mut wrote = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => return self.answer(id),
@@ -89,7 +90,8 @@ impl Database {
             }
             (Stage::Run, Operation::Change(change)) => replica
                 .write(id, |pages| {
-                    model::change(pages, call, change, time, self.stride, is_quarantined)
+                    let is_refused = is_quarantined || (lacks_room && change.adds_data());
+                    model::change(pages, call, change, time, self.stride, is_refused)
                 })
                 .map(|reply| {
                     job.has_begun |= reply.is_none();

@@ -12,7 +12,7 @@ use candor_disk::DatabaseId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, SpaceGauge};
 
 const MIN_WINDOW_PAGES: f64 = 8.0;
 const MAX_WINDOW_PAGES: f64 = 128.0;
@@ -93,6 +93,7 @@ struct State {
     windows: BTreeMap<Supplier, Window>,
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
+    space: SpaceGauge,
     faults: u64,
     episodes: VecDeque<Duration>,
 }
@@ -117,6 +118,10 @@ pub(crate) struct Grant {
 }
 
 impl Pacer {
+    pub fn space(&self) -> SpaceGauge {
+        self.0.lock().space.clone()
+    }
+
     pub fn settings(&self) -> RepairSettings {
         self.0.lock().settings
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_disk::{DiskError, Outcome};
+use candor_disk::{Disk, DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Reply, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
@@ -162,6 +162,8 @@ impl Cluster {
                 self.drive(node);
             }
             Local::Patrol => {
+                let gauge = process.pacer.space();
+                gauge.note_sample(self.disk(node).space());
                 self.input(node, Input::Patrol);
                 let delay = PATROL.div_f64(self.nodes[node].clock.rate);
                 self.tell(node, delay, Local::Patrol);
