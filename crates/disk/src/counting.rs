@@ -3,7 +3,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, Disk, DiskError, DiskSpace, FileId, FileKind};
+use crate::{Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, SegmentName};
 
 /// Calls made, and bytes asked for, whether or not they succeeded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ impl<D> CountingDisk<D> {
     }
 
     pub fn counts(&self, kind: FileKind) -> IoCounts {
-        self.counts.lock()[kind as usize]
+        self.counts.lock()[kind.index()]
     }
 
     pub fn total(&self) -> IoCounts {
@@ -55,7 +55,7 @@ impl<D> CountingDisk<D> {
     }
 
     fn count(&self, file: FileId, add: impl FnOnce(&mut IoCounts)) {
-        add(&mut self.counts.lock()[file.kind as usize]);
+        add(&mut self.counts.lock()[file.kind.index()]);
     }
 }
 
@@ -83,6 +83,14 @@ impl<D: Disk> Disk for CountingDisk<D> {
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         self.inner.length(file)
+    }
+
+    fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        self.inner.segments(database)
+    }
+
+    fn remove(&self, file: FileId) -> Result<(), DiskError> {
+        self.inner.remove(file)
     }
 
     fn space(&self) -> Option<DiskSpace> {

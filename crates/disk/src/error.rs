@@ -17,6 +17,7 @@ pub enum Operation {
     Read,
     Write,
     Sync,
+    Remove,
 }
 
 impl fmt::Display for Operation {
@@ -26,6 +27,7 @@ impl fmt::Display for Operation {
             Self::Read => "read",
             Self::Write => "write",
             Self::Sync => "sync",
+            Self::Remove => "remove",
         })
     }
 }

@@ -9,7 +9,8 @@ use crate::block::Span;
 use crate::handle::Handle;
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::{
-    Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, Request, Shortcut,
+    Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, Request,
+    SegmentName, Shortcut,
 };
 
 /// Real files below one folder, with direct I/O where the file system allows it.
@@ -93,7 +94,11 @@ impl FileDisk {
             fs::create_dir_all(parent)?;
         }
         let open = OpenFile::new(Handle::open(&path, create)?);
-        Ok(self.files.add(file, open))
+        // A disk may hold more segments than a process can keep open.
+        Ok(match file.kind.is_segment() {
+            true => Arc::new(open),
+            false => self.files.add(file, open),
+        })
     }
 
     /// Only a write creates the file. Any other operation on an absent one yields the default.
@@ -189,9 +194,38 @@ impl Disk for FileDisk {
             open.note_sync(writes);
             Ok(())
         });
+        if file.kind.is_segment() {
+            return synced;
+        }
         // The copy will be opened again. It must not find the old descriptors, which may be dead,
         // nor the kernel's cache of what was never written.
         synced.inspect_err(|_| self.close(file.database))
+    }
+
+    fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        let kind = FileKind::Log;
+        let log = FileId { database, kind };
+        let list = || -> io::Result<Vec<SegmentName>> {
+            let mut names = Vec::new();
+            for entry in fs::read_dir(self.path(log).with_file_name(""))? {
+                names.extend(entry?.file_name().to_str().and_then(SegmentName::parse));
+            }
+            names.sort_unstable();
+            Ok(names)
+        };
+        match list() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            names => names.map_err(|error| DiskError::new(log, Operation::Read, error)),
+        }
+    }
+
+    fn remove(&self, file: FileId) -> Result<(), DiskError> {
+        match fs::remove_file(self.path(file)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(DiskError::new(file, Operation::Remove, error))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {

@@ -24,7 +24,7 @@ pub use faulty::{
     CutWrite, Damage, Fault, FaultCount, FaultOptions, FaultRates, FaultyDisk, Filter, Ledger,
     PlanError, Rule, SECTOR_BYTES, StallMode,
 };
-pub use file::{DatabaseId, FileId, FileKind};
+pub use file::{DatabaseId, FileId, FileKind, SegmentName};
 pub use file_disk::FileDisk;
 pub use memory::MemoryDisk;
 pub use request::{Outcome, Request};
@@ -80,6 +80,12 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// The database's segments, in order.
+    fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError>;
+
+    /// Deletes the file, if it exists. A power cut may bring it back.
+    fn remove(&self, file: FileId) -> Result<(), DiskError>;
+
     /// Offered if one read or write of the kernel's can do all that the request asks. Never blocks.
     fn shortcut(&self, _request: &Request) -> Option<Shortcut> {
         None
@@ -105,6 +111,14 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn space(&self) -> Option<DiskSpace> {
         D::space(self)
+    }
+
+    fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        D::segments(self, database)
+    }
+
+    fn remove(&self, file: FileId) -> Result<(), DiskError> {
+        D::remove(self, file)
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

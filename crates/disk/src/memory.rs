@@ -4,7 +4,10 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use crate::block::{BLOCK_STRIDE, SharedBlock, Span, blocks_mut};
-use crate::{BLOCK_BYTES, Buffer, Cause, Disk, DiskError, DiskSpace, FileId, Operation};
+use crate::{
+    BLOCK_BYTES, Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, Operation,
+    SegmentName,
+};
 
 /// An honest, sparse disk in memory. It keeps the buffers that it is given instead of copying them.
 ///
@@ -140,6 +143,19 @@ impl Disk for MemoryDisk {
             total_bytes,
             free_bytes: total_bytes.saturating_sub(self.used_bytes()),
         })
+    }
+
+    fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        let files = self.files.read();
+        let names = files.keys().filter_map(|file| file.segment_of(database));
+        let mut names: Vec<_> = names.collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn remove(&self, file: FileId) -> Result<(), DiskError> {
+        self.files.write().remove(&file);
+        Ok(())
     }
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{BLOCK_BYTES, Buffer, Disk, DiskError, FileId};
+use crate::{BLOCK_BYTES, Buffer, Disk, DiskError, FileId, SegmentName};
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -26,6 +26,13 @@ pub enum Request {
     Length {
         file: FileId,
     },
+    /// Lists the segments of the `log`'s database.
+    Segments {
+        log: FileId,
+    },
+    Remove {
+        file: FileId,
+    },
 }
 
 #[derive(Debug)]
@@ -37,6 +44,7 @@ pub enum Outcome {
     },
     Done,
     Length(u64),
+    Segments(Vec<SegmentName>),
 }
 
 impl Request {
@@ -45,7 +53,9 @@ impl Request {
             Self::Read { file, .. }
             | Self::Write { file, .. }
             | Self::Sync { file }
-            | Self::Length { file } => *file,
+            | Self::Length { file }
+            | Self::Segments { log: file }
+            | Self::Remove { file } => *file,
         }
     }
 
@@ -58,7 +68,7 @@ impl Request {
                 ..
             } => pieces * piece_bytes.next_multiple_of(BLOCK_BYTES),
             Self::Write { data, .. } => data.iter().map(|buffer| buffer.len()).sum(),
-            Self::Sync { .. } | Self::Length { .. } => 0,
+            _ => 0,
         }
     }
 
@@ -89,6 +99,8 @@ impl Request {
             }
             Self::Sync { file } => disk.sync(file).map(|()| Outcome::Done),
             Self::Length { file } => disk.length(file).map(Outcome::Length),
+            Self::Segments { log } => disk.segments(log.database).map(Outcome::Segments),
+            Self::Remove { file } => disk.remove(file).map(|()| Outcome::Done),
         }
     }
 }

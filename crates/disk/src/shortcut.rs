@@ -26,7 +26,7 @@ impl Shortcut {
                 sync,
                 ..
             } => (offset, data.len(), sync),
-            Request::Sync { .. } | Request::Length { .. } => return None,
+            _ => return None,
         };
         let file = request.file();
         let span = Span::new(file, Operation::Read, offset, request.bytes()).ok()?;

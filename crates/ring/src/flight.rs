@@ -80,7 +80,7 @@ impl Flight {
                     .rw_flags(flags.bits() as _)
                     .build()
             }
-            Request::Sync { .. } | Request::Length { .. } => {
+            _ => {
                 unreachable!("only reads and writes have shortcuts")
             }
         }

@@ -57,7 +57,10 @@ impl Chooser {
 
     /// Any fault but a stall. With `spare_lies`, only one that the disk admits to.
     pub fn strike(&mut self, operation: Operation, span: Span, spare_lies: bool) -> Option<Strike> {
-        self.files.insert(span.file);
+        // A segment that is read may have been deleted, and a stray write must not bring it back.
+        if operation == Operation::Write || !span.file.kind.is_segment() {
+            self.files.insert(span.file);
+        }
         if self.full && operation == Operation::Write {
             return Some(Strike {
                 fault: Fault::NoSpace,
@@ -104,6 +107,11 @@ impl Chooser {
             draw < 0.0
         })?;
         Some(Strike { fault, rule: None })
+    }
+
+    /// The file has been deleted.
+    pub fn forget(&mut self, file: FileId) {
+        self.files.remove(&file);
     }
 
     pub fn victim_file(&mut self, source: FileId) -> FileId {

@@ -172,6 +172,16 @@ impl Records {
         last.map_or(0, |block| (block + 1) * BLOCK_STRIDE)
     }
 
+    pub fn cached_files(&self) -> impl Iterator<Item = FileId> {
+        let cached = self.files.iter().filter(|(_, it)| !it.cached.is_empty());
+        cached.map(|(file, _)| *file)
+    }
+
+    /// The file has been deleted.
+    pub fn forget(&mut self, file: FileId) {
+        self.files.remove(&file);
+    }
+
     pub fn forget_cached(&mut self) {
         for records in self.files.values_mut() {
             records.cached.clear();

@@ -16,7 +16,7 @@ const MOST_OVERTAKING_WRITES: usize = 32;
 
 pub(super) struct HeldWrite {
     id: WriteId,
-    span: Span,
+    pub span: Span,
     data: Vec<Arc<Buffer>>,
     /// It lands just before this write. A scripted one waits for `settle`.
     due: Option<WriteId>,

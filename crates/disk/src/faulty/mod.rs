@@ -32,7 +32,10 @@ pub use sectors::SECTOR_BYTES;
 pub use unsynced::CutWrite;
 
 use crate::block::{SharedBlock, Span};
-use crate::{BLOCK_BYTES, Buffer, Cause, Disk, DiskError, DiskSpace, FileId, Operation};
+use crate::{
+    BLOCK_BYTES, Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, Operation,
+    SegmentName,
+};
 use cache::Cache;
 use change::WriteId;
 use chooser::Chooser;
@@ -252,6 +255,27 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         }
         self.inner.sync(file)?;
         self.state.lock().unsynced.remove(&file);
+        Ok(())
+    }
+
+    fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        let mut names = self.inner.segments(database)?;
+        let state = self.state.lock();
+        let cached = state.records.cached_files();
+        names.extend(cached.filter_map(|file| file.segment_of(database)));
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
+    }
+
+    fn remove(&self, file: FileId) -> Result<(), DiskError> {
+        let _alone = self.gate.write();
+        self.inner.remove(file)?;
+        let mut state = self.state.lock();
+        state.held.retain(|write| write.span.file != file);
+        state.unsynced.remove(&file);
+        state.records.forget(file);
+        state.chooser.forget(file);
         Ok(())
     }
 

@@ -80,7 +80,8 @@ impl Filter {
     }
 
     pub fn matches(&self, file: FileId) -> bool {
-        (self.kinds.is_empty() || self.kinds.contains(&file.kind))
+        let is_alike = |kind: &FileKind| kind.index() == file.kind.index();
+        (self.kinds.is_empty() || self.kinds.iter().any(is_alike))
             && (self.databases.is_empty() || self.databases.contains(&file.database))
     }
 }

@@ -196,3 +196,30 @@ fn io_is_counted_by_kind_of_file() {
     disk.reset();
     assert_eq!(disk.total(), IoCounts::default());
 }
+
+#[test]
+fn segments_are_listed_in_order_until_they_are_removed() {
+    on_honest_disks(|disk| {
+        let names = [(9, 10), (10, 200)].map(|(start, end)| SegmentName {
+            start,
+            end,
+            serial: 1,
+        });
+        let files = names.map(|name| FileId {
+            kind: FileKind::Segment(name),
+            ..LOG
+        });
+        assert_eq!(disk.segments(LOG.database), Ok(vec![]));
+        for file in [files[1], LOG, files[0]] {
+            write(disk, file, 0, &page(7)).unwrap();
+            disk.sync(file).unwrap();
+        }
+        assert_eq!(disk.segments(LOG.database), Ok(names.into()));
+        assert_eq!(disk.segments(DatabaseId(77)), Ok(vec![]));
+        for _ in 0..2 {
+            disk.remove(files[0]).unwrap();
+        }
+        assert_eq!(disk.segments(LOG.database), Ok(vec![names[1]]));
+        assert_eq!(read(disk, files[0], 0, PAGE_BYTES), (page(0), 0));
+    });
+}

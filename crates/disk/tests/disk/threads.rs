@@ -37,6 +37,14 @@ impl Disk for Rendezvous {
         Ok(())
     }
 
+    fn segments(&self, _: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        Ok(Vec::new())
+    }
+
+    fn remove(&self, _: FileId) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     fn length(&self, _: FileId) -> Result<u64, DiskError> {
         Ok(0)
     }

@@ -61,7 +61,9 @@ impl DiskQueue {
     ) {
         let (results, then): (_, Then) = (self.results.clone(), Box::new(then));
         let then = Box::new(move |result| results.add(then, result));
-        if !matches!(request, Request::Write { file, .. } if file.kind == FileKind::Pages) {
+        let kind = request.file().kind;
+        let is_bulk = kind == FileKind::Pages || kind.is_segment();
+        if !(is_bulk && matches!(request, Request::Write { .. })) {
             return self.run(request, then);
         }
         self.page_writes
@@ -107,7 +109,7 @@ impl DiskQueue {
 
 #[cfg(test)]
 mod tests {
-    use candor_disk::{Buffer, DatabaseId, FileId, MemoryDisk};
+    use candor_disk::{Buffer, DatabaseId, FileId, MemoryDisk, SegmentName};
 
     use super::*;
 
@@ -128,6 +130,14 @@ mod tests {
 
         fn sync(&self, file: FileId) -> Result<(), DiskError> {
             self.0.sync(file)
+        }
+
+        fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+            self.0.segments(database)
+        }
+
+        fn remove(&self, file: FileId) -> Result<(), DiskError> {
+            self.0.remove(file)
         }
 
         fn length(&self, file: FileId) -> Result<u64, DiskError> {

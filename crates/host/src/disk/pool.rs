@@ -36,9 +36,11 @@ impl Pool {
 
     pub fn submit(&self, request: Request, then: Then) {
         let workers = match &request {
-            Request::Read { .. } | Request::Length { .. } => &self.reads,
+            Request::Read { .. } | Request::Length { .. } | Request::Segments { .. } => &self.reads,
             Request::Write { file, .. } if file.kind == FileKind::Log => &self.log,
-            Request::Write { .. } | Request::Sync { .. } => &self.background,
+            Request::Write { .. } | Request::Sync { .. } | Request::Remove { .. } => {
+                &self.background
+            }
         };
         let disk = self.disk.clone();
         workers.push(Box::new(move || then(request.run(&*disk))));

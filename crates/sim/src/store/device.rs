@@ -65,7 +65,7 @@ pub(super) fn bytes_of(request: &Request) -> Range<u64> {
             ..
         } => (*offset, pieces * piece_bytes),
         Request::Write { offset, data, .. } => (*offset, data.iter().map(|b| b.len()).sum()),
-        Request::Sync { .. } | Request::Length { .. } => (0, 0),
+        _ => (0, 0),
     };
     offset..offset + bytes as u64
 }
@@ -269,7 +269,7 @@ fn has_cause(harmed: &BTreeSet<FileKind>, kind: FileKind) -> bool {
     let causes: &[_] = match kind {
         Root => &[Root],
         MapA | MapB => &[Root, MapA, MapB],
-        Log => &[Root, MapA, MapB, Log],
+        Log | FileKind::Segment(_) => &[Root, MapA, MapB, Log],
         Pages => &FileKind::ALL,
     };
     causes.iter().any(|cause| harmed.contains(cause))

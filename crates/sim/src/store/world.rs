@@ -228,7 +228,7 @@ impl World {
         let words = [
             self.totals.trace,
             self.now,
-            kind as u64,
+            kind.index() as u64,
             bytes.start,
             bytes.end,
         ];

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use candor_disk::{Buffer, Disk, DiskError, FileId, FileKind, MemoryDisk};
+use candor_disk::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, MemoryDisk, SegmentName};
 use candor_store::PAGE_BYTES;
 use parking_lot::Mutex;
 
@@ -78,6 +78,14 @@ impl Disk for PagelessDisk {
 
     fn sync(&self, file: FileId) -> Result<(), DiskError> {
         self.kept.sync(file)
+    }
+
+    fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        self.kept.segments(database)
+    }
+
+    fn remove(&self, file: FileId) -> Result<(), DiskError> {
+        self.kept.remove(file)
     }
 
     fn length(&self, file: FileId) -> Result<u64, DiskError> {

@@ -86,7 +86,9 @@ fn garbage_in_any_file_gives_no_panic_and_no_wrong_page() {
 fn starts(node: &Node, kind: FileKind) -> Vec<usize> {
     let starts: Vec<u64> = match kind {
         FileKind::Pages => (0..8).map(|page| PageId(page).offset()).collect(),
-        FileKind::Log => node.history[8..].iter().map(|r| r.position().0).collect(),
+        FileKind::Log | FileKind::Segment(_) => {
+            node.history[8..].iter().map(|r| r.position().0).collect()
+        }
         FileKind::MapA | FileKind::MapB => vec![0, BLOCK],
         FileKind::Root => vec![0, ODD_ROOT],
     };

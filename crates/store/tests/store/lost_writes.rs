@@ -83,7 +83,7 @@ fn a_page_lost_with_its_map_entry_and_root_is_rebuilt_from_the_log() {
     assert_eq!(node.harmed_files(), lost);
     // The three agree with each other, so only the log can tell.
     for kind in lost {
-        assert!(node.contents(kind) == before.0[kind as usize]);
+        assert!(node.contents(kind) == before.0[kind.index()]);
     }
 
     node.restart();
