@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
-use candor_store::Identity;
 use serde::{Deserialize, Serialize};
 
 const COPIES: usize = 3;
@@ -17,8 +16,10 @@ const MIN_LOG_BYTES: u64 = 32 * MIB;
 /// The other methods expect a layout that has passed [`Layout::validate`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// Random. Keep it from senders of mail, since every database's identity follows from it.
+    /// Random, but no secret: certificates show it.
     pub cluster_id: [u8; 16],
+    /// From [`StorageSecret::fingerprint`], so that a node with another secret has another layout.
+    pub secret_fingerprint: [u8; 16],
     /// The order matters: it decides where the copies live.
     pub nodes: Vec<NodeId>,
     pub databases: u32,
@@ -60,21 +61,13 @@ impl Layout {
     pub fn fingerprint(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new_derive_key("candor layout fingerprint 1");
         hasher.update(&self.cluster_id);
+        hasher.update(&self.secret_fingerprint);
         hasher.update(&self.databases.to_le_bytes());
         hasher.update(&self.log_bytes.to_le_bytes());
         for node in &self.nodes {
             hasher.update(&node.0.to_le_bytes());
         }
         hasher.finalize().into()
-    }
-
-    pub fn identity(&self, database: DatabaseId) -> Identity {
-        let mut hasher = blake3::Hasher::new_derive_key("candor database identity 1");
-        hasher.update(&self.cluster_id);
-        hasher.update(&database.0.to_le_bytes());
-        let mut identity = [0; 16];
-        hasher.finalize_xof().fill(&mut identity);
-        Identity(identity)
     }
 
     /// Each database has one range of slots, and the ranges differ in length by one at most.

@@ -4,6 +4,7 @@ mod coordinator;
 mod crowd;
 mod layout;
 mod links;
+mod storage_secret;
 
 pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
 pub use crowd::{Crowd, Origin};
@@ -12,6 +13,7 @@ pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
     after_ready_tasks, certified_name,
 };
+pub use storage_secret::StorageSecret;
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {

@@ -1,12 +1,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_cluster::{Layout, LayoutError};
+use candor_cluster::{Layout, LayoutError, StorageSecret};
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 
 fn layout(nodes: u32, databases: u32) -> Layout {
     Layout {
         cluster_id: [7; 16],
+        secret_fingerprint: [2; 16],
         nodes: (1..=nodes).map(NodeId).collect(),
         databases,
         log_bytes: 32 << 20,
@@ -59,6 +60,7 @@ fn every_field_changes_the_fingerprint() {
         changed(|layout| layout.nodes.reverse()),
         changed(|layout| layout.cluster_id[15] = 0),
         changed(|layout| layout.log_bytes *= 2),
+        changed(|layout| layout.secret_fingerprint[15] = 0),
     ];
     let fingerprints: BTreeSet<_> = layouts.iter().map(Layout::fingerprint).collect();
     assert_eq!(fingerprints.len(), layouts.len());
@@ -67,10 +69,18 @@ fn every_field_changes_the_fingerprint() {
 #[test]
 fn no_two_databases_share_an_identity() {
     let layouts = [layout(3, 6), changed(|layout| layout.cluster_id[0] = 0)];
-    let identities = layouts
-        .iter()
-        .flat_map(|layout| layout.database_ids().map(|id| layout.identity(id).0));
-    assert_eq!(identities.collect::<BTreeSet<_>>().len(), 12);
+    let mut values = BTreeSet::new();
+    for secret in [StorageSecret([1; 32]), StorageSecret([2; 32])] {
+        values.insert(secret.fingerprint());
+        for layout in &layouts {
+            values.extend(
+                layout
+                    .database_ids()
+                    .map(|id| secret.identity(layout, id).0),
+            );
+        }
+    }
+    assert_eq!(values.len(), 2 * (1 + 12));
 }
 
 #[test]
@@ -132,6 +142,6 @@ fn placement_and_identities_never_change() {
     };
     let placed: Vec<_> = layout.database_ids().map(numbers).collect();
     assert_eq!(placed, [123, 234, 341, 412, 134, 241, 312, 423, 142, 324]);
-    let identity = u128::from_be_bytes(layout.identity(DatabaseId(1)).0);
-    assert_eq!(identity, 0xdb6111da1e328f22e15b669a136ef119);
+    let identity = u128::from_be_bytes(StorageSecret([9; 32]).identity(&layout, DatabaseId(1)).0);
+    assert_eq!(identity, 0x84edd423df593e267f1adc0c8ab851e3);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant, SystemTime};
 
-use candor_cluster::{Coordinator, Layout, LinkSettings, Links, PeerTls, Secret};
+use candor_cluster::{Coordinator, Layout, LinkSettings, Links, PeerTls, Secret, StorageSecret};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::{
     Address, Answer, Clock, Operation, QuarantineReport, Query, Refusal, Reply, Request,
@@ -38,6 +38,7 @@ pub struct HostSettings {
     pub layout: Layout,
     pub peers: BTreeMap<NodeId, String>,
     pub secret: Secret,
+    pub storage_secret: StorageSecret,
     pub tls: Option<PeerTls>,
     pub cache_bytes: usize,
     pub repair: RepairSettings,
@@ -66,6 +67,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     me: NodeId,
     layout: Layout,
+    pub storage_secret: StorageSecret,
     started: Instant,
     /// Tells this run's changes from those of the node's earlier runs.
     pub run: u64,
@@ -106,6 +108,7 @@ impl Host {
         let copies: BTreeMap<_, _> = hosted.map(|id| (id, HostedCopy::new(id))).collect();
         let host = Self(Arc::new(Shared {
             me,
+            storage_secret: settings.storage_secret,
             started: Instant::now(),
             run: crate::random(),
             runtime: Handle::current(),

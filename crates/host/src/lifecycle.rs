@@ -43,7 +43,10 @@ async fn open(host: &Host, copy: &HostedCopy, doubt: &mut Doubt) -> Result<Store
     let config = Config {
         log_bytes: host.layout().log_bytes,
         reads_back: !Sabotage::NoReadBack.is_on(),
-        ..Config::new(copy.id, host.layout().identity(copy.id))
+        ..Config::new(
+            copy.id,
+            host.0.storage_secret.identity(host.layout(), copy.id),
+        )
     };
     let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
@@ -89,10 +92,7 @@ fn is_not_ours(host: &Host, error: &StoreError) -> bool {
         StoreError::Damaged(finding) if finding.damage == Damage::Foreign => {
             host.0.foreign_copies.fetch_add(1, Ordering::Relaxed) + 1 == host.0.copies.len()
         }
-        StoreError::Damaged(finding) if matches!(finding.damage, Damage::UnknownFormat { .. }) => {
-            true
-        }
-        StoreError::PageSize { .. } | StoreError::LogSize(_) => true,
+        StoreError::Format { .. } | StoreError::PageSize { .. } | StoreError::LogSize(_) => true,
         _ => return false,
     };
     if must_exit {

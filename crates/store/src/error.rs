@@ -12,7 +12,7 @@ pub enum Damage {
     Truncated,
     #[error("its checksum does not match: it is torn or corrupt")]
     Corrupt,
-    #[error("it belongs to another database")]
+    #[error("it belongs to another database, or was written with another `storage_secret`")]
     Foreign,
     #[error("it belongs in another place: a write was misdirected")]
     Misplaced,
@@ -64,6 +64,11 @@ pub enum StoreError {
     Disk(#[from] DiskError),
     #[error(transparent)]
     Damaged(#[from] Finding),
+    #[error(
+        "{file} has format {found}, but this program reads format {FORMAT}. Nothing was changed; \
+         run the Candor that wrote it"
+    )]
+    Format { file: FileId, found: u32 },
     #[error("there is no copy of database {0} on this disk")]
     Absent(DatabaseId),
     #[error("{file} has pages of {found} bytes, which this program cannot use")]

@@ -123,7 +123,14 @@ impl LogPoint {
     };
 }
 
-/// Random, and shared by a database's copies. It is stamped on everything that they write, so
-/// that nothing of another database passes, nor anything that a sender forged inside a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A secret that only a database's copies know. It keys the tag on everything that they write, so
+/// that nothing of another database passes, nor anything that a sender forged inside a message
+/// (I10). It is never stored, sent or printed.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Identity(pub [u8; 16]);
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Identity(..)")
+    }
+}

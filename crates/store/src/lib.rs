@@ -28,6 +28,7 @@ mod waiting;
 pub use access::{Interrupt, JobError, MAX_JOB_PAGES, ReadPages, WritePages};
 pub use cache::PageCache;
 pub use config::{Config, MIN_LOG_BYTES};
+pub use envelope::{FORMAT, reseal};
 pub use error::{Damage, Finding, LogError, PageFault, StoreError};
 pub use ids::{Epoch, Identity, IoId, JobId, LogPoint, Lsn, MAX_PAGES, PageId, Position, ReadId};
 pub use log::{Record, Run};

@@ -81,11 +81,13 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         known_commit = known_commit.max(Position::START + 1);
     }
     findings.extend(scan.before_checkpoint.clone());
-    // A log that simply ends is followed by debris, but not by either of these.
-    let is_odd_end = matches!(
-        scan.stopped_by.damage,
-        Damage::Foreign | Damage::Unreadable(_)
-    );
+    // After a log's end lie old message bodies, which can look like anything that has no tag of
+    // ours. No body has been at the place of the first record, unless the log is damaged anyway.
+    let is_odd_end = match scan.stopped_by.damage {
+        Damage::Unreadable(_) => true,
+        Damage::Foreign => scan.end == LogPoint::GENESIS,
+        _ => false,
+    };
     if is_odd_end {
         findings.push(scan.stopped_by.clone());
     } else if known_commit > scan.end.position {
@@ -102,9 +104,18 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
 }
 
 /// What a newer program wrote is not damage. Working around it would end in overwriting it.
-fn refuse_other_format<'a>(findings: impl IntoIterator<Item = &'a Finding>) -> Result<(), Finding> {
-    let is_other = |finding: &&Finding| matches!(finding.damage, Damage::UnknownFormat { .. });
-    (findings.into_iter().find(is_other)).map_or(Ok(()), |newer| Err(newer.clone()))
+fn refuse_other_format<'a>(
+    findings: impl IntoIterator<Item = &'a Finding>,
+) -> Result<(), StoreError> {
+    for &Finding {
+        file, ref damage, ..
+    } in findings
+    {
+        if let Damage::UnknownFormat { found } = *damage {
+            return Err(StoreError::Format { file, found });
+        }
+    }
+    Ok(())
 }
 
 /// The newest usable root, a new one, or in salvage none.
@@ -146,7 +157,7 @@ async fn find_root(
     if let Some(foreign) = with(|damage| *damage == Damage::Foreign)
         && !(mode == OpenMode::Salvage && has_own_file(io, config).await)
     {
-        return Err(foreign.into());
+        return Err(refusal_of(io, foreign).await);
     }
     match (has_files || written.is_some(), mode) {
         (false, OpenMode::Existing) => Err(StoreError::Absent(config.database)),
@@ -163,16 +174,32 @@ async fn find_root(
     }
 }
 
-/// Tells a neighbour's root, which a misdirected write has left here, from another's whole copy.
+/// Tells a stray root, which a misdirected write has left here, from another's whole copy.
 async fn has_own_file(io: &Io, config: &Config) -> bool {
-    for kind in FileKind::ALL {
-        if let Ok((bytes, _)) = io.read(config.file(kind), 0, BLOCK_BYTES).await
-            && envelope::peek(&bytes).is_some_and(|it| it.identity == config.identity.0)
+    let starts = FileKind::ALL.map(|kind| (kind, 0));
+    for (kind, offset) in starts
+        .into_iter()
+        .chain([(FileKind::Log, Position::START.0)])
+    {
+        if let Ok((bytes, _)) = io.read(config.file(kind), offset, BLOCK_BYTES).await
+            && envelope::is_ours(&bytes, config.identity)
         {
             return true;
         }
     }
     false
+}
+
+/// The files of an old format have no tag of ours either. Then the format is the reason to give.
+async fn refusal_of(io: &Io, foreign: Finding) -> StoreError {
+    if let Ok((bytes, _)) = io.read(foreign.file, foreign.offset, BLOCK_BYTES).await
+        && let Some(found) = envelope::peek(&bytes).map(envelope::Envelope::format)
+        && found != envelope::FORMAT
+    {
+        let file = foreign.file;
+        return StoreError::Format { file, found };
+    }
+    foreign.into()
 }
 
 /// The map that the root names, or else the newest earlier one, which the log may bring forward.

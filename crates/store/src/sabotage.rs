@@ -23,6 +23,8 @@ pub enum Sabotage {
     NoPageCheck,
     /// The log is recycled without its pages being read back. It is for the benchmarks too.
     NoReadBack,
+    /// Tags are made with a key of zeros, which any sender of mail can use too.
+    NoSecret,
 }
 
 #[cfg(not(feature = "sabotage"))]
@@ -36,16 +38,16 @@ impl Sabotage {
 #[cfg(feature = "sabotage")]
 mod switches {
     use std::cell::Cell;
-    use std::sync::atomic::{AtomicU16, Ordering};
+    use std::sync::atomic::{AtomicU64, Ordering};
 
     use super::Sabotage;
 
     thread_local!(static ON_THREAD: Cell<Option<Sabotage>> = const { Cell::new(None) });
     /// One bit for each.
-    static IN_PROCESS: AtomicU16 = AtomicU16::new(0);
+    static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 10] = [
+        pub const NAMES: [(&str, Self); 11] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("ack-before-passive", Self::AckBeforePassive),
@@ -56,6 +58,7 @@ mod switches {
             ("retry-without-id", Self::RetryWithoutId),
             ("no-page-check", Self::NoPageCheck),
             ("no-read-back", Self::NoReadBack),
+            ("no-secret", Self::NoSecret),
         ];
 
         /// Applies to the calling thread alone, so other tests in the process are not affected.

@@ -1,10 +1,12 @@
-//! The envelope of pages, records, map frames and roots, as a forger knows it.
+//! The envelope of pages, records, map frames and roots, as a forger who has the secret knows it.
 
 use std::ops::Range;
 
+use candor_store::Identity;
 use memchr::memmem;
-use twox_hash::XxHash3_128;
 
+/// Of every copy that the fuzzers make.
+pub const IDENTITY: Identity = Identity([1; 16]);
 pub const CHECKSUM: Range<usize> = 0..16;
 pub const LENGTH: Range<usize> = 40..44;
 pub const ENVELOPE_BYTES: usize = 44;
@@ -28,10 +30,7 @@ pub fn find_all(bytes: &[u8]) -> Vec<Range<usize>> {
 }
 
 pub fn reseal(bytes: &mut [u8]) {
-    if let Some(length) = length(bytes) {
-        let checksum = XxHash3_128::oneshot(&bytes[CHECKSUM.end..length]);
-        bytes[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
-    }
+    candor_store::reseal(bytes, IDENTITY);
 }
 
 /// Seals all envelopes in `bytes`, and keeps each chained to the one before it.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use candor_disk::{DatabaseId, FileKind, MemoryDisk};
-use candor_store::{Config, Epoch, Event, Identity, Interrupt, JobId, Lsn, MIN_LOG_BYTES};
+use candor_store::{Config, Epoch, Event, Interrupt, JobId, Lsn, MIN_LOG_BYTES};
 use candor_store::{OpenMode, PAYLOAD_BYTES, PageCache, PageId, Payload, Position, ReadId, Store};
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +85,7 @@ fn config() -> Config {
     Config {
         log_bytes: MIN_LOG_BYTES,
         reads_back: true,
-        ..Config::new(DatabaseId(0), Identity([1; 16]))
+        ..Config::new(DatabaseId(0), super::sealed::IDENTITY)
     }
 }
 

@@ -8,7 +8,7 @@ use candor_disk::{DatabaseId, MemoryDisk};
 use candor_mail::{Call, Change, Clock, Database, Operation, Output, Refusal, Reply, Ticket};
 use candor_replica::{Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest};
 use candor_replica::{Input, Message, NodeId, PATROL, Pacer, Replica, TICK};
-use candor_store::{Config, Identity, OpenMode, PageCache, Position, Store};
+use candor_store::{Config, OpenMode, PageCache, Position, Store};
 
 use crate::samples::{self, ANN, INBOX_ID, UNIX_SECONDS};
 
@@ -42,7 +42,7 @@ pub static WITH_MAIL: LazyLock<([MemoryDisk; 3], Assignment)> = LazyLock::new(||
 pub fn config() -> Config {
     Config {
         log_bytes: 32 << 20,
-        ..Config::new(DatabaseId(0), Identity([1; 16]))
+        ..Config::new(DatabaseId(0), super::sealed::IDENTITY)
     }
 }
 

@@ -58,6 +58,9 @@ impl Coordinator {
         loop {
             if let Some(value) = &self.transact(&transaction, deadline).await?[0] {
                 let stored = Layout::decode(&key, value)?;
+                if stored.secret_fingerprint != self.0.layout.secret_fingerprint {
+                    return Err(CoordinatorError::OtherStorageSecret);
+                }
                 if stored != self.0.layout {
                     return Err(CoordinatorError::LayoutMismatch { stored });
                 }

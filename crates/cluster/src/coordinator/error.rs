@@ -22,6 +22,11 @@ pub enum CoordinatorError {
         stored.log_bytes
     )]
     LayoutMismatch { stored: Layout },
+    #[error(
+        "this node's `storage_secret` is not the one that the cluster was created with, so it can \
+         read no stored mail. No mail was changed. Copy the secret from another node's config."
+    )]
+    OtherStorageSecret,
     #[error("the cluster has no database {0}")]
     UnknownDatabase(DatabaseId),
     #[error("the coordinator's value at {key} is unreadable, and was left as it is: {reason}")]

@@ -81,7 +81,8 @@ pub enum HandshakeError {
     #[error("the caller says it is node {0}, which is no peer of this node; check the layout")]
     UnknownNode(NodeId),
     #[error(
-        "wrong fingerprint: node {0} has another cluster id or layout; give all nodes the same"
+        "wrong fingerprint: node {0} has another cluster id, layout or `storage_secret`; \
+         give all nodes the same"
     )]
     Fingerprint(NodeId),
     #[error("wrong secret: node {0} holds another cluster secret; give all nodes the same")]

@@ -22,6 +22,7 @@ pub type Watch = mpsc::Receiver<(DatabaseId, Assignment)>;
 pub fn layout() -> Layout {
     Layout {
         cluster_id: [1; 16],
+        secret_fingerprint: [2; 16],
         nodes: (1..=4).map(NodeId).collect(),
         databases: 65_536,
         log_bytes: 32 << 20,

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use candor_cluster::{CoordinatorAddress, Layout, Secret};
+use candor_cluster::{CoordinatorAddress, Layout, Secret, StorageSecret};
 use candor_replica::{NodeId, RepairSettings};
 use candor_tls::Connector;
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,11 @@ pub struct Limits {
     pub lmtp_connections: u64,
 }
 
+/// Said of settings that lack a storage secret, after the name of the file.
+pub const NO_STORAGE_SECRET: &str = "there is no `storage_secret`. If this cluster was made before \
+    format 3, its mail has format 2 or older, which this program cannot read; run the Candor that \
+    wrote it. Otherwise copy the secret from another node's config. Nothing was changed";
+
 /// The part that is the same on every node.
 #[derive(Clone, PartialEq)]
 pub struct Cluster {
@@ -81,6 +86,8 @@ pub struct Cluster {
 pub struct Keys {
     #[serde(with = "hex")]
     pub cluster_id: [u8; 16],
+    #[serde(with = "hex")]
+    pub storage_secret: [u8; 32],
     #[serde(with = "hex")]
     pub peer_secret: [u8; 32],
     pub admin_token: String,
@@ -135,10 +142,15 @@ impl Cluster {
     pub fn layout(&self) -> Layout {
         Layout {
             cluster_id: self.keys.cluster_id,
+            secret_fingerprint: self.storage_secret().fingerprint(),
             nodes: self.members.keys().copied().collect(),
             databases: self.databases,
             log_bytes: self.log_mib * MIB,
         }
+    }
+
+    pub fn storage_secret(&self) -> StorageSecret {
+        StorageSecret(self.keys.storage_secret)
     }
 
     pub fn secret(&self) -> Secret {
@@ -163,6 +175,7 @@ impl Keys {
     pub fn generate() -> Self {
         Self {
             cluster_id: random_bytes(),
+            storage_secret: random_bytes(),
             peer_secret: random_bytes(),
             admin_token: hex::encode(random_bytes::<24>()),
         }

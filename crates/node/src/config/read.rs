@@ -85,6 +85,7 @@ struct ClusterTable {
     id: Spanned<String>,
     databases: Spanned<u32>,
     log_mib: Spanned<u64>,
+    storage_secret: Option<Spanned<String>>,
     peer_secret: Spanned<String>,
     admin_token: Spanned<String>,
 }
@@ -239,7 +240,11 @@ impl ClusterTable {
             let problem = format!("expected {MIN_TOKEN_BYTES} or more visible ASCII characters");
             return refuse(&self.admin_token, problem);
         }
+        let Some(storage_secret) = &self.storage_secret else {
+            return refuse(&self.id, super::NO_STORAGE_SECRET);
+        };
         Ok(Keys {
+            storage_secret: hexadecimal(storage_secret)?,
             cluster_id: hexadecimal(&self.id)?,
             peer_secret: hexadecimal(&self.peer_secret)?,
             admin_token: token.clone(),

@@ -66,6 +66,8 @@ scrub_every_seconds = {scrub_every_seconds}
 id = "{id}"
 databases = {databases}
 log_mib = {log_mib}
+# Stored mail can be read only with this. Never change it, and keep a copy in a safe place.
+storage_secret = "{storage_secret}"
 peer_secret = "{peer_secret}"
 admin_token = {admin_token}
 
@@ -97,6 +99,7 @@ admin_token = {admin_token}
             id = hex::encode(cluster.keys.cluster_id),
             databases = cluster.databases,
             log_mib = cluster.log_mib,
+            storage_secret = hex::encode(cluster.keys.storage_secret),
             peer_secret = hex::encode(cluster.keys.peer_secret),
             admin_token = quoted(&cluster.keys.admin_token),
         );

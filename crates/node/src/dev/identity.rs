@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 
 use super::Options;
-use crate::config::{COPIES, Keys};
+use crate::config::{COPIES, Keys, NO_STORAGE_SECRET};
 use crate::files;
 
 const FILE: &str = "identity.json";
@@ -35,7 +35,11 @@ impl Identity {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::invent(options)),
             text => text.with_context(unreadable)?,
         };
-        let stored: Self = serde_json::from_str(&text).with_context(unreadable)?;
+        let json: serde_json::Value = serde_json::from_str(&text).with_context(unreadable)?;
+        if json["keys"]["storage_secret"].is_null() {
+            bail!("{}: {NO_STORAGE_SECRET}", file.display());
+        }
+        let stored: Self = serde_json::from_value(json).with_context(unreadable)?;
         match stored.conflict(options) {
             None => Ok(stored),
             Some(how) => bail!(

@@ -95,6 +95,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
         layout,
         peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),
         secret: config.cluster.secret(),
+        storage_secret: config.cluster.storage_secret(),
         tls: tls.peers.clone(),
         cache_bytes: config.cache_bytes(),
         repair: config.repair,
@@ -155,7 +156,10 @@ async fn find_mismatch(coordinator: Coordinator) -> Option<CoordinatorError> {
     loop {
         match coordinator.check_layout().await {
             Ok(()) => return None,
-            Err(error @ CoordinatorError::LayoutMismatch { .. }) => return Some(error),
+            Err(
+                error @ (CoordinatorError::LayoutMismatch { .. }
+                | CoordinatorError::OtherStorageSecret),
+            ) => return Some(error),
             Err(_) if has_warned => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot check the layout yet; starting anyway");

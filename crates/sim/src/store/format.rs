@@ -7,10 +7,11 @@ use candor_disk::{BLOCK_BYTES, Buffer, Disk, FileId};
 use twox_hash::XxHash3_128;
 
 const CHECKSUM: Range<usize> = 0..16;
-const IDENTITY: Range<usize> = 24..40;
+/// The part of the tag that seeds the checksum.
+const SEED: Range<usize> = 24..32;
 const LENGTH: Range<usize> = 40..44;
-/// Kind, format and identity.
-const LABEL: Range<usize> = 16..40;
+/// Kind and format.
+const LABEL: Range<usize> = 16..24;
 /// In a map frame: the checksum of the frame before it.
 const PREVIOUS: Range<usize> = 44..60;
 
@@ -20,7 +21,8 @@ pub(super) fn length(bytes: &[u8]) -> usize {
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 16] {
-    XxHash3_128::oneshot(&bytes[CHECKSUM.end..]).to_le_bytes()
+    let seed = u64::from_le_bytes(bytes[SEED].try_into().expect("eight bytes"));
+    XxHash3_128::oneshot_with_seed(seed, &bytes[CHECKSUM.end..]).to_le_bytes()
 }
 
 /// Whether something with a good checksum starts here.
@@ -52,7 +54,7 @@ pub(crate) fn is_torn(page: &[u8]) -> bool {
 
 /// Turns a page into another database's, with the same number and version and a good checksum.
 pub(super) fn make_foreign(page: &mut [u8]) {
-    page[IDENTITY.start] ^= 1;
+    page[SEED.start] ^= 1;
     let checksum = checksum(page);
     page[CHECKSUM].copy_from_slice(&checksum);
 }

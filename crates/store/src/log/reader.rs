@@ -103,7 +103,8 @@ impl<'a> Cursor<'a> {
             return Err(self.failure(HEADER_BYTES, damage.unwrap_or(Damage::Corrupt)));
         };
         // Another format may keep its position elsewhere, so only its envelope is judged.
-        let names_place = envelope::peek(&self.window).is_some_and(Envelope::has_known_format);
+        let names_place =
+            envelope::peek(&self.window).is_some_and(|it| it.format() == envelope::FORMAT);
         if names_place && lsn.position.0 % ring != self.at.0 % ring {
             return Err(self.failure(HEADER_BYTES, Damage::Misplaced));
         }

@@ -71,11 +71,10 @@ impl Record {
         sound.then_some(record).ok_or(Damage::Corrupt)
     }
 
-    /// The version and length that the bytes claim, if they look like one of our records.
+    /// The version and length that the bytes claim, if they start with a header that we wrote.
     pub(super) fn claim(bytes: &[u8], identity: Identity) -> Option<(Lsn, usize)> {
         let header = Header::ref_from_prefix(bytes).ok()?.0;
-        let ours =
-            header.envelope.kind == envelope::RECORD && header.envelope.identity == identity.0;
+        let ours = header.envelope.kind == envelope::RECORD && envelope::is_ours(bytes, identity);
         ours.then(|| (header.lsn(), header.envelope.length.get() as usize))
     }
 

@@ -9,7 +9,7 @@ use candor_store::{Store, StoreError};
 use crate::harness::{CACHE_BYTES, Node, config, fault, file, finding, new_disk};
 use crate::tampering::{BLOCK, ODD_ROOT};
 
-const NEWER: Damage = Damage::UnknownFormat { found: 3 };
+const NEWER: Damage = Damage::UnknownFormat { found: 4 };
 const ALL_MODES: [OpenMode; 3] = [OpenMode::Existing, OpenMode::Create, OpenMode::Salvage];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,7 +48,7 @@ impl Harm {
             Self::Damaged => "checksum does not match",
             Self::Foreign => "another database",
             Self::Truncated => "the file ends",
-            Self::Newer => "has format 3",
+            Self::Newer => "has format 4",
         };
         let message = report.to_string();
         let is_named = message.contains(&file(kind).to_string()) && message.contains(cause);
@@ -60,8 +60,15 @@ impl Harm {
 #[track_caller]
 fn assert_refused(node: &mut Node, modes: &[OpenMode], expected: &Finding) {
     let before = node.all_contents();
+    let expected = match expected.damage {
+        Damage::UnknownFormat { found } => StoreError::Format {
+            file: expected.file,
+            found,
+        },
+        _ => expected.clone().into(),
+    };
     for &mode in modes.iter().chain(modes) {
-        assert_eq!(node.reopen(mode), Err(expected.clone().into()), "{mode:?}");
+        assert_eq!(node.reopen(mode), Err(expected.clone()), "{mode:?}");
         assert!(node.all_contents() == before);
     }
 }

@@ -1,5 +1,5 @@
-//! Format 2, byte for byte. If this fails, existing disks can no longer be read: undo the change,
-//! or raise the format's number and keep reading this one. Format 1 was never released, and is refused.
+//! Format 3, byte for byte. If this fails, existing disks can no longer be read: undo the change,
+//! or raise the format's number and keep reading this one. Formats 1 and 2 were never released, and are refused.
 
 use std::fmt::Write;
 
@@ -8,7 +8,7 @@ use candor_store::{Interrupt, OpenMode, PageId};
 
 use crate::harness::Node;
 
-const GOLDEN: &str = include_str!("format-2.txt");
+const GOLDEN: &str = include_str!("format-3.txt");
 const LINE_BYTES: usize = 32;
 
 /// Two epochs, a snapshot and a delta, a pending page, and a record beyond the checkpoint.
@@ -64,13 +64,16 @@ fn golden_file(dump: &str, kind: FileKind) -> Vec<u8> {
 }
 
 #[test]
-fn format_2_is_written_byte_for_byte() {
+fn format_3_is_written_byte_for_byte() {
     let written = dump(&sample());
+    if std::env::var_os("CANDOR_REWRITE_FIXTURE").is_some() {
+        std::fs::write("tests/store/format-3.txt", &written).unwrap();
+    }
     assert!(written == GOLDEN, "the files now hold:\n{written}");
 }
 
 #[test]
-fn files_of_format_2_are_read() {
+fn files_of_format_3_are_read() {
     let mut node = Node::follower();
     for kind in FileKind::ALL {
         node.replace(kind, &golden_file(GOLDEN, kind));
@@ -84,19 +87,19 @@ fn files_of_format_2_are_read() {
 }
 
 #[test]
-fn files_of_format_1_are_refused_and_left_alone() {
-    let old = |kind| golden_file(include_str!("format-1.txt"), kind);
-    let mut node = Node::follower();
-    for kind in FileKind::ALL {
-        node.replace(kind, &old(kind));
-    }
-    for mode in [OpenMode::Existing, OpenMode::Salvage] {
-        let error = node.reopen(mode).unwrap_err().to_string();
-        assert!(error.contains("has format 1"), "{error}");
-        assert!(
-            FileKind::ALL
-                .into_iter()
-                .all(|kind| node.contents(kind) == old(kind))
-        );
+fn files_of_older_formats_are_refused_and_left_alone() {
+    let dumps = [include_str!("format-1.txt"), include_str!("format-2.txt")];
+    for (format, dump) in (1..).zip(dumps) {
+        let old = FileKind::ALL.map(|kind| golden_file(dump, kind));
+        let mut node = Node::follower();
+        for (kind, bytes) in FileKind::ALL.into_iter().zip(&old) {
+            node.replace(kind, bytes);
+        }
+        for mode in [OpenMode::Existing, OpenMode::Create, OpenMode::Salvage] {
+            let error = node.reopen(mode).unwrap_err().to_string();
+            let reason = format!("db1/root has format {format}, but this program reads format 3");
+            assert!(error.starts_with(&reason), "{error}");
+            assert!(node.all_contents() == old);
+        }
     }
 }

@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, Buffer, Disk, FileId, FileKind};
 use candor_store::PAGE_BYTES;
-use twox_hash::XxHash3_128;
 
-use crate::harness::{Node, file};
+use crate::harness::{Node, config, file};
 
 pub const ENVELOPE_BYTES: usize = 44;
-const CHECKSUM_BYTES: usize = 16;
 const FORMAT_AT: usize = 20;
 const LENGTH_AT: usize = 40;
 
@@ -27,10 +25,9 @@ pub fn sealed_length(bytes: &[u8]) -> usize {
     u32::from_le_bytes(*bytes[LENGTH_AT..].first_chunk().unwrap()) as usize
 }
 
-/// Gives the envelope at the start of `bytes` a checksum that matches.
+/// Gives the envelope at the start of `bytes` the tag and checksum that database 1 would.
 pub fn reseal(bytes: &mut [u8]) {
-    let checksum = XxHash3_128::oneshot(&bytes[CHECKSUM_BYTES..sealed_length(bytes)]);
-    bytes[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    candor_store::reseal(bytes, config(1).identity);
 }
 
 impl Node {
@@ -58,12 +55,12 @@ impl Node {
     }
 
     /// Makes the thing at `offset` what a later program might have written: a true envelope of
-    /// format 3, around a body that means nothing in format 2.
+    /// format 4, around a body that means nothing in format 3.
     pub fn upgrade_format(&self, kind: FileKind, offset: u64) {
         let mut bytes = self.contents(kind);
         let thing = &mut bytes[offset as usize..];
         let length = sealed_length(thing);
-        thing[FORMAT_AT] = 3;
+        thing[FORMAT_AT] = 4;
         thing[ENVELOPE_BYTES..length].fill(0xA5);
         reseal(thing);
         self.replace(kind, &bytes);

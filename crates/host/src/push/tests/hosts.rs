@@ -45,6 +45,7 @@ impl Rig {
         tokio::spawn(BuiltInCoordinator::serve(listener, file, SECRET));
         let layout = Layout {
             cluster_id: [1; 16],
+            secret_fingerprint: [2; 16],
             nodes: NODES.into(),
             databases: 1,
             log_bytes: 32 << 20,
@@ -63,6 +64,7 @@ impl Rig {
                 layout: layout.clone(),
                 peers,
                 secret: SECRET,
+                storage_secret: candor_cluster::StorageSecret([8; 32]),
                 tls: None,
                 cache_bytes: 8 << 20,
                 repair: RepairSettings::default(),
