@@ -15,7 +15,7 @@ pub(crate) async fn watch_assignments(host: Host) {
     while let Some((database, assignment)) = assignments.recv().await {
         let version = assignment.version;
         if let Some(route) = host.0.routes.get(database.0 as usize) {
-            route.assigned(assignment);
+            route.update(|route| route.assigned(assignment));
         }
         if let Some(copy) = host.0.copies.get(&database) {
             copy.drive(&host, [Work::Input(Input::AssignmentSeen { version })]);

@@ -262,7 +262,7 @@ impl HostedCopy {
         }
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {
-            host.route(self.id).believe(host.me());
+            host.route(self.id).update(|it| it.believe(host.me()));
         }
         if !is_serving && open.was_serving {
             open.interests = Interests::default();

@@ -13,6 +13,7 @@ use candor_mail::{
 use candor_replica::{
     Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId, Pacer, RepairSettings,
 };
+use candor_router::Route;
 use candor_store::PageCache;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -24,7 +25,7 @@ use crate::disk::DiskQueue;
 use crate::incidents::{IncidentExtract, Recorder};
 use crate::peers::OpenQuestions;
 use crate::push::Debts;
-use crate::router::Route;
+use crate::router::SharedRoute;
 use crate::wire::{Frame, Question, Response};
 use crate::{background, lifecycle, push};
 
@@ -69,8 +70,6 @@ pub(crate) struct Shared {
     layout: Layout,
     pub storage_secret: StorageSecret,
     started: Instant,
-    /// Tells this run's changes from those of the node's earlier runs.
-    pub run: u64,
     pub runtime: Handle,
     pub disk: Arc<DiskQueue>,
     pub cache: Arc<PageCache>,
@@ -80,7 +79,7 @@ pub(crate) struct Shared {
     pub coordinator: Coordinator,
     pub copies: BTreeMap<DatabaseId, Arc<HostedCopy>>,
     /// One for each database of the cluster, by number.
-    pub routes: Vec<Route>,
+    pub routes: Vec<SharedRoute>,
     pub questions: OpenQuestions,
     pub debts: Debts,
     pub foreign_copies: AtomicUsize,
@@ -106,11 +105,11 @@ impl Host {
             .database_ids()
             .filter(|&id| layout.copies(id).contains(&me));
         let copies: BTreeMap<_, _> = hosted.map(|id| (id, HostedCopy::new(id))).collect();
+        let run = crate::random();
         let host = Self(Arc::new(Shared {
             me,
             storage_secret: settings.storage_secret,
             started: Instant::now(),
-            run: crate::random(),
             runtime: Handle::current(),
             disk: DiskQueue::start(disk, copies.len())?,
             cache: PageCache::new(settings.cache_bytes),
@@ -127,7 +126,7 @@ impl Host {
             copies,
             routes: layout
                 .database_ids()
-                .map(|id| Route::new(layout.copies(id)))
+                .map(|id| SharedRoute::new(Route::new(me, run, layout.copies(id))))
                 .collect(),
             questions: OpenQuestions::new(&layout.nodes),
             debts: Debts::default(),
@@ -178,7 +177,8 @@ impl Host {
 
     /// The coordinator's record, as last seen.
     pub fn assignment(&self, database: DatabaseId) -> Option<Assignment> {
-        self.0.routes.get(database.0 as usize)?.assignment()
+        let route = self.0.routes.get(database.0 as usize)?;
+        route.read(|route| route.assignment().cloned())
     }
 
     pub async fn call(&self, request: Request) -> Result<Reply, Refusal> {
@@ -188,7 +188,7 @@ impl Host {
 
     /// The calls that this node has made for its clients and its operator since it started.
     pub fn calls(&self) -> u64 {
-        self.0.routes.iter().map(Route::calls).sum()
+        self.0.routes.iter().map(SharedRoute::calls).sum()
     }
 
     /// The database's next few accounts. None means the end.
@@ -247,7 +247,8 @@ impl Host {
 
     /// Only asks. The status shows whether it happened.
     pub fn switchover(&self, database: DatabaseId, to: NodeId) {
-        match self.0.routes.get(database.0 as usize).map(Route::active) {
+        let route = self.0.routes.get(database.0 as usize);
+        match route.map(|route| route.read(Route::active)) {
             Some(active) if active == self.me() => {
                 self.drive(database, [Work::Input(Input::Switchover { to })]);
             }
@@ -278,7 +279,7 @@ impl Host {
         }
     }
 
-    pub(crate) fn route(&self, database: DatabaseId) -> &Route {
+    pub(crate) fn route(&self, database: DatabaseId) -> &SharedRoute {
         &self.0.routes[database.0 as usize]
     }
 

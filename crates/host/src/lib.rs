@@ -12,7 +12,6 @@ mod peers;
 mod push;
 mod relays;
 mod router;
-mod way;
 mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, NodeReport};

@@ -8,6 +8,7 @@ use candor_cluster::{Lane, LinkHandler};
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Operation};
 use candor_replica::{Input, NodeId};
+use candor_router::CALL_TIMEOUT;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -16,7 +17,6 @@ use crate::Host;
 use crate::copy::Work;
 use crate::push::Interest;
 use crate::relays::Relays;
-use crate::router::PATIENCE;
 use crate::wire::{Frame, Question, Response};
 
 pub(crate) enum Asker {
@@ -107,7 +107,7 @@ impl Host {
         };
         let host = self.clone();
         self.0.runtime.spawn(async move {
-            let response = tokio::time::timeout(PATIENCE, host.ask(to, question)).await;
+            let response = tokio::time::timeout(CALL_TIMEOUT, host.ask(to, question)).await;
             host.respond(asker, response.unwrap_or(Response::Nothing));
             drop(room);
         });

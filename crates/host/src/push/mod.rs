@@ -29,7 +29,7 @@ use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
-use crate::router::Route;
+use crate::router::SharedRoute;
 use crate::wire::Frame;
 pub(crate) use debts::Debts;
 pub(crate) use interests::{Interest, Interests, Recipient};
@@ -105,7 +105,7 @@ impl Host {
         if to != self.me() {
             return self.tell(Recipient::direct(to), word);
         }
-        let on_route = |database: DatabaseId, act: &dyn Fn(&Route)| {
+        let on_route = |database: DatabaseId, act: &dyn Fn(&SharedRoute)| {
             self.0
                 .routes
                 .get(database.0 as usize)
@@ -116,7 +116,9 @@ impl Host {
             Word::Hint(database, account) => on_route(database, &|it| it.lookouts.hint(account)),
             Word::Forgotten(database) => on_route(database, &|it| it.lookouts.doubt()),
             Word::Epoch(database, epoch, active) => {
-                on_route(database, &|it| it.heard_of(epoch, active));
+                on_route(database, &|it| {
+                    it.update(|route| route.heard_of(epoch, active))
+                });
             }
             Word::Missed => self.doubt_hints_from(from),
         }

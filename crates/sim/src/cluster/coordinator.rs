@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::Path;
 use super::process::Local;
+use super::router::Routing;
 use super::swarm::{micros, millis};
 use super::world::{Cluster, Event, NODES, PerNode, Run};
 
@@ -133,7 +134,16 @@ impl Cluster {
             if !self.coordinator.is_cut_off[node] && !self.is_unlucky() {
                 let delay = self.coordinator_delay();
                 self.tell(node, delay, Local::Input(Input::AssignmentSeen { version }));
+                self.tell_router_of_assignment(node, delay);
             }
+        }
+    }
+
+    /// Also for a new process, whose watch reports the record that it finds.
+    pub(super) fn tell_router_of_assignment(&mut self, node: NodeId, delay: Duration) {
+        if !self.coordinator.is_cut_off[node] {
+            let assigned = Routing::Assigned(self.assignment().clone());
+            self.tell(node, delay, Local::Routing(assigned));
         }
     }
 

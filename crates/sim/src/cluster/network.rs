@@ -106,10 +106,11 @@ impl Cluster {
                 self.close_end(peer, node);
             }
             self.input(node, Input::PeerDown(peer));
-            self.retry_calls_to(node, peer);
+            self.fail_calls_to(node, peer);
         } else if !end.is_up && works && !far.is_closed && self.random.random_bool(0.7) {
             (end.is_up, end.is_closed, end.heard_at) = (true, false, self.now);
             self.input(node, Input::PeerUp(peer));
+            self.tell_epoch(node, peer);
         }
     }
 

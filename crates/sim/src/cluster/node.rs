@@ -63,6 +63,7 @@ impl Cluster {
         self.nodes[node].process = Some(Process::new(run, &self.swarm));
         self.break_links(node);
         self.tell(node, Duration::ZERO, Local::Open);
+        self.tell_router_of_assignment(node, Duration::ZERO);
         self.tell(node, PATROL, Local::Patrol);
         for client in 0..self.swarm.clients_per_node {
             self.rest_client(node, client);

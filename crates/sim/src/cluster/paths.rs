@@ -11,6 +11,7 @@ crate::totals::paths! {
     ReshapedAcrossFailover,
     /// Acknowledged to a later attempt, after an earlier one went unanswered.
     RetryAcknowledged,
+    CallRelayed,
     ChangeGivenUp,
     /// The history makes sense only if a change that was given up took effect.
     GivenUpChangeHappened,

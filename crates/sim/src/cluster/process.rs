@@ -5,20 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{Disk, DiskError, Outcome};
-use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Reply, Ticket};
+use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
 use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
 use rand::RngExt;
 
 use super::Path;
-use super::router::{Attempt, Router};
+use super::router::{Attempt, Router, Routing};
 use super::swarm::Swarm;
 use super::world::{Cluster, Run, others};
 
 const REOPEN_AFTER: Duration = Duration::from_millis(300);
 /// A timer never rings early.
-const TIMER_SLACK: Duration = Duration::from_micros(100);
+pub(super) const TIMER_SLACK: Duration = Duration::from_micros(100);
 
 /// Something for one process to deal with.
 pub(super) enum Local {
@@ -31,11 +31,9 @@ pub(super) enum Local {
     /// For the copy as it was opened that time.
     Coordinator(u64, Option<CoordinatorReply>),
     Call(Attempt, Box<Call>, Option<Witness>),
-    Reply(Attempt, Box<Result<Reply, Refusal>>),
+    Routing(Routing),
     /// A client is ready for its next errand.
     Wake(usize),
-    /// Unless the attempt has been answered, it is time for another.
-    Retry(Attempt),
 }
 
 enum Copy {
@@ -76,7 +74,7 @@ impl Process {
         Self {
             run,
             pacer,
-            router: Router::default(),
+            router: Router::new(run),
             paused: None,
             verification: Verification::NotAsked,
             openings: 0,
@@ -174,9 +172,8 @@ impl Cluster {
             }
             Local::Coordinator(..) => {}
             Local::Call(attempt, call, witness) => self.take_call(node, attempt, *call, witness),
-            Local::Reply(attempt, result) => self.take_reply(attempt, *result),
+            Local::Routing(routing) => self.route(node, routing),
             Local::Wake(client) => self.wake_client(node, client),
-            Local::Retry(attempt) => self.retry(attempt),
         }
     }
 
@@ -223,8 +220,7 @@ impl Cluster {
         let clock = self.nodes[node].clock.read(self.now);
         let process = self.process(node);
         let Copy::Open(database) = &mut process.copy else {
-            let refusal = Refusal::NotActive { try_instead: None };
-            return self.send_reply(node, attempt, Err(refusal));
+            return self.respond(node, attempt, None);
         };
         process.next_ticket += 1;
         process.tickets.insert(Ticket(process.next_ticket), attempt);
@@ -258,13 +254,14 @@ impl Cluster {
                 Output::Action(action) => self.act(node, action),
                 Output::Reply(ticket, result) => {
                     let attempt = self.process(node).tickets.remove(&ticket);
-                    self.send_reply(node, attempt.expect("a call gets one reply"), result);
+                    self.respond(node, attempt.expect("a call gets one reply"), Some(result));
                 }
                 Output::Changed(_) => {}
                 Output::Renewed(page, _) => self.story(format_args!("page {page} is made anew")),
                 Output::Broken(problem) => panic!("broken mailbox: on node {node}: {problem}"),
             }
         }
+        self.announce_role(node);
         let machine = &mut self.nodes[node];
         let process = machine.process.as_mut().expect("it is running");
         let Copy::Open(database) = &process.copy else {

@@ -1,211 +1,292 @@
-//! How a node gets its clients' calls answered: it asks whichever copy seems active, asks again
-//! under the same id, and in the end gives up.
+//! Carries calls between the nodes. The rules for sending them are the product's, `candor_router`.
+//! This file does what the host does around them: links, relays, timers and news of the active.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_mail::{Call, CallId, Era, Operation, Refusal, Reply, Request};
-use candor_replica::NodeId;
+use candor_mail::{Call, CallId, Operation, Refusal, Reply, Request};
+use candor_replica::{Assignment, NodeId};
+use candor_router::{Event as CallEvent, Links, PendingCall, Route, Step, Way};
 use candor_store::Epoch;
-use candor_store::sabotage::Sabotage;
-use rand::RngExt;
 
 use super::Path;
 use super::mailbox::Deed;
-use super::process::Local;
-use super::swarm::millis;
+use super::process::{Local, TIMER_SLACK};
 use super::workload::Errand;
 use super::world::{Cluster, Event, NODES, Run};
 
-const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
-
 /// One sending of one call. Only a call's latest attempt is listened to.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Attempt {
     origin: Run,
     client: usize,
     number: u64,
+    /// The process that passed it on, and that the answer goes back through.
+    relay: Option<Run>,
+}
+
+/// Something for a process's router to deal with.
+pub(super) enum Routing {
+    Relay(Attempt, NodeId, Box<Call>),
+    /// `None` if there will be no answer.
+    Response(Attempt, Option<Box<Result<Reply, Refusal>>>),
+    Timer(Attempt),
+    Assigned(Assignment),
+    /// A copy has applied a record of this epoch, and follows this leader.
+    Epoch(Epoch, Option<NodeId>),
 }
 
 struct Pending {
     errand: Errand,
-    call: Call,
-    deadline: Duration,
-    attempt: u64,
-    /// Where the latest attempt went, until it is answered.
+    request: Request,
+    call: PendingCall,
+    attempt: Attempt,
+    /// The first hop of the latest attempt, until that is answered.
     asked: Option<NodeId>,
-    hint: Option<NodeId>,
     went_unanswered: bool,
-    was_sent_twice: bool,
     first_epoch: Epoch,
 }
 
-#[derive(Default)]
 pub(super) struct Router {
+    route: Route,
     pending: BTreeMap<usize, Pending>,
-    changes: u64,
     attempts: u64,
-    era: Era,
+    /// The calls that it has passed on for others, and to whom.
+    relayed: Vec<(Attempt, NodeId)>,
+    /// Of its own copy, as the routers last heard.
+    told_epoch: Epoch,
+    was_serving: bool,
 }
 
 impl Router {
+    pub fn new(run: Run) -> Self {
+        Self {
+            route: Route::new(run.node, run.number, NODES.to_vec()),
+            pending: BTreeMap::new(),
+            attempts: 0,
+            relayed: Vec::new(),
+            told_epoch: Epoch(0),
+            was_serving: false,
+        }
+    }
+
     pub fn into_errands(self) -> impl Iterator<Item = Errand> {
         self.pending.into_values().map(|pending| pending.errand)
     }
 
-    fn settled_below(&self) -> u64 {
-        let calls = self.pending.values().map(|pending| &pending.call);
-        let changes = calls.filter(|call| matches!(call.request.operation, Operation::Change(_)));
-        changes
-            .map(|call| call.id.number)
-            .min()
-            .unwrap_or(self.changes + 1)
-    }
-
     fn current(&mut self, attempt: Attempt) -> Option<&mut Pending> {
-        self.pending
-            .get_mut(&attempt.client)
-            .filter(|pending| pending.attempt == attempt.number)
+        (self.pending.get_mut(&attempt.client)).filter(|it| it.attempt.number == attempt.number)
     }
 }
 
 impl Cluster {
     pub(super) fn call(&mut self, errand: Errand, request: Request) {
-        let (node, client, deadline) = (errand.node, errand.client, self.now + GIVE_UP_AFTER);
-        let first_epoch = self.assignment().epoch;
+        let (node, client) = (errand.node, errand.client);
+        let (now, first_epoch) = (self.monotonic(node), self.assignment().epoch);
         let process = self.process(node);
-        let router = &mut process.router;
-        router.changes += u64::from(matches!(request.operation, Operation::Change(_)));
-        let id = CallId {
-            origin: node,
-            run: process.run.number,
-            number: router.changes,
-            settled_below: 0,
-            is_retry: false,
-            era: router.era,
-        };
+        let (call, step) = process.router.route.begin(now, &request);
         let pending = Pending {
             errand,
-            call: Call { id, request },
-            deadline,
-            attempt: 0,
+            request,
+            call,
+            attempt: Attempt {
+                origin: process.run,
+                client,
+                number: 0,
+                relay: None,
+            },
             asked: None,
-            hint: None,
             went_unanswered: false,
-            was_sent_twice: false,
             first_epoch,
         };
-        router.pending.insert(client, pending);
-        self.attempt(node, client);
+        process.router.pending.insert(client, pending);
+        self.take_step(node, client, step);
     }
 
-    fn attempt(&mut self, node: NodeId, client: usize) {
-        let guess = NODES[self.random.random_range(0..NODES.len())];
-        let now = self.now;
-        let process = self.process(node);
-        let leader = process.replica().and_then(|replica| replica.leader());
-        let witness = process.replica().and_then(|replica| replica.witness());
-        let (origin, router) = (process.run, &mut process.router);
-        let settled_below = router.settled_below();
-        let pending = router.pending.get_mut(&client).expect("it has a call");
-        if Sabotage::RetryWithoutId.is_on() && pending.call.id.is_retry {
-            router.changes += 1;
-            pending.call.id.number = router.changes;
-        }
-        router.attempts += 1;
-        let target = pending.hint.take().or(leader).unwrap_or(guess);
-        pending.went_unanswered |= pending.asked.replace(target).is_some();
-        (pending.attempt, pending.call.id.settled_below) = (router.attempts, settled_below);
-        let (call, time_left) = (Box::new(pending.call.clone()), pending.deadline - now);
-        pending.was_sent_twice = std::mem::replace(&mut pending.call.id.is_retry, true);
-
-        let attempt = Attempt {
-            origin,
-            client,
-            number: router.attempts,
-        };
-        let patience = match target == node || self.network.is_up(node, target) {
-            true => self.swarm.attempt_patience,
-            false => millis(&mut self.random, 16, 200),
-        };
-        // A real node has no word to send when its copy is busy.
-        let witness = witness.filter(|_| !attempt.number.is_multiple_of(4));
-        self.transmit(node, target, Local::Call(attempt, call, witness));
-        self.tell(node, patience.min(time_left), Local::Retry(attempt));
-    }
-
-    pub(super) fn retry(&mut self, attempt: Attempt) {
-        let (node, now) = (attempt.origin.node, self.now);
-        let router = &mut self.process(node).router;
-        match router.current(attempt) {
-            None => {}
-            Some(pending) if now < pending.deadline => self.attempt(node, attempt.client),
-            Some(_) => {
-                let pending = router
-                    .pending
-                    .remove(&attempt.client)
-                    .expect("it is current");
-                self.give_up(pending.errand);
+    pub(super) fn route(&mut self, node: NodeId, routing: Routing) {
+        match routing {
+            Routing::Relay(attempt, to, call) => {
+                let process = self.process(node);
+                let relay = Some(process.run);
+                let attempt = Attempt { relay, ..attempt };
+                process.router.relayed.push((attempt, to));
+                self.totals.hit(Path::CallRelayed);
+                self.ask_copy(node, to, attempt, call);
+            }
+            Routing::Response(attempt, result) if attempt.relay.is_some() => {
+                let relayed = &mut self.process(node).router.relayed;
+                if let Some(at) = relayed.iter().position(|(it, _)| *it == attempt) {
+                    relayed.remove(at);
+                    let relay = None;
+                    self.respond(node, Attempt { relay, ..attempt }, result.map(|it| *it));
+                }
+            }
+            Routing::Response(attempt, result) => {
+                if let Some(pending) = self.process(node).router.current(attempt)
+                    && pending.asked.take().is_some()
+                {
+                    pending.went_unanswered |= result.is_none();
+                    let event = result.map_or(CallEvent::NoAnswer, |it| CallEvent::Answer(*it));
+                    self.step_call(node, attempt.client, event);
+                }
+            }
+            Routing::Timer(attempt) => {
+                if self.process(node).router.current(attempt).is_some() {
+                    self.step_call(node, attempt.client, CallEvent::Timer);
+                }
+            }
+            Routing::Assigned(assignment) => self.update_route(node, |it| it.assigned(assignment)),
+            Routing::Epoch(epoch, active) => {
+                self.update_route(node, |route| route.heard_of(epoch, active));
             }
         }
     }
 
-    pub(super) fn retry_calls_to(&mut self, node: NodeId, peer: NodeId) {
+    /// Tells the routers if the node's copy has begun to serve, or has reached another epoch.
+    pub(super) fn announce_role(&mut self, node: NodeId) {
         let process = self.process(node);
-        let (origin, calls) = (process.run, process.router.pending.iter());
-        let lost: Vec<_> = calls
-            .filter(|(_, pending)| pending.asked == Some(peer))
-            .map(|(&client, pending)| Attempt {
-                origin,
-                client,
-                number: pending.attempt,
-            })
-            .collect();
-        lost.into_iter().for_each(|attempt| self.retry(attempt));
+        let Some(replica) = process.replica() else {
+            return;
+        };
+        let (is_serving, epoch) = (
+            replica.serving().is_some(),
+            replica.store().applied().last.epoch,
+        );
+        let was_serving = std::mem::replace(&mut process.router.was_serving, is_serving);
+        if std::mem::replace(&mut process.router.told_epoch, epoch) != epoch {
+            NODES.into_iter().for_each(|to| self.tell_epoch(node, to));
+        }
+        if is_serving && !was_serving {
+            self.update_route(node, |route| route.believe(node));
+        }
     }
 
-    pub(super) fn send_reply(
+    pub(super) fn tell_epoch(&mut self, node: NodeId, to: NodeId) {
+        if let Some(replica) = self.nodes[node].replica() {
+            let news = Routing::Epoch(replica.store().applied().last.epoch, replica.leader());
+            self.transmit(node, to, Local::Routing(news));
+        }
+    }
+
+    /// The link has gone down, so what was asked over it gets no answer.
+    pub(super) fn fail_calls_to(&mut self, node: NodeId, peer: NodeId) {
+        let router = &self.process(node).router;
+        let own = router.pending.values().map(|it| (it.attempt, it.asked));
+        let relayed = router.relayed.iter().map(|&(it, to)| (it, Some(to)));
+        let lost = Vec::from_iter(own.chain(relayed).filter(|&(_, to)| to == Some(peer)));
+        for (attempt, _) in lost {
+            self.route(node, Routing::Response(attempt, None));
+        }
+    }
+
+    pub(super) fn respond(
         &mut self,
         from: NodeId,
         attempt: Attempt,
-        result: Result<Reply, Refusal>,
+        result: Option<Result<Reply, Refusal>>,
     ) {
-        if let Some(delay) = self.transit(from, attempt.origin.node) {
-            self.after(
-                delay,
-                Event::Local(attempt.origin, Local::Reply(attempt, Box::new(result))),
-            );
+        let asker = attempt.relay.unwrap_or(attempt.origin);
+        if let Some(delay) = self.transit(from, asker.node) {
+            let response = Routing::Response(attempt, result.map(Box::new));
+            self.after(delay, Event::Local(asker, Local::Routing(response)));
         }
     }
 
-    pub(super) fn take_reply(&mut self, attempt: Attempt, result: Result<Reply, Refusal>) {
-        let node = attempt.origin.node;
-        let router = &mut self.process(node).router;
-        if let Err(Refusal::NewEra(era)) = result {
-            router.era = router.era.max(era);
+    fn monotonic(&self, node: NodeId) -> Duration {
+        self.nodes[node].clock.read(self.now).monotonic
+    }
+
+    fn update_route<T>(&mut self, node: NodeId, update: impl FnOnce(&mut Route) -> T) -> T {
+        let route = &mut self.process(node).router.route;
+        let (active, result) = (route.active(), update(route));
+        self.follow_active(node, active);
+        result
+    }
+
+    fn follow_active(&mut self, node: NodeId, former: NodeId) {
+        let router = &self.process(node).router;
+        if router.route.active() != former {
+            for client in Vec::from_iter(router.pending.keys().copied()) {
+                self.step_call(node, client, CallEvent::ActiveChanged);
+            }
         }
-        let Some(pending) = router.current(attempt) else {
+    }
+
+    fn step_call(&mut self, node: NodeId, client: usize, event: CallEvent) {
+        let now = self.monotonic(node);
+        let is_up = NODES.map(|peer| peer == node || self.network.is_up(node, peer));
+        let links = Links {
+            nodes: &NODES,
+            is_up: &|peer| is_up[peer.0 as usize],
+        };
+        let Router { route, pending, .. } = &mut self.process(node).router;
+        let Some(pending) = pending.get_mut(&client) else {
             return;
         };
-        if let Err(Refusal::NewEra(era)) = result
-            && !pending.was_sent_twice
-        {
-            (pending.call.id.era, pending.call.id.is_retry) = (era, false);
+        let active = route.active();
+        let step = route.step(&mut pending.call, now, event, links);
+        self.take_step(node, client, step);
+        self.follow_active(node, active);
+    }
+
+    fn take_step(&mut self, node: NodeId, client: usize, step: Step) {
+        match step {
+            Step::Done(result) => return self.end_call(node, client, result),
+            Step::Send(way, id) => self.send_call(node, client, way, id),
+            Step::Wait => {}
         }
-        if let Err(refusal) = &result
-            && refusal.is_temporary()
-        {
-            pending.asked = None;
-            if let Refusal::NotActive { try_instead } = refusal {
-                pending.hint = *try_instead;
+        let (now, rate) = (self.monotonic(node), self.nodes[node].clock.rate);
+        let pending = &self.process(node).router.pending[&client];
+        let delay = pending.call.wake_at().saturating_sub(now).div_f64(rate);
+        let timer = Local::Routing(Routing::Timer(pending.attempt));
+        self.tell(node, delay + TIMER_SLACK, timer);
+    }
+
+    fn send_call(&mut self, node: NodeId, client: usize, way: Way, id: CallId) {
+        let router = &mut self.process(node).router;
+        router.attempts += 1;
+        let pending = router.pending.get_mut(&client).expect("it has a call");
+        let first_hop = way.through.unwrap_or(way.to);
+        pending.attempt.number = router.attempts;
+        pending.went_unanswered |= pending.asked.replace(first_hop).is_some();
+        let (attempt, request) = (pending.attempt, pending.request.clone());
+        let call = Box::new(Call { id, request });
+        match way.through {
+            Some(_) => {
+                let relay = Local::Routing(Routing::Relay(attempt, way.to, call));
+                self.send_question(node, first_hop, attempt, relay);
             }
-            let delay = millis(&mut self.random, 16, 200);
-            return self.tell(node, delay, Local::Retry(attempt));
+            None => self.ask_copy(node, way.to, attempt, call),
         }
-        let pending = router
-            .pending
-            .remove(&attempt.client)
-            .expect("it is current");
+    }
+
+    fn ask_copy(&mut self, node: NodeId, to: NodeId, attempt: Attempt, call: Box<Call>) {
+        let is_query = matches!(call.request.operation, Operation::Query(_));
+        let witness = self.nodes[node].replica().and_then(|it| it.witness());
+        // A real node has no witness to send when its copy is busy.
+        let witness = witness.filter(|_| is_query && !attempt.number.is_multiple_of(4));
+        self.send_question(node, to, attempt, Local::Call(attempt, call, witness));
+    }
+
+    fn send_question(&mut self, node: NodeId, to: NodeId, attempt: Attempt, question: Local) {
+        let no_answer = Local::Routing(Routing::Response(attempt, None));
+        if to != node && !self.network.is_up(node, to) {
+            return self.tell(node, TIMER_SLACK, no_answer);
+        }
+        self.transmit(node, to, question);
+        // A real connection that loses or delays a frame is reset in the end, and its calls fail.
+        let noise = self.swarm.noise;
+        if to != node && noise.loss + noise.straggle > 0.0 {
+            self.tell(node, self.swarm.reset_after, no_answer);
+        }
+    }
+
+    fn end_call(&mut self, node: NodeId, client: usize, result: Result<Reply, Refusal>) {
+        let pending = self.process(node).router.pending.remove(&client);
+        let pending = pending.expect("it has a call");
+        if result == Err(Refusal::Unavailable) {
+            return self.give_up(pending.errand);
+        }
         if pending.went_unanswered && pending.errand.deed.is_change() {
             self.totals.hit(Path::RetryAcknowledged);
         }

@@ -23,8 +23,8 @@ pub(super) struct Swarm {
     /// How many accounts the clients share at a time.
     pub busy_accounts: usize,
     pub think_ms: u32,
-    /// How long a client waits for one attempt.
-    pub attempt_patience: Duration,
+    /// How long a call waits on a noisy link before the connection is reset.
+    pub reset_after: Duration,
     pub message_bytes: u32,
     pub has_pieces: bool,
     /// The clients also rename and delete folders, have more of them, and append in batches.
@@ -74,7 +74,7 @@ impl Swarm {
             clients_per_node: 2,
             busy_accounts: 4,
             think_ms: 100,
-            attempt_patience: Duration::from_secs(3),
+            reset_after: Duration::from_secs(3),
             message_bytes: 250_000,
             has_pieces: false,
             reshapes: false,
@@ -132,7 +132,7 @@ impl Swarm {
             clients_per_node: random.random_range(1..=3),
             busy_accounts: random.random_range(1..=6),
             think_ms: spread(random, 64, 2_000),
-            attempt_patience: millis(random, 256, 4_000),
+            reset_after: millis(random, 256, 4_000),
             message_bytes: [2_000, 60_000, 250_000, 250_000][random.random_range(0..4)],
             has_pieces,
             reshapes: false,

@@ -21,6 +21,9 @@ const MAX_OPEN_CHANGES: usize = 5;
 /// The client that the simulation itself speaks through.
 const SCRIPTED: usize = usize::MAX;
 const CROWDED: usize = 12;
+/// For this long, the scripted client answers "try again" by sending a new request.
+const RETRY_TIME: Duration = Duration::from_secs(10);
+const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// One deed, which takes several calls if its message goes in pieces.
 pub(super) struct Errand {
@@ -86,7 +89,15 @@ impl Cluster {
         place: Place,
         deed: Deed,
     ) -> Option<Told> {
-        self.ask_amid(node, account, place, deed, |_| {})
+        let (until, mut pause) = (self.now + RETRY_TIME, FIRST_RETRY_PAUSE);
+        loop {
+            let told = self.ask_amid(node, account, place, deed.clone(), |_| {});
+            if told.is_some() || self.now >= until {
+                return told;
+            }
+            self.run_for(pause.min(until - self.now));
+            pause *= 2;
+        }
     }
 
     pub(super) fn ask_amid(
@@ -99,7 +110,9 @@ impl Cluster {
     ) -> Option<Told> {
         self.begin(node, SCRIPTED, Some(account), place, deed);
         harm(self);
-        self.run_until(Duration::from_secs(60), |it| it.workload.scripted.is_some());
+        // The router's deadline is by its node's clock, which may be slow.
+        let limit = Duration::from_secs(60).div_f64(self.nodes[node].clock.rate.min(1.0));
+        self.run_until(limit, |it| it.workload.scripted.is_some());
         self.workload
             .scripted
             .take()

@@ -6,8 +6,9 @@
 use candor_replica::NodeId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Way {
+pub struct Way {
     pub to: NodeId,
+    /// The node that passes the call on.
     pub through: Option<NodeId>,
 }
 

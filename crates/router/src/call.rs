@@ -1,0 +1,210 @@
+//! One call, from its first sending to its answer.
+//!
+//! | event | next step |
+//! |---|---|
+//! | an answer | done |
+//! | `NotActive`, or no answer | pause, then try the next way |
+//! | `NewEra` | send again in that era, unless an earlier sending may have been applied |
+//! | another copy is believed active | send there at once |
+//! | the deadline | done: "try again" |
+
+use std::time::Duration;
+
+use candor_mail::{CallId, Era, Operation, Refusal, Reply, Request};
+use candor_replica::NodeId;
+use candor_store::sabotage::Sabotage;
+
+use crate::way::Surroundings;
+use crate::{Route, Way};
+
+/// Several failovers' worth. After this the client is told to try again.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(4);
+const MAX_RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The cluster's nodes, and whether each can be reached just now.
+#[derive(Clone, Copy)]
+pub struct Links<'a> {
+    pub nodes: &'a [NodeId],
+    /// True of the node itself.
+    pub is_up: &'a dyn Fn(NodeId) -> bool,
+}
+
+#[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is never stored, and a box costs an allocation a call"
+)]
+pub enum Event {
+    /// To the call's latest sending. Answers to earlier ones must be dropped.
+    Answer(Result<Reply, Refusal>),
+    /// The latest sending will get none: its link has failed, or the copy is closed.
+    NoAnswer,
+    ActiveChanged,
+    /// [`PendingCall::wake_at`] has come.
+    Timer,
+}
+
+#[derive(Debug, PartialEq)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is never stored, and a box costs an allocation a call"
+)]
+pub enum Step {
+    Send(Way, CallId),
+    Wait,
+    Done(Result<Reply, Refusal>),
+}
+
+/// It must end with [`Step::Done`] or [`Route::abandon`], or the database keeps receipts for ever.
+pub struct PendingCall {
+    /// `None` for a query.
+    number: Option<u64>,
+    era: Era,
+    /// An earlier sending may have been applied, or may still be.
+    is_retry: bool,
+    way: Way,
+    /// The route's active at the latest sending.
+    believed: NodeId,
+    pause: Duration,
+    deadline: Duration,
+    state: State,
+}
+
+enum State {
+    Sent,
+    Pausing {
+        until: Duration,
+        hint: Option<NodeId>,
+    },
+}
+
+impl PendingCall {
+    pub fn wake_at(&self) -> Duration {
+        match self.state {
+            State::Sent => self.deadline,
+            State::Pausing { until, .. } => until.min(self.deadline),
+        }
+    }
+
+    fn start_pause(&mut self, now: Duration, hint: Option<NodeId>) -> Step {
+        let until = now + self.pause;
+        self.pause = (self.pause * 2).min(MAX_RETRY_PAUSE);
+        self.state = State::Pausing { until, hint };
+        Step::Wait
+    }
+}
+
+impl Route {
+    /// `now` is from a monotonic clock.
+    pub fn begin(&mut self, now: Duration, request: &Request) -> (PendingCall, Step) {
+        let is_change = matches!(request.operation, Operation::Change(_));
+        let mut call = PendingCall {
+            number: is_change.then(|| self.number_change()),
+            era: self.era,
+            is_retry: false,
+            way: Way::direct(self.active()),
+            believed: self.active(),
+            pause: FIRST_RETRY_PAUSE,
+            deadline: now + CALL_TIMEOUT,
+            state: State::Sent,
+        };
+        let step = self.send(&mut call);
+        (call, step)
+    }
+
+    pub fn step(
+        &mut self,
+        call: &mut PendingCall,
+        now: Duration,
+        event: Event,
+        links: Links,
+    ) -> Step {
+        let step = match (event, &call.state) {
+            (Event::Answer(result), _) => self.take_answer(call, now, result),
+            (Event::NoAnswer, _) => call.start_pause(now, None),
+            _ if now >= call.deadline => {
+                self.believe(self.recorded_active().unwrap_or(self.active()));
+                Step::Done(Err(Refusal::Unavailable))
+            }
+            // A deposed active that is cut off from its passives never answers at all.
+            (Event::ActiveChanged, _) if self.active() != call.way.to => {
+                call.pause = FIRST_RETRY_PAUSE;
+                self.retry(call, Way::direct(self.active()))
+            }
+            (Event::Timer, &State::Pausing { until, hint }) if now >= until => {
+                let surroundings = Surroundings {
+                    me: self.me,
+                    nodes: links.nodes,
+                    copies: &self.copies,
+                    recorded: self.recorded_active(),
+                    is_up: links.is_up,
+                };
+                let way = surroundings.next_way(call.way, hint);
+                self.retry(call, way)
+            }
+            (Event::ActiveChanged | Event::Timer, _) => Step::Wait,
+        };
+        if matches!(step, Step::Done(_)) {
+            self.abandon(call);
+        }
+        step
+    }
+
+    /// For a call whose client no longer waits.
+    pub fn abandon(&mut self, call: &PendingCall) {
+        if let Some(number) = call.number {
+            self.unsettled.remove(&number);
+        }
+    }
+
+    fn take_answer(
+        &mut self,
+        call: &mut PendingCall,
+        now: Duration,
+        result: Result<Reply, Refusal>,
+    ) -> Step {
+        match result {
+            Err(Refusal::NotActive { try_instead }) => call.start_pause(now, try_instead),
+            Err(Refusal::NewEra(era)) => {
+                self.era = era;
+                // An earlier sending may have been applied, and its receipt be lost.
+                if call.is_retry || now >= call.deadline {
+                    return Step::Done(Err(Refusal::Unavailable));
+                }
+                call.era = era;
+                self.send(call)
+            }
+            result => {
+                // An old active's late answer must not undo news of its successor.
+                if result.is_ok() && self.active() == call.believed {
+                    self.believe(call.way.to);
+                }
+                Step::Done(result)
+            }
+        }
+    }
+
+    fn retry(&mut self, call: &mut PendingCall, way: Way) -> Step {
+        if Sabotage::RetryWithoutId.is_on() && call.number.is_some() {
+            self.abandon(call);
+            call.number = Some(self.number_change());
+        }
+        (call.way, call.is_retry) = (way, true);
+        self.send(call)
+    }
+
+    fn send(&self, call: &mut PendingCall) -> Step {
+        (call.state, call.believed) = (State::Sent, self.active());
+        let oldest_unsettled = call.number.and(self.unsettled.first().copied());
+        let id = CallId {
+            origin: self.me,
+            run: self.run,
+            number: call.number.unwrap_or(0),
+            settled_below: oldest_unsettled.unwrap_or(0),
+            is_retry: call.is_retry,
+            era: call.era,
+        };
+        Step::Send(call.way, id)
+    }
+}

@@ -1,0 +1,17 @@
+//! Takes a request to its database's active copy, and sends it again under the same id when that
+//! copy goes away. So the client sees a failover as a pause.
+//!
+//! These are the rules alone. The server and the simulator both drive them: [`Route::begin`] gives
+//! a call's first [`Step`], and [`Route::step`] the next one after each [`Event`].
+//!
+//! A wrong guess at the active costs only time: a copy answers only what it can prove.
+
+mod call;
+mod route;
+#[cfg(test)]
+mod tests;
+mod way;
+
+pub use call::{CALL_TIMEOUT, Event, Links, PendingCall, Step};
+pub use route::Route;
+pub use way::Way;

@@ -1,0 +1,84 @@
+//! What one process knows of one database: where it is active, and which changes are unanswered.
+
+use std::collections::BTreeSet;
+
+use candor_mail::Era;
+use candor_replica::{Assignment, NodeId};
+use candor_store::Epoch;
+
+pub struct Route {
+    pub(crate) me: NodeId,
+    /// Random for each run of the process.
+    pub(crate) run: u64,
+    pub(crate) copies: Vec<NodeId>,
+    active: NodeId,
+    assignment: Option<Assignment>,
+    /// The latest that is known to have been published.
+    epoch: Epoch,
+    last_change: u64,
+    /// The numbers of the changes that may still be sent again.
+    pub(crate) unsettled: BTreeSet<u64>,
+    pub(crate) era: Era,
+}
+
+impl Route {
+    /// # Panics
+    /// If there are no copies.
+    pub fn new(me: NodeId, run: u64, copies: Vec<NodeId>) -> Self {
+        Self {
+            me,
+            run,
+            active: copies[0],
+            copies,
+            assignment: None,
+            epoch: Epoch(0),
+            last_change: 0,
+            unsettled: BTreeSet::new(),
+            era: Era::default(),
+        }
+    }
+
+    /// The best guess. Whenever it changes, each pending call needs [`crate::Event::ActiveChanged`].
+    pub fn active(&self) -> NodeId {
+        self.active
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The coordinator's record, as last seen.
+    pub fn assignment(&self) -> Option<&Assignment> {
+        self.assignment.as_ref()
+    }
+
+    pub fn assigned(&mut self, assignment: Assignment) {
+        self.active = assignment.serving().unwrap_or(self.active);
+        // Even an earlier one, since a restored coordinator counts on from there.
+        self.epoch = assignment.published_epoch;
+        self.assignment = Some(assignment);
+    }
+
+    /// News from a copy, which also reaches a node that is cut off from the coordinator.
+    pub fn heard_of(&mut self, epoch: Epoch, active: Option<NodeId>) {
+        if epoch > self.epoch {
+            self.epoch = epoch;
+            let active = active.filter(|active| self.copies.contains(active));
+            self.active = active.unwrap_or(self.active);
+        }
+    }
+
+    pub fn believe(&mut self, active: NodeId) {
+        self.active = active;
+    }
+
+    pub(crate) fn recorded_active(&self) -> Option<NodeId> {
+        self.assignment.as_ref()?.serving()
+    }
+
+    pub(crate) fn number_change(&mut self) -> u64 {
+        self.last_change += 1;
+        self.unsettled.insert(self.last_change);
+        self.last_change
+    }
+}

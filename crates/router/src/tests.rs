@@ -1,0 +1,129 @@
+use std::time::Duration;
+
+use candor_mail::{Answer, CallId, Change, Era, Operation, Refusal, Reply, Request};
+use candor_replica::NodeId;
+use candor_store::Epoch;
+
+use crate::call::FIRST_RETRY_PAUSE;
+use crate::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
+
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const TRY_AGAIN: Step = Step::Done(Err(Refusal::Unavailable));
+
+/// Node 3, which has sent one change to node 1.
+struct Sender {
+    route: Route,
+    call: PendingCall,
+    first: CallId,
+    now: Duration,
+}
+
+impl Sender {
+    fn new() -> Self {
+        let mut route = Route::new(NODES[2], 7, NODES.to_vec());
+        let (call, step) = route.begin(Duration::ZERO, &change());
+        Self {
+            route,
+            call,
+            first: sent_to(1, step),
+            now: Duration::ZERO,
+        }
+    }
+
+    fn step(&mut self, event: Event) -> Step {
+        let links = Links {
+            nodes: &NODES,
+            is_up: &|_| true,
+        };
+        self.route.step(&mut self.call, self.now, event, links)
+    }
+
+    fn refuse(&mut self, refusal: Refusal) -> Step {
+        self.step(Event::Answer(Err(refusal)))
+    }
+
+    fn wake(&mut self) -> Step {
+        self.now = self.call.wake_at();
+        self.step(Event::Timer)
+    }
+
+    fn next_change(&mut self, to: u32) -> CallId {
+        sent_to(to, self.route.begin(self.now, &change()).1)
+    }
+}
+
+fn change() -> Request {
+    Request {
+        account: "ada@example.org".parse().unwrap(),
+        incarnation: None,
+        operation: Operation::Change(Change::DeleteAccount),
+        watch: None,
+    }
+}
+
+fn done() -> Reply {
+    let (answer, news) = (Answer::Done, None);
+    Reply { answer, news }
+}
+
+#[track_caller]
+fn sent_to(node: u32, step: Step) -> CallId {
+    match step {
+        Step::Send(way, id) if way.to == NodeId(node) => id,
+        step => panic!("{step:?}"),
+    }
+}
+
+#[test]
+fn a_change_follows_a_hint_under_the_same_number_and_the_next_goes_straight_there() {
+    let mut sender = Sender::new();
+    let try_instead = Some(NodeId(3));
+    assert_eq!(
+        sender.refuse(Refusal::NotActive { try_instead }),
+        Step::Wait
+    );
+    assert_eq!(sender.step(Event::Timer), Step::Wait);
+    let again = sent_to(3, sender.wake());
+    assert_eq!(sender.now, FIRST_RETRY_PAUSE);
+    assert_eq!((again.number, again.is_retry), (sender.first.number, true));
+    assert_eq!(sender.next_change(1).settled_below, sender.first.number);
+
+    sender.step(Event::Answer(Ok(done())));
+    assert_eq!(sender.next_change(3).settled_below, sender.first.number + 1);
+}
+
+#[test]
+fn news_of_another_active_ends_the_wait_for_a_silent_one() {
+    let mut sender = Sender::new();
+    assert_eq!(sender.step(Event::ActiveChanged), Step::Wait);
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    assert!(sent_to(2, sender.step(Event::ActiveChanged)).is_retry);
+}
+
+#[test]
+fn an_old_actives_late_answer_does_not_undo_news_of_its_successor() {
+    let mut sender = Sender::new();
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    sender.step(Event::Answer(Ok(done())));
+    assert_eq!(sender.route.active(), NodeId(2));
+}
+
+#[test]
+fn a_change_enters_a_new_era_only_if_no_earlier_sending_can_have_been_applied() {
+    let mut sender = Sender::new();
+    let again = sent_to(1, sender.refuse(Refusal::NewEra(Era(5))));
+    assert_eq!((again.era, again.is_retry), (Era(5), false));
+
+    sender.step(Event::NoAnswer);
+    sent_to(2, sender.wake());
+    assert_eq!(sender.refuse(Refusal::NewEra(Era(6))), TRY_AGAIN);
+    assert_eq!(sender.next_change(1).era, Era(6));
+}
+
+#[test]
+fn an_unanswered_change_is_given_up_at_its_deadline_and_counts_as_settled() {
+    let mut sender = Sender::new();
+    assert_eq!(sender.wake(), TRY_AGAIN);
+    assert_eq!(sender.now, CALL_TIMEOUT);
+    assert_eq!(sender.next_change(1).settled_below, sender.first.number + 1);
+}
