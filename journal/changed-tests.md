@@ -3,3 +3,15 @@
 A fault test that fails is answered by fixing the system. When the test itself is wrong, or the product's
 promise has changed, its replacement must be as strict, and someone who did not make the change checks it.
 Each such change has a commit of its own, and a section here.
+
+## The simulator's clients use the router that ships
+
+**What.** The simulator's own retry rules are gone, and no test's text changed. Three things differ underneath.
+The old rules sent a call again after "try again"; the shipped ones pass that answer to the client. So the scripted client now
+sends a new request itself, for the same 10 s. A call's deadline is now by its node's clock, so the script waits longer
+for a node whose clock is slow. And a call on a link without noise is no longer sent again after 3 s of silence.
+
+**Why.** A second copy of the rules checked nothing that ships.
+
+**As strict.** The verdicts and time limits are the same. Each new request is a call of its own in the history, and
+a call that only the 3 s timer would have saved now fails. `RetryWithoutId` is still caught.
