@@ -29,9 +29,6 @@ pub(crate) async fn recheck_coordinator(host: Host) {
     let mut starts = host.0.coordinator.fresh_starts();
     while starts.changed().await.is_ok() {
         host.tell_copies(|| Input::CoordinatorBack);
-        if let Err(error) = host.0.coordinator.check_layout().await {
-            tracing::warn!(%error, "cannot check the coordinator's layout");
-        }
     }
 }
 

@@ -8,13 +8,13 @@ use std::time::{Duration, Instant, SystemTime};
 use candor_cluster::{Coordinator, Layout, LinkSettings, Links, PeerTls, Secret, StorageSecret};
 use candor_disk::{DatabaseId, Disk};
 use candor_mail::{
-    Address, Answer, Clock, Operation, QuarantineReport, Query, Refusal, Reply, Request,
+    Address, Answer, Clock, Database, Operation, QuarantineReport, Query, Refusal, Reply, Request,
 };
 use candor_replica::{
-    Assignment, Chore, ChoreReport, CopyStatus, Input, NodeId, Pacer, RepairSettings,
+    Assignment, Chore, ChoreReport, CopyStatus, FolderId, Input, NodeId, Pacer, RepairSettings,
 };
 use candor_router::Route;
-use candor_store::PageCache;
+use candor_store::{PageCache, Position};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -45,6 +45,7 @@ pub struct HostSettings {
     pub repair: RepairSettings,
     /// Where the record of faults is kept.
     pub data_folder: PathBuf,
+    pub folder: FolderId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     layout: Layout,
     pub storage_secret: StorageSecret,
     started: Instant,
+    pub folder: FolderId,
     pub runtime: Handle,
     pub disk: Arc<DiskQueue>,
     pub cache: Arc<PageCache>,
@@ -110,6 +112,7 @@ impl Host {
             me,
             storage_secret: settings.storage_secret,
             started: Instant::now(),
+            folder: settings.folder,
             runtime: Handle::current(),
             disk: DiskQueue::start(disk, copies.len())?,
             cache: PageCache::new(settings.cache_bytes),
@@ -165,6 +168,12 @@ impl Host {
 
     pub fn layout(&self) -> &Layout {
         &self.0.layout
+    }
+
+    /// Whether a copy here knows of a commit, which takes other nodes with the same layout.
+    pub fn has_commit(&self) -> bool {
+        let has_commit = |it: &Database| it.replica().store().known_commit() > Position::START;
+        (self.0.copies.values()).any(|copy| copy.inspect(has_commit) == Ok(true))
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -270,7 +279,7 @@ impl Host {
     pub(crate) fn own_report(&self) -> NodeReport {
         let copies = self.0.copies.iter().map(|(&id, copy)| (id, copy.report()));
         let quarantines = self.0.copies.iter().filter_map(|(&id, copy)| {
-            let report = copy.inspect(candor_mail::Database::quarantine).ok()?;
+            let report = copy.inspect(Database::quarantine).ok()?;
             (report.page_count > 0).then_some((id, report))
         });
         NodeReport {

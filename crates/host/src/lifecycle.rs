@@ -21,7 +21,8 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     loop {
         match open(&host, &copy, &mut doubt).await {
             Ok(store) => {
-                let replica = Replica::new(host.me(), store, host.0.pacer.clone(), crate::random());
+                let (folder, pacer) = (host.0.folder, host.0.pacer.clone());
+                let replica = Replica::new(host.me(), folder, store, pacer, crate::random());
                 copy.open(&host, Database::new(replica));
                 copy.close(run(&host, &copy).await);
                 retry = FIRST_RETRY;

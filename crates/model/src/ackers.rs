@@ -10,6 +10,8 @@ use crate::{Mutation, Scenario};
 pub enum Change {
     Publish,
     AddAcker(Node),
+    /// Another instance takes an acker's place.
+    ReplaceAcker(Node),
     DropAcker(Node),
     BeginMove,
     FinishMove,
@@ -25,7 +27,11 @@ impl World {
             .filter(|_| !scenario.has(Mutation::CountLeavingAcker));
         let counts = |node: &Node| {
             let feed = active.feeds[node.index()];
-            proposal.is_none_or(|swap| swap.new.ackers.has(*node))
+            let is_named = |record: Record| {
+                record.names(*node, feed.follower) || scenario.has(Mutation::CountByName)
+            };
+            is_named(active.record)
+                && proposal.is_none_or(|swap| swap.new.ackers.has(*node) && is_named(swap.new))
                 && feed.mark.is_some_and(|mark| {
                     feed.ack.durable >= mark && self.is_jointly_held(scenario, me, mark)
                 })
@@ -41,6 +47,7 @@ impl World {
         if record.is_published() == (change == Change::Publish) {
             return None;
         }
+        let follower = |node: Node| active.feeds[node.index()].follower;
         let passives = record.stage.copies().without(me);
         let ackers = match change {
             Change::Publish => {
@@ -55,6 +62,10 @@ impl World {
                 let may = passives.has(node) && !record.ackers.has(node) && ack(node).caught_up;
                 may.then(|| record.ackers.with(node))?
             }
+            Change::ReplaceAcker(node) => {
+                let is_due = record.ackers.has(node) && !record.names(node, follower(node));
+                (is_due && ack(node).caught_up).then_some(record.ackers)?
+            }
             Change::DropAcker(node) => {
                 let staying = record.ackers.without(node);
                 let needed = if scenario.has(Mutation::DropAckerEarly) {
@@ -62,19 +73,29 @@ impl World {
                 } else {
                     copy.committed
                 };
-                let has_all = |node| ack(node).caught_up && ack(node).durable >= needed;
+                let has_all = |node| {
+                    record.names(node, follower(node))
+                        && ack(node).caught_up
+                        && ack(node).durable >= needed
+                };
                 (record.ackers.has(node) && staying.iter().any(has_all)).then_some(staying)?
             }
             Change::BeginMove => return self.with_move_begun(scenario, me),
             Change::FinishMove => return self.with_move_finished(scenario, me),
         };
-        Some(Record {
+        let next = Record {
             published: record.epoch,
             active: me,
             ackers,
             doubted: false,
-            ..record.successor()
-        })
+            ..record.successor().enrolling(me, copy.identity)
+        };
+        let joining = match change {
+            Change::Publish => ackers,
+            Change::AddAcker(node) | Change::ReplaceAcker(node) => Nodes::from_iter([node]),
+            _ => Nodes::default(),
+        };
+        Some((joining.iter()).fold(next, |next, node| next.enrolling(node, follower(node))))
     }
 
     pub fn propose(&mut self, me: Node, new: Record) {
@@ -92,8 +113,10 @@ impl World {
         let Some(active) = copy.active_mut() else {
             return;
         };
-        active.record = record;
+        let last = std::mem::replace(&mut active.record, record);
         for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
+            feed.mark
+                .take_if(|_| !record.names(node, last.members[node.index()].identity));
             needs_mark |= record.ackers.has(node) && feed.mark.is_none();
             feed.mark = record
                 .ackers

@@ -45,7 +45,7 @@ impl World {
         if is_swapped && copy.active().is_some() {
             self.swapped(scenario, me, record);
         } else if is_swapped && record.epoch > copy.promised.0 {
-            copy.promise(record.epoch, me);
+            copy.promise(record.epoch, record.leader());
             copy.change_role(Role::Candidate(Candidate {
                 claim: record,
                 noted_commit: reply.noted_commit,
@@ -59,14 +59,14 @@ impl World {
     pub fn observe(&mut self, scenario: &Scenario, me: Node, current: Record) {
         let copy = &mut self[me];
         copy.highest_version = copy.highest_version.max(current.version);
-        copy.obey(current.candidate, current.epoch);
+        copy.obey(current.leader(), current.epoch);
         let Some(ours) = copy.leading().filter(|&ours| ours != current) else {
             return;
         };
         if scenario.has(Mutation::IgnoreRollback) {
             return;
         }
-        let is_rival = current.epoch == ours.epoch && current.candidate != me;
+        let is_rival = current.epoch == ours.epoch && current.leader() != ours.leader();
         if !ours.is_published() || is_rival || current.version > ours.version {
             return copy.change_role(Role::Idle);
         }

@@ -2,14 +2,15 @@
 
 use crate::disk::Disk;
 use crate::log::{Content, Entry, Log};
-use crate::record::{NODES, Node, Record, Swap};
+use crate::record::{Identity, Leader, NODES, Node, Record, Swap};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
+    pub identity: Identity,
     pub disk: Disk,
     pub committed: u8,
     pub known_commit: u8,
-    pub promised: (u8, Option<Node>),
+    pub promised: (u8, Option<Leader>),
     pub highest_version: u8,
     pub trusted: bool,
     pub proposal: Option<Swap>,
@@ -35,6 +36,8 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Passive {
     pub leader: Node,
+    /// Of the leader. It stands for the session, which no other instance knows.
+    pub instance: u8,
     pub epoch: u8,
     /// Zero once it has got there.
     pub trusted_at: Option<u8>,
@@ -49,6 +52,7 @@ pub struct Candidate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Standing {
+    pub identity: Identity,
     pub disk: Disk,
     pub promised: u8,
     pub version: u8,
@@ -75,6 +79,7 @@ pub struct Read {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Feed {
     pub is_streaming: bool,
+    pub follower: Identity,
     pub ack: Ack,
     /// Where an acker starts to count.
     pub mark: Option<u8>,
@@ -122,6 +127,7 @@ impl Replica {
 
     pub fn standing(&self) -> Standing {
         Standing {
+            identity: self.identity,
             disk: self.disk,
             promised: self.promised.0,
             version: self.highest_version.max(self.log().mark().0),
@@ -130,11 +136,12 @@ impl Replica {
         }
     }
 
-    pub fn promise(&mut self, epoch: u8, node: Node) -> bool {
+    pub fn promise(&mut self, epoch: u8, leader: Leader) -> bool {
         let (promised, to) = self.promised;
-        let keeps = epoch > promised || (epoch == promised && to.is_none_or(|to| to == node));
+        let is_free = to.is_none_or(|to| to == leader);
+        let keeps = epoch > promised || (epoch == promised && is_free);
         if keeps {
-            self.promised = (epoch, Some(node));
+            self.promised = (epoch, Some(leader));
         }
         keeps
     }
@@ -144,7 +151,7 @@ impl Replica {
     }
 
     /// Takes a fence or a greeting, if no promise forbids it.
-    pub fn obey(&mut self, leader: Node, epoch: u8) -> bool {
+    pub fn obey(&mut self, leader: Leader, epoch: u8) -> bool {
         let before = self.promised;
         let obeys = self.promise(epoch, leader);
         if self.promised != before {

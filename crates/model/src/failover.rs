@@ -4,7 +4,7 @@ use crate::Scenario;
 use crate::copy::{Active, Candidate, Role, Standing};
 use crate::log::Content;
 use crate::network::{Fate, Message};
-use crate::record::{Node, Nodes, Record, Swap};
+use crate::record::{Leader, Node, Nodes, Record, Swap};
 use crate::world::World;
 
 impl World {
@@ -25,7 +25,12 @@ impl World {
             self[me].change_role(Role::Idle);
         }
         self.observe(scenario, me, expected);
-        let new = scenario.claim(me, expected, &self.standings(canvassed.with(me)));
+        let new = scenario.claim(
+            me,
+            self[me].identity,
+            expected,
+            &self.standings(canvassed.with(me)),
+        );
         if new.stage.copies().has(me) {
             self[me].proposal = Some(Swap { expected, new });
             self.ask(scenario, me, fate);
@@ -33,11 +38,15 @@ impl World {
     }
 
     pub fn fence(&mut self, scenario: &Scenario, me: Node, peer: Node, fate: Fate) {
-        let epoch = self[me].promised.0;
-        self.exchange(scenario, me, peer, Message::Fence { epoch }, fate);
+        if let Some(Record {
+            epoch, claimant, ..
+        }) = self[me].leading()
+        {
+            self.exchange(scenario, me, peer, Message::Fence { epoch, claimant }, fate);
+        }
     }
 
-    pub fn take_fence(&mut self, me: Node, leader: Node, epoch: u8) -> Option<Message> {
+    pub fn take_fence(&mut self, me: Node, leader: Leader, epoch: u8) -> Option<Message> {
         let obeys = self[me].obey(leader, epoch);
         obeys.then(|| Message::Fenced {
             epoch,

@@ -4,7 +4,7 @@ use crate::copy::Replica;
 use crate::disk::Disk;
 use crate::log::Log;
 use crate::network::Message;
-use crate::record::{Node, Record};
+use crate::record::{Identity, Node, Record};
 use crate::world::World;
 use crate::{Mutation, Scenario};
 
@@ -44,6 +44,10 @@ impl World {
             .filter_map(Log::last)
             .map(|entry| entry.commit);
         self[me] = Replica {
+            identity: Identity {
+                instance: self.next_instance(me),
+                ..self[me].identity
+            },
             disk,
             committed,
             known_commit: beyond.fold(committed, u8::max),

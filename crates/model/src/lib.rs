@@ -11,6 +11,7 @@ mod copy;
 mod disk;
 mod failover;
 mod faults;
+mod identity;
 mod log;
 mod moving;
 mod network;

@@ -105,7 +105,10 @@ impl World {
 
     /// The leaving copy reads that the move has finished, and deletes its files.
     pub fn retire(&mut self, scenario: &Scenario) {
-        self[LEAVING] = Replica::default();
+        self[LEAVING] = Replica {
+            identity: self[LEAVING].identity,
+            ..Replica::default()
+        };
         self.observe(scenario, LEAVING, self.record);
     }
 }

@@ -43,6 +43,7 @@ pub struct Parcel {
 pub enum Message {
     Fence {
         epoch: u8,
+        claimant: u8,
     },
     Fenced {
         epoch: u8,
@@ -117,7 +118,9 @@ impl World {
         let Parcel { from, to, .. } = parcel;
         let mut answer = None;
         match parcel.message {
-            Message::Fence { epoch } => answer = self.take_fence(to, from, epoch),
+            Message::Fence { epoch, claimant } => {
+                answer = self.take_fence(to, (from, claimant), epoch);
+            }
             Message::Fenced { epoch, standing } => self.take_standing(to, from, epoch, standing),
             Message::Append(_) if parcel.is_from_old_session => {}
             Message::Append(append) => answer = self.take_append(to, from, append),

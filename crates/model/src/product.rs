@@ -1,12 +1,12 @@
 //! Puts the model's questions to the product's own decision functions.
 
 use candor_replica::decisions::{self, Heard};
-use candor_replica::{Assignment, NodeId};
+use candor_replica::{Assignment, FolderId, InstanceId, Member, NodeId};
 use candor_store::{Epoch, Position, Run};
 
 use crate::copy::Standing;
 use crate::log::Log;
-use crate::record::{Node, Nodes, Record};
+use crate::record::{Identity, Node, Nodes, Record};
 use crate::{Mutation, Scenario};
 
 /// The log to adopt, as the epoch of each position.
@@ -18,19 +18,30 @@ pub struct Permit {
 }
 
 impl Scenario {
-    pub(crate) fn claim(&self, me: Node, known: Record, heard: &[(Node, Standing)]) -> Record {
+    pub(crate) fn claim(
+        &self,
+        me: Node,
+        identity: Identity,
+        known: Record,
+        heard: &[(Node, Standing)],
+    ) -> Record {
         let heard = if self.has(Mutation::IgnoreRollback) {
             &[]
         } else {
             heard
         };
         let standings: Vec<_> = heard.iter().map(|(_, its)| self.standing(its)).collect();
-        let claim = decisions::claim(id(me), &assignment(known), standings.iter())
+        let claimant = match self.has(Mutation::ClaimByName) {
+            true => InstanceId::default(),
+            false => InstanceId(identity.instance.into()),
+        };
+        let claim = decisions::claim(id(me), claimant, &assignment(known), standings.iter())
             .expect("the numbers are small");
         let claim = Record {
             version: claim.version as u8,
             epoch: claim.epoch.0 as u8,
             candidate: me,
+            claimant: claim.claimant.0 as u8,
             doubted: claim.doubted,
             ..known
         };
@@ -73,7 +84,17 @@ impl Scenario {
         } else {
             noted_commit
         };
-        let permit = decisions::judge(&assignment(claim), self.position(noted), &heard).ok()?;
+        let mut assignment = assignment(claim);
+        for (node, member) in &mut assignment.members {
+            match (heard.get(node), self.mutation) {
+                (Some(its), Some(Mutation::TrustByName | Mutation::TrustRestartedDisk)) => {
+                    member.instance = its.instance;
+                }
+                (Some(its), Some(Mutation::IgnoreNewFolders)) => member.folder = its.folder,
+                _ => {}
+            }
+        }
+        let permit = decisions::judge(&assignment, self.position(noted), &heard).ok()?;
         let mut epochs = Vec::new();
         for run in &permit.chain {
             epochs.resize(self.index(run.end).into(), run.epoch.0 as u8);
@@ -103,6 +124,8 @@ impl Scenario {
 
     fn standing(&self, standing: &Standing) -> decisions::Standing {
         decisions::Standing {
+            instance: InstanceId(standing.identity.instance.into()),
+            folder: FolderId(standing.identity.folder.into()),
             promised: Epoch(standing.promised.into()),
             version: standing.version.into(),
             trusted: standing.trusted,
@@ -159,7 +182,18 @@ fn id(node: Node) -> NodeId {
 fn assignment(record: Record) -> Assignment {
     let ids = |nodes: Nodes| nodes.iter().map(id).collect();
     let (copies, ackers) = record.whom_to_hear();
+    let member = |node: Node| {
+        let member = record.members[node.index()];
+        let member = Member {
+            instance: InstanceId(member.identity.instance.into()),
+            folder: FolderId(member.identity.folder.into()),
+            former_folder: member.former_folder.map(|folder| FolderId(folder.into())),
+        };
+        (id(node), member)
+    };
     Assignment {
+        members: record.stage.peers().iter().map(member).collect(),
+        claimant: InstanceId(record.claimant.into()),
         version: record.version.into(),
         epoch: Epoch(record.epoch.into()),
         candidate: id(record.candidate),

@@ -4,6 +4,7 @@ use stateright::Property;
 
 use crate::copy::Replica;
 use crate::moving::{JOINING, LEAVING};
+use crate::record::Node;
 use crate::search::Search;
 use crate::world::World;
 
@@ -12,6 +13,8 @@ pub enum Promise {
     /// All that was ever committed is one log, so no saved mail is lost or reordered.
     OneHistory,
     NoStaleRead,
+    /// Twins never both lead one epoch. Only a restored coordinator gives one out twice.
+    OneLeaderAnEpoch,
     /// Three copies have every page, throughout a move.
     ThreeWholeCopies,
     /// Not promised once disks have lied together: then the database may rightly wait.
@@ -19,9 +22,10 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Self; 4] = [
+    pub const ALL: [Self; 5] = [
         Self::OneHistory,
         Self::NoStaleRead,
+        Self::OneLeaderAnEpoch,
         Self::ThreeWholeCopies,
         Self::ServiceResumes,
     ];
@@ -33,6 +37,11 @@ impl Promise {
             }
             Self::NoStaleRead => {
                 Property::always("no stale read", |_, world: &World| !world.has_read_stale)
+            }
+            Self::OneLeaderAnEpoch => {
+                Property::always("one leader an epoch", |_, world: &World| {
+                    !world.twins_share_an_epoch()
+                })
             }
             Self::ThreeWholeCopies => Property::always("three whole copies", |_, world: &World| {
                 world.copies.iter().filter(|copy| copy.has_pages).count() >= 3
@@ -60,6 +69,8 @@ pub enum Sight {
     LostMailIsFetched,
     HolesAreJoined,
     MovedCopyServes,
+    TwinReplacesAnAcker,
+    NewFolderServes,
 }
 
 impl Sight {
@@ -125,6 +136,14 @@ impl Sight {
             Self::HolesAreJoined => sometimes("holes are joined", |_, world| {
                 let whole = (world.copies.iter()).filter(|copy| copy.log().starts_with(world.owed));
                 whole.count() == 1 && any(world, |copy| has_recovered(world, copy))
+            }),
+            Self::TwinReplacesAnAcker => sometimes("a twin replaces an acker", |_, world| {
+                let record = world.record;
+                let is_twin = |node| record.members[Node::index(node)].identity.instance > 0;
+                world.has_twins() && record.epoch == 1 && record.ackers.iter().any(is_twin)
+            }),
+            Self::NewFolderServes => sometimes("a new folder serves", |_, world| {
+                any(world, |copy| copy.is_serving() && copy.identity.folder > 0)
             }),
             Self::MovedCopyServes => sometimes("the moved copy serves", |_, world| {
                 world[JOINING].is_serving() && !world[LEAVING].has_pages

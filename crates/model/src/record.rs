@@ -67,15 +67,30 @@ impl fmt::Debug for Nodes {
     }
 }
 
+/// Which instance of a node's copy, in which of that node's folders. Each node numbers its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Identity {
+    pub instance: u8,
+    pub folder: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Member {
+    pub identity: Identity,
+    pub former_folder: Option<u8>,
+}
+
 /// An `Assignment`. Its `copies` follow from `stage`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Record {
     pub version: u8,
     pub epoch: u8,
     pub candidate: Node,
+    pub claimant: u8,
     pub published: u8,
     pub active: Node,
     pub ackers: Nodes,
+    pub members: [Member; NODES],
     pub stage: Stage,
     pub doubted: bool,
 }
@@ -88,10 +103,30 @@ impl Record {
         }
     }
 
+    pub fn names(self, node: Node, identity: Identity) -> bool {
+        self.members[node.index()].identity.instance == identity.instance
+    }
+
+    pub fn enrolling(mut self, node: Node, identity: Identity) -> Self {
+        let member = &mut self.members[node.index()];
+        if member.identity.folder != identity.folder {
+            member.former_folder = Some(member.identity.folder);
+        }
+        member.identity = identity;
+        self
+    }
+
+    pub fn leader(self) -> Leader {
+        (self.candidate, self.claimant)
+    }
+
     pub fn is_published(self) -> bool {
         self.epoch == self.published
     }
 }
+
+/// A node, and the instance of it that has claimed an epoch.
+pub type Leader = (Node, u8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Swap {

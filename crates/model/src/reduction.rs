@@ -2,6 +2,7 @@
 
 use crate::Scenario;
 use crate::copy::{Ack, Replica, Role};
+use crate::identity::Spare;
 use crate::log::Log;
 use crate::moving::Stage;
 use crate::network::{Message, Parcel};
@@ -11,7 +12,8 @@ use crate::world::World;
 impl World {
     /// Forgets what nothing will look at again.
     pub fn compress(&mut self, scenario: &Scenario) {
-        if self.held.is_empty() {
+        // A session with the twin that is not met now may go on later.
+        if self.held.is_empty() && !self.has_twins() {
             self.end_dead_sessions(scenario);
         }
         let left = self.left;
@@ -30,7 +32,9 @@ impl World {
             };
             let may_revise =
                 may_revise || (scenario.moves_a_copy && active.record.stage < Stage::After);
-            for ack in active.feeds.iter_mut().map(|feed| &mut feed.ack) {
+            for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
+                let may_revise = may_revise || !active.record.names(node, feed.follower);
+                let ack = &mut feed.ack;
                 // Whatever it could commit, it has.
                 let is_spent = active.record.is_published() && !may_revise && !ack.echoes;
                 if is_spent || ack.durable < active.opened {
@@ -83,6 +87,7 @@ impl World {
         let mut leaders = self.copies.iter().filter(|copy| copy.leading().is_some());
         let is_unrivalled = |copy: &Replica| copy.is_serving() && copy.log().starts_with(self.owed);
         self.left.claims == 0
+            && !self.has_twins()
             && self
                 .copies
                 .iter()
@@ -140,6 +145,7 @@ impl Renaming {
     fn record(&self, record: &mut Record) {
         self.node(&mut record.candidate);
         self.node(&mut record.active);
+        self.each(&mut record.members);
         let ackers = (0..)
             .map(Node)
             .zip(self.0)
@@ -155,7 +161,10 @@ impl Renaming {
     }
 
     fn copy(&self, copy: &mut Replica) {
-        copy.promised.1.iter_mut().for_each(|node| self.node(node));
+        copy.promised
+            .1
+            .iter_mut()
+            .for_each(|(node, _)| self.node(node));
         self.swap(&mut copy.proposal);
         match &mut copy.role {
             Role::Idle => {}
@@ -191,6 +200,12 @@ impl Renaming {
         let mut world = world.clone();
         self.each(&mut world.copies);
         world.copies.iter_mut().for_each(|copy| self.copy(copy));
+        self.each(&mut world.spares);
+        for spare in &mut world.spares {
+            if let Some(Spare::Twin(twin)) = spare {
+                self.copy(twin);
+            }
+        }
         self.record(&mut world.record);
         world
             .backups

@@ -9,18 +9,25 @@ use crate::{Mutation, Scenario};
 
 impl World {
     pub fn is_in_session(&self, leader: Node, peer: Node) -> bool {
-        let follows = matches!(self[peer].role, Role::Passive(it) if it.leader == leader);
-        follows
-            && self[leader]
-                .active()
-                .is_some_and(|it| it.feeds[peer.index()].is_streaming)
+        let (Role::Passive(passive), Some(active)) = (&self[peer].role, self[leader].active())
+        else {
+            return false;
+        };
+        let feed = active.feeds[peer.index()];
+        (passive.leader, passive.instance) == (leader, self[leader].identity.instance)
+            && passive.epoch == active.record.epoch
+            && feed.is_streaming
+            && feed.follower == self[peer].identity
     }
 
     /// `Lead`, `Follow` and `Resume` in one step: between them the passive's log stands still.
     /// Returns false if the peer has promised otherwise.
     pub fn greet(&mut self, scenario: &Scenario, leader: Node, peer: Node) -> bool {
-        let epoch = self[leader].promised.0;
-        if !self[peer].obey(leader, epoch) {
+        let Some(record) = self[leader].leading() else {
+            return false;
+        };
+        let (epoch, follower) = (record.epoch, self[peer].identity);
+        if !self[peer].obey(record.leader(), epoch) {
             return false;
         }
         for parcel in &mut self.held {
@@ -32,7 +39,7 @@ impl World {
         }
         if let Some(active) = self[leader].active_mut() {
             let feed = &mut active.feeds[peer.index()];
-            (feed.is_streaming, feed.ack) = (true, Ack::default());
+            (feed.is_streaming, feed.follower, feed.ack) = (true, follower, Ack::default());
         }
         let (ours, theirs) = (self[leader].log(), self[peer].log());
         let at = scenario.common_end(ours, theirs);
@@ -44,6 +51,7 @@ impl World {
         } else if self[peer].cut(at) {
             self[peer].role = Role::Passive(Passive {
                 leader,
+                instance: self[leader].identity.instance,
                 epoch,
                 trusted_at: None,
             });

@@ -35,9 +35,12 @@ impl World {
         let pairs = Nodes::ORIGINAL
             .iter()
             .map(|dead| Nodes::ORIGINAL.without(dead));
-        let mut enough = pairs.filter(|pair| {
-            scenario.budget.restores == 0 && pair.iter().all(|node| self[node].trusted)
-        });
+        let is_trusted = |node: Node| {
+            let is_asked = self.record.active == node || self.record.ackers.has(node);
+            self[node].trusted && (!is_asked || self.record.names(node, self[node].identity))
+        };
+        let mut enough =
+            pairs.filter(|pair| scenario.budget.restores == 0 && pair.iter().all(is_trusted));
         resumes_with(Nodes::ORIGINAL) && enough.all(resumes_with)
     }
 }
@@ -52,6 +55,9 @@ impl Calm<'_> {
     /// Whether some copy comes to save mail and answer a read, with the others caught up.
     fn run(mut self) -> bool {
         self.world.held.clear();
+        if self.alive == Nodes::ORIGINAL {
+            self.world.put_right(self.scenario);
+        }
         for _ in 0..ROUNDS {
             self.alive.iter().for_each(|node| self.ask(node));
             for me in self.alive.iter() {
@@ -83,7 +89,12 @@ impl Calm<'_> {
     fn canvass(&mut self, me: Node) {
         let (world, scenario) = (&self.world, self.scenario);
         let peers = self.peers(me, world.record.stage);
-        let claim = scenario.claim(me, world.record, &world.standings(peers.with(me)));
+        let claim = scenario.claim(
+            me,
+            world[me].identity,
+            world.record,
+            &world.standings(peers.with(me)),
+        );
         let heard = world.standings(self.peers(me, claim.stage).with(me));
         if scenario
             .judge(claim, world.noted_commit, &heard, &[])
@@ -109,6 +120,7 @@ impl Calm<'_> {
         for change in [Change::Publish]
             .into_iter()
             .chain(peers.iter().map(Change::AddAcker))
+            .chain(peers.iter().map(Change::ReplaceAcker))
         {
             if let Some(new) = self.world.revised(self.scenario, me, change) {
                 self.world.propose(me, new);

@@ -21,6 +21,12 @@ pub struct Budget {
     pub coordinator_delays: u8,
     /// The coordinator goes back to any earlier record.
     pub restores: u8,
+    /// A second process of a node starts, and the first runs on.
+    pub twins: u8,
+    /// A node restarts in an empty folder, and its own is kept.
+    pub new_folders: u8,
+    /// Such a node restarts in its other folder.
+    pub remounts: u8,
 }
 
 impl Budget {
@@ -33,6 +39,9 @@ impl Budget {
         delays: 0,
         coordinator_delays: 0,
         restores: 0,
+        twins: 0,
+        new_folders: 0,
+        remounts: 0,
     };
 }
 
@@ -92,6 +101,14 @@ pub enum Mutation {
     FinishMoveUnlogged,
     /// During a move, an opening record or an acker's mark needs only two of the old copies.
     MoveWithoutJointMarks,
+    /// A claim names its node alone, so twins can both win one.
+    ClaimByName,
+    /// An acker counts whichever process acknowledges for it.
+    CountByName,
+    /// Any trusted process of a node vouches for all that the node acknowledged.
+    TrustByName,
+    /// Two new folders are an answer like any other.
+    IgnoreNewFolders,
 }
 
 impl Scenario {

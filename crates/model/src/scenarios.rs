@@ -219,3 +219,31 @@ pub const MOVE_AND_RESTORE: Scenario = Scenario {
     sights: &[MovedCopyServes, DoubtedClaimOpens],
     ..Scenario::PLAIN
 };
+
+pub const TWINS_AND_FAILOVER: Scenario = Scenario {
+    name: "twins and a failover",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        acker_changes: 1,
+        twins: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    sights: &[MailOutlivesItsActive, TwinReplacesAnAcker],
+    ..Scenario::PLAIN
+};
+
+pub const TWO_NEW_FOLDERS: Scenario = Scenario {
+    name: "two new folders, and one return",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        new_folders: 2,
+        remounts: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    sights: &[MailOutlivesItsActive, NewFolderServes],
+    ..Scenario::PLAIN
+};

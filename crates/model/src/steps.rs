@@ -30,6 +30,12 @@ pub enum Step {
     Restart(Node, Disk),
     Lie(Node, Disk),
     Restore(Record),
+    /// True if its folder is a copy of the first one's.
+    StartTwin(Node, bool),
+    SwitchTwins(Node),
+    ClaimTogether(Node),
+    Unmount(Node),
+    Remount(Node),
 }
 
 impl World {
@@ -43,6 +49,7 @@ impl World {
         for me in nodes.iter() {
             self.claims(me, nodes, steps);
             self.leading_steps(scenario, me, steps);
+            self.identity_steps(me, steps);
             // A candidate reads the notes as it claims, so it is too late for one after that.
             let may_note = scenario.notes_commits && self.record.is_published();
             if may_note && self[me].committed > self.noted_commit {
@@ -114,7 +121,13 @@ impl World {
         }
         let of_ackers = (peers.iter().filter(|_| self.left.acker_changes > 0))
             .flat_map(|peer| [Change::AddAcker(peer), Change::DropAcker(peer)]);
-        let changes = of_ackers.chain([Change::Publish, Change::BeginMove, Change::FinishMove]);
+        // Twins could replace each other for ever. A restart allows one replacement, which is free.
+        let replaced = (peers.iter()).filter(|_| self.left.acker_changes > 0 || !self.has_twins());
+        let changes = of_ackers.chain(replaced.map(Change::ReplaceAcker)).chain([
+            Change::Publish,
+            Change::BeginMove,
+            Change::FinishMove,
+        ]);
         let allowed = changes.filter(|&change| self.revised(scenario, me, change).is_some());
         steps.extend(allowed.map(|change| Step::Propose(me, change)));
         // A read that shows a later epoch only stops the active, as silence does.
@@ -151,7 +164,8 @@ impl World {
             }
             Step::Ship(me, peer, fate) => self.ship(scenario, me, peer, fate),
             Step::Propose(me, change) => {
-                let is_of_ackers = matches!(change, Change::AddAcker(_) | Change::DropAcker(_));
+                let is_of_ackers = matches!(change, Change::AddAcker(_) | Change::DropAcker(_))
+                    || (matches!(change, Change::ReplaceAcker(_)) && self.has_twins());
                 self.left.acker_changes -= u8::from(is_of_ackers);
                 if let Some(new) = self.revised(scenario, me, change) {
                     self.propose(me, new);
@@ -175,6 +189,23 @@ impl World {
             Step::Lie(me, disk) => {
                 self.left.lies -= 1;
                 self.lie(scenario, me, disk);
+            }
+            Step::StartTwin(me, is_clone) => {
+                self.left.twins -= 1;
+                self.start_twin(scenario, me, is_clone);
+            }
+            Step::SwitchTwins(me) => self.switch_twins(me),
+            Step::ClaimTogether(me) => {
+                self.left.claims -= 1;
+                self.claim_together(scenario, me);
+            }
+            Step::Unmount(me) => {
+                self.left.new_folders -= 1;
+                self.change_folder(scenario, me);
+            }
+            Step::Remount(me) => {
+                self.left.remounts -= 1;
+                self.change_folder(scenario, me);
             }
             Step::Restore(backup) => {
                 self.left.restores -= 1;

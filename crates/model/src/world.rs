@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use crate::copy::{Ack, Active, Feed, Passive, Replica, Role};
 use crate::disk::Disk;
+use crate::identity::Spare;
 use crate::log::{Content, Entry, Log};
 use crate::moving::{JOINING, Stage};
 use crate::network::Parcel;
@@ -14,6 +15,8 @@ use crate::{Budget, Scenario};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     pub copies: [Replica; NODES],
+    /// What a node has beside the process and the folder that the others meet now.
+    pub spares: [Option<Spare>; NODES],
     pub record: Record,
     pub noted_commit: u8,
     /// Every earlier record, for as long as one may be restored.
@@ -38,6 +41,8 @@ impl World {
             version,
             epoch,
             candidate: leader,
+            claimant: 0,
+            members: Default::default(),
             published: epoch,
             active: leader,
             ackers,
@@ -63,11 +68,12 @@ impl World {
             disk: Disk::holding(log),
             committed: log.end(),
             known_commit: log.end(),
-            promised: (epoch, Some(leader)),
+            promised: (epoch, Some(record.leader())),
             highest_version: version,
             trusted: true,
             role: Role::Passive(Passive {
                 leader,
+                instance: 0,
                 epoch,
                 trusted_at: Some(0),
             }),
@@ -76,6 +82,7 @@ impl World {
         };
         let mut world = Self {
             copies: std::array::from_fn(|_| passive.clone()),
+            spares: Default::default(),
             record,
             noted_commit: 0,
             backups: Vec::from_iter((scenario.budget.restores > 0).then_some(created)),
@@ -97,6 +104,7 @@ impl World {
                 is_streaming: true,
                 ack,
                 mark: Some(log.end()),
+                ..Feed::default()
             };
         }
         world[leader].role = Role::Active(Active {

@@ -110,6 +110,36 @@ fn promises_hold_through_a_move_and_a_restore() {
 }
 
 #[test]
+fn promises_hold_through_twins_and_a_failover() {
+    assert_holds(TWINS_AND_FAILOVER);
+}
+
+#[test]
+fn promises_hold_through_two_new_folders() {
+    assert_holds(TWO_NEW_FOLDERS);
+}
+
+#[test]
+fn claiming_by_name_lets_twins_win_one_epoch() {
+    assert_breaks(OneLeaderAnEpoch, TWINS_AND_FAILOVER.mutated(ClaimByName));
+}
+
+#[test]
+fn counting_an_acker_by_name_loses_mail() {
+    assert_breaks(OneHistory, TWINS_AND_FAILOVER.mutated(CountByName));
+}
+
+#[test]
+fn trusting_by_name_loses_mail() {
+    assert_breaks(OneHistory, TWINS_AND_FAILOVER.mutated(TrustByName));
+}
+
+#[test]
+fn taking_the_answers_of_two_new_folders_loses_mail() {
+    assert_breaks(OneHistory, TWO_NEW_FOLDERS.mutated(IgnoreNewFolders));
+}
+
+#[test]
 fn acknowledging_before_a_passive_loses_mail() {
     assert_breaks(
         OneHistory,

@@ -1,7 +1,10 @@
+use std::collections::BTreeMap;
 use std::fmt;
 
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
+
+use crate::{FolderId, InstanceId, Member};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
@@ -20,14 +23,20 @@ pub struct Assignment {
     /// The highest epoch that any copy has claimed, and the copy that did.
     pub epoch: Epoch,
     pub candidate: NodeId,
+    /// Without it, two processes of one node would write the same claim, and both would take the
+    /// swap for their own.
+    pub claimant: InstanceId,
     /// The last epoch in which mail was taken, and the copy that took it.
     pub published_epoch: Epoch,
     pub active: NodeId,
     /// The passives whose acknowledgements may have counted towards a commit.
     pub ackers: Vec<NodeId>,
+    /// Only the instance named here speaks for an active or an acker. An entry stays when its acker
+    /// is dropped, so that the folder is remembered.
+    pub members: BTreeMap<NodeId, Member>,
     /// In order of preference for being active.
     pub copies: Vec<NodeId>,
-    /// The coordinator was seen to go backwards, so `active` and `ackers` prove nothing.
+    /// The coordinator was seen to go backwards, so `active`, `ackers` and `members` prove nothing.
     pub doubted: bool,
 }
 
@@ -41,9 +50,11 @@ impl Assignment {
             version: 1,
             epoch: Epoch(0),
             candidate: copies[0],
+            claimant: InstanceId::default(),
             published_epoch: Epoch(0),
             active: copies[0],
             ackers: copies[1..].to_vec(),
+            members: BTreeMap::new(),
             copies,
             doubted: false,
         }
@@ -52,6 +63,16 @@ impl Assignment {
     /// The copy that takes mail, unless an activation has begun since.
     pub fn serving(&self) -> Option<NodeId> {
         (self.epoch == self.published_epoch && self.epoch > Epoch(0)).then_some(self.active)
+    }
+
+    /// Whether `instance` is the one that last became the active or an acker for `node`.
+    pub fn names(&self, node: NodeId, instance: InstanceId) -> bool {
+        (self.members.get(&node)).is_some_and(|member| member.instance == instance)
+    }
+
+    pub(crate) fn enrol(&mut self, node: NodeId, instance: InstanceId, folder: FolderId) {
+        let last = self.members.get(&node).copied();
+        (self.members).insert(node, Member::succeeding(last, instance, folder));
     }
 
     pub(crate) fn successor(&self) -> Self {

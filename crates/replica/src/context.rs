@@ -10,7 +10,7 @@ use candor_store::{Epoch, Finding, IoId, JobId, LogError, Position, ReadId, Reco
 use crate::coordinator::Coordinator;
 use crate::repair::{Cases, Pacer};
 use crate::standing::Standing;
-use crate::{Action, Message, NoRoom, NodeId, Notice, SpaceGauge};
+use crate::{Action, FolderId, InstanceId, Message, NoRoom, NodeId, Notice, SpaceGauge};
 
 /// A disk that has sat on a request for this long counts as hung.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,6 +33,8 @@ pub(crate) enum Reader {
 
 pub(crate) struct Context {
     pub me: NodeId,
+    pub instance: InstanceId,
+    pub folder: FolderId,
     pub store: Store,
     pub coordinator: Coordinator,
     pub pacer: Pacer,
@@ -43,21 +45,21 @@ pub(crate) struct Context {
     pub now: Duration,
     pub up: BTreeSet<NodeId>,
     pub actions: VecDeque<Action>,
-    /// No epoch below this is obeyed, and this one only from the node named. It is taken from the
+    /// No epoch below this is obeyed, and this one only from the instance named. It is taken from the
     /// coordinator at start, never from the disk alone (I7).
-    promised: (Epoch, Option<NodeId>),
+    promised: (Epoch, Option<(NodeId, InstanceId)>),
     pub highest_version: u64,
     pub trusted: bool,
     pub unwilling_until: Duration,
     pub io_started: BTreeMap<IoId, Duration>,
     pub log_reads: BTreeMap<ReadId, (Reader, Position)>,
     next_id: u64,
-    /// Random for each run of the process.
+    /// Random for each instance.
     pub nonce: u64,
 }
 
 impl Context {
-    pub fn new(me: NodeId, store: Store, pacer: Pacer, nonce: u64) -> Self {
+    pub fn new(me: NodeId, folder: FolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
         pacer.note_lag(store.config().database, Duration::ZERO, Duration::ZERO);
         Self {
             space: pacer.space(),
@@ -65,6 +67,11 @@ impl Context {
             cases: Cases::default(),
             disk_lies: false,
             me,
+            instance: match Sabotage::IdentifyByName.is_on() {
+                true => InstanceId::default(),
+                false => InstanceId(nonce),
+            },
+            folder,
             promised: (store.end().last.epoch, None),
             highest_version: store.end().mark,
             store,
@@ -98,12 +105,13 @@ impl Context {
         self.promised.0
     }
 
-    /// Promises `epoch` to `node`, unless that would break an earlier promise.
-    pub fn promise(&mut self, epoch: Epoch, node: NodeId) -> bool {
-        let (promised, to) = self.promised;
-        let keeps = epoch > promised || (epoch == promised && to.is_none_or(|to| to == node));
+    /// Promises `epoch` to one instance on `node`, unless that would break an earlier promise.
+    pub fn promise(&mut self, epoch: Epoch, node: NodeId, claimant: InstanceId) -> bool {
+        let ((promised, to), leader) = (self.promised, (node, claimant));
+        let is_free = to.is_none_or(|to| to == leader) || Sabotage::PromiseTwice.is_on();
+        let keeps = epoch > promised || (epoch == promised && is_free);
         if keeps {
-            self.promised = (epoch, Some(node));
+            self.promised = (epoch, Some(leader));
         }
         keeps
     }
@@ -160,6 +168,8 @@ impl Context {
         let committed_runs = runs.partition_point(|run| run.end < store.committed());
         runs.drain(..committed_runs.saturating_sub(EPOCHS_LISTED));
         Standing {
+            instance: self.instance,
+            folder: self.folder,
             promised: self.promised(),
             version: self.highest_version.max(store.end().mark),
             trusted: self.trusted,
@@ -224,6 +234,6 @@ impl Context {
         let config = Config::new(DatabaseId(0), Identity([1; 16]));
         let opening = Store::open(config, PageCache::new(1 << 20), OpenMode::Create);
         let store = opening.finish(&MemoryDisk::new()).unwrap();
-        Self::new(NodeId(0), store, Pacer::default(), 0)
+        Self::new(NodeId(0), FolderId(0), store, Pacer::default(), 0)
     }
 }

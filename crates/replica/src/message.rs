@@ -6,8 +6,8 @@ use bytes::Bytes;
 use candor_store::{Epoch, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
 use crate::standing::Standing;
+use crate::{InstanceId, NodeId};
 
 /// One attempt to follow. The passive picks it at random, so nothing that was meant for an earlier
 /// attempt, or for an earlier run of the process, is taken for part of this one.
@@ -32,11 +32,15 @@ pub enum Message {
     TakeOver {
         epoch: Epoch,
     },
+    /// Here and below, `claimant` is the instance that claimed the epoch. A message is addressed to
+    /// a node, so it may reach another.
     Fence {
         epoch: Epoch,
+        claimant: InstanceId,
     },
     Fenced {
         epoch: Epoch,
+        claimant: InstanceId,
         standing: Standing,
     },
     /// The sender will never obey the receiver in this epoch. It has promised a later one, or
@@ -57,13 +61,13 @@ pub enum Message {
 
     Lead {
         epoch: Epoch,
+        claimant: InstanceId,
     },
     Follow {
         epoch: Epoch,
+        claimant: InstanceId,
         session: Session,
         standing: Standing,
-        /// The version of the record that the coordinator last showed the sender.
-        record: u64,
     },
     /// The two logs agree up to `at`. Cut there; appends follow.
     Resume {

@@ -10,7 +10,7 @@ use crate::bridge::Bridge;
 use crate::context::Context;
 use crate::failover::Canvass;
 use crate::message::{Ack, Append, Session};
-use crate::{Message, NodeId, Notice};
+use crate::{InstanceId, Message, NodeId, Notice};
 
 /// The first claim may rest on an outdated record, or meet a change of the ackers.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(2);
@@ -20,6 +20,7 @@ const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Passive {
     pub leader: NodeId,
     pub epoch: Epoch,
+    claimant: InstanceId,
     pub began: Duration,
     stage: Stage,
     /// When the leader asked this copy to replace it.
@@ -54,11 +55,12 @@ struct Stream {
 }
 
 impl Passive {
-    pub fn new(leader: NodeId, epoch: Epoch, now: Duration) -> Self {
+    pub fn new(leader: NodeId, epoch: Epoch, claimant: InstanceId, now: Duration) -> Self {
         let stage = Stage::Fenced;
         Self {
             leader,
             epoch,
+            claimant,
             began: now,
             stage,
             asked_to_take_over: None,
@@ -222,9 +224,9 @@ impl Passive {
         self.stage = Stage::Offered(session, cx.now);
         let follow = Message::Follow {
             epoch: self.epoch,
+            claimant: self.claimant,
             session,
             standing: cx.standing(),
-            record: (cx.coordinator.known.as_ref()).map_or(0, |known| known.version),
         };
         cx.send(self.leader, follow);
     }

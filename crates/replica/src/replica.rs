@@ -9,7 +9,9 @@ use crate::failover::Canvass;
 use crate::message::Witness;
 use crate::repair::Repair;
 use crate::roles::Role;
-use crate::{Action, CopyStatus, Input, Message, NoRoom, NodeId, Notice, Pacer, Proof, RoleName};
+use crate::{
+    Action, CopyStatus, FolderId, Input, Message, NoRoom, NodeId, Notice, Pacer, Proof, RoleName,
+};
 
 /// One copy of one database, among its peers.
 ///
@@ -26,8 +28,8 @@ pub struct Replica {
 impl Replica {
     /// Starts untrusted, whatever the store holds. A node's copies share one `pacer`.
     /// `nonce` must be random.
-    pub fn new(me: NodeId, store: Store, pacer: Pacer, nonce: u64) -> Self {
-        let cx = Context::new(me, store, pacer, nonce);
+    pub fn new(me: NodeId, folder: FolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
+        let cx = Context::new(me, folder, store, pacer, nonce);
         Self {
             role: Role::Leaderless(Canvass::new(&cx)),
             cx,

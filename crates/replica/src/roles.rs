@@ -15,7 +15,7 @@ use crate::context::{Context, Reader};
 use crate::coordinator::Answer;
 use crate::failover::{Candidate, Canvass, Outcome};
 use crate::passive::Passive;
-use crate::{Assignment, Message, NodeId, Notice};
+use crate::{Assignment, InstanceId, Message, NodeId, Notice};
 
 /// After a failed activation, the other copies get this long to try.
 const UNWILLING_FOR: Duration = Duration::from_secs(2);
@@ -92,7 +92,7 @@ impl Role {
             }
             (Answer::Swapped(claim), _) if claim.epoch > cx.promised() => {
                 cx.highest_version = cx.highest_version.max(claim.version);
-                cx.promise(claim.epoch, cx.me);
+                cx.promise(claim.epoch, cx.me, claim.claimant);
                 cx.notice(Notice::Claimed(claim.epoch));
                 let candidate = Self::Candidate(Candidate::new(cx, claim));
                 self.change(cx, candidate, "it claimed a later one");
@@ -104,7 +104,7 @@ impl Role {
     fn observe(&mut self, cx: &mut Context, current: &Assignment) {
         let (found, expected) = (current.version, cx.highest_version);
         cx.highest_version = found.max(expected);
-        cx.promise(current.epoch, current.candidate);
+        cx.promise(current.epoch, current.candidate, current.claimant);
         // Only the active can put the record right, and its own hint may have been lost.
         if let Self::Passive(passive) = self
             && found < expected
@@ -119,7 +119,8 @@ impl Role {
         if let Some(ours) = ours.filter(|&ours| ours != current && current.epoch <= ours.epoch) {
             cx.notice(Notice::CoordinatorWentBack { found, expected });
             // A published active puts its own record back, unless another copy has the epoch now.
-            let is_rival = current.epoch == ours.epoch && current.candidate != cx.me;
+            let is_rival = current.epoch == ours.epoch
+                && (current.candidate, current.claimant) != (cx.me, cx.instance);
             if ours.serving().is_none() || is_rival || found > ours.version {
                 return self.resign(cx, "the coordinator no longer has its claim");
             }
@@ -144,17 +145,23 @@ impl Role {
     }
 
     /// Becomes `leader`'s passive in `epoch`, if no promise forbids it.
-    fn obey(&mut self, cx: &mut Context, leader: NodeId, epoch: Epoch) -> Option<&mut Passive> {
+    fn obey(
+        &mut self,
+        cx: &mut Context,
+        leader: NodeId,
+        epoch: Epoch,
+        claimant: InstanceId,
+    ) -> Option<&mut Passive> {
         // A leader whose link is down would never be seen to go.
         if !cx.up.contains(&leader) {
             return None;
         }
-        if !cx.promise(epoch, leader) {
+        if !cx.promise(epoch, leader, claimant) {
             cx.send(leader, Message::Superseded { epoch });
             return None;
         }
         if !matches!(self, Self::Passive(passive) if passive.epoch == epoch) {
-            let passive = Self::Passive(Passive::new(leader, epoch, cx.now));
+            let passive = Self::Passive(Passive::new(leader, epoch, claimant, cx.now));
             self.change(cx, passive, "another copy has fenced it");
         }
         match self {
@@ -166,13 +173,22 @@ impl Role {
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: Message) {
         let leads = matches!(self, Self::Candidate(_) | Self::Active(_));
         match message {
-            Message::Fence { epoch } => {
-                if self.obey(cx, from, epoch).is_some() {
+            Message::Fence { epoch, claimant } => {
+                if self.obey(cx, from, epoch, claimant).is_some() {
                     let standing = cx.standing();
-                    cx.send(from, Message::Fenced { epoch, standing });
+                    cx.send(
+                        from,
+                        Message::Fenced {
+                            epoch,
+                            claimant,
+                            standing,
+                        },
+                    );
                 }
             }
-            Message::Lead { epoch } => drop(self.obey(cx, from, epoch).map(Passive::offer)),
+            Message::Lead { epoch, claimant } => {
+                self.obey(cx, from, epoch, claimant).map(Passive::offer);
+            }
             Message::FetchLog { from: position } => drop(cx.read_log(Reader::Peer(from), position)),
             Message::FetchOldLog { from: at } => drop(cx.read_log(Reader::MendingPeer(from), at)),
             Message::CoordinatorBehind => cx.coordinator.refresh(),
@@ -196,9 +212,14 @@ impl Role {
                 canvass.heard(cx, from, standing);
             }
             (Self::Leaderless(canvass), Message::Closed) => canvass.forget(from),
-            (Self::Candidate(candidate), Message::Fenced { epoch, standing })
-                if epoch == candidate.claim.epoch =>
-            {
+            (
+                Self::Candidate(candidate),
+                Message::Fenced {
+                    epoch,
+                    claimant,
+                    standing,
+                },
+            ) if (epoch, claimant) == (candidate.claim.epoch, cx.instance) => {
                 candidate.fenced(from, standing);
             }
             (Self::Candidate(candidate), Message::Log { from: at, records }) => {
@@ -299,11 +320,35 @@ mod tests {
     }
 
     #[test]
+    fn an_epoch_is_promised_to_one_instance_on_one_node() {
+        let (mut cx, epoch) = (Context::of_new_copy(), Epoch(5));
+        cx.up.extend([NodeId(1), NodeId(2)]);
+        let mut role = Role::Leaderless(Canvass::new(&cx));
+        let mut obeys = |node, claimant| {
+            let claimant = InstanceId(claimant);
+            role.receive(&mut cx, NodeId(node), Message::Fence { epoch, claimant });
+            let answer = cx.actions.pop_back();
+            matches!(answer, Some(crate::Action::Send(_, Message::Fenced { .. })))
+        };
+        assert!(obeys(1, 7));
+        assert!(!obeys(2, 8), "another node");
+        assert!(!obeys(1, 9), "another process of the same node");
+        assert!(obeys(1, 7));
+    }
+
+    #[test]
     fn a_passive_leaves_a_leader_that_keeps_saying_that_it_never_led() {
         let (mut cx, leader) = (Context::of_new_copy(), NodeId(1));
         cx.up.insert(leader);
         let mut role = Role::Leaderless(Canvass::new(&cx));
-        role.receive(&mut cx, leader, Message::Lead { epoch: Epoch(17) });
+        role.receive(
+            &mut cx,
+            leader,
+            Message::Lead {
+                epoch: Epoch(17),
+                claimant: InstanceId(1),
+            },
+        );
         let forgetful = || {
             Message::Leaderless(Standing {
                 promised: Epoch(15),

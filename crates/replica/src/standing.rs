@@ -1,13 +1,17 @@
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
+use crate::{FolderId, InstanceId};
+
 /// What a copy says of itself, from memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
+    pub instance: InstanceId,
+    pub folder: FolderId,
     pub promised: Epoch,
     /// The highest version of the assignment that it has seen or logged.
     pub version: u64,
-    /// It holds everything that it ever acknowledged (I7).
+    /// It holds everything that this instance ever acknowledged (I7).
     pub trusted: bool,
     pub disk_works: bool,
     pub disk_lies: bool,

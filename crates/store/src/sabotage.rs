@@ -25,6 +25,12 @@ pub enum Sabotage {
     NoReadBack,
     /// Tags are made with a key of zeros, which any sender of mail can use too.
     NoSecret,
+    /// Every process of a node passes for the same one, in claims, promises and acknowledgements.
+    IdentifyByName,
+    /// A failover takes the answers of two new data folders like any others.
+    IgnoreNewFolders,
+    /// A copy promises an epoch to each leader that asks for it.
+    PromiseTwice,
 }
 
 #[cfg(not(feature = "sabotage"))]

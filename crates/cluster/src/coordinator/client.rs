@@ -49,6 +49,16 @@ impl Coordinator {
 
     /// Stores the layout if the coordinator has none, and otherwise checks that it is the same.
     pub async fn check_layout(&self) -> Result<(), CoordinatorError> {
+        self.read_layout(true).await
+    }
+
+    /// Checks the stored layout, if there is one, and stores nothing. It is for a node that cannot
+    /// tell yet whether its config is right.
+    pub async fn compare_layout(&self) -> Result<(), CoordinatorError> {
+        self.read_layout(false).await
+    }
+
+    async fn read_layout(&self, may_store: bool) -> Result<(), CoordinatorError> {
         let deadline = Instant::now() + PATIENCE;
         let key = self.0.keys.layout();
         let mut transaction = Transaction {
@@ -64,6 +74,9 @@ impl Coordinator {
                 if stored != self.0.layout {
                     return Err(CoordinatorError::LayoutMismatch { stored });
                 }
+                return Ok(());
+            }
+            if !may_store {
                 return Ok(());
             }
             transaction.swap = Some(Swap {
@@ -105,6 +118,14 @@ impl Coordinator {
                 continue;
             };
             let assignment = Assignment::decode(&key, stored)?;
+            // A node with a wrong layout may have created the record. If so, nobody has used it.
+            if assignment.copies != copies
+                && assignment == Assignment::new(assignment.copies.clone())
+            {
+                let ours = Assignment::new(copies.clone());
+                transaction.swap = Some(swap(Some(stored.clone()), &ours));
+                continue;
+            }
             // The backend compares bytes, but an equal record may be spelled differently, by
             // another version or by an operator. Then the swap is due, against those bytes.
             if let Some((expected, new)) = change

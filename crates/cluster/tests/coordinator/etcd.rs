@@ -13,8 +13,8 @@ use crate::support::*;
 
 const FIRST_KEY: &str = "/candor/01010101010101010101010101010101/databases/0";
 const FIRST_VALUE: &str = concat!(
-    r#"{"format":1,"assignment":{"version":1,"epoch":0,"candidate":1,"published_epoch":0,"#,
-    r#""active":1,"ackers":[2,3],"copies":[1,2,3],"doubted":false}}"#
+    r#"{"format":1,"assignment":{"version":1,"epoch":0,"candidate":1,"claimant":0,"published_epoch":0,"#,
+    r#""active":1,"ackers":[2,3],"members":{},"copies":[1,2,3],"doubted":false}}"#
 );
 
 async fn http(server: &Server, method_and_path: &str, body: &str) -> String {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{Buffer, DatabaseId, Disk, FileKind, MemoryDisk};
-use candor_replica::{Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest};
+use candor_replica::{
+    Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, FolderId,
+};
 use candor_replica::{Input, NodeId, Pacer, RepairSettings, Replica, TICK};
 use candor_store::{Config, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Position, Store};
 
@@ -66,7 +68,7 @@ impl Trio {
                 ..RepairSettings::default()
             });
             self.numbers += 1;
-            let replica = Replica::new(node, store, pacer, self.numbers);
+            let replica = Replica::new(node, FolderId(0), store, pacer, self.numbers);
             self.copies.insert(node, Database::new(replica));
             let peers = NODES.into_iter().filter(|&peer| peer != node);
             self.inputs

@@ -1,23 +1,34 @@
-//! Keeps a node out of a data folder that is somebody else's.
+//! What a data folder says of itself (I11): whose it is, which one it is, and for which layout.
 //!
-//! The owner file guards against an operator's slip. It lies on a disk that may lie, so only an
-//! intact one can refuse a node. Safety does not rest on it: the store checks identity too.
+//! Both files lie on a disk that may lie, so only an intact one can refuse a node. If the owner file
+//! is lost, the folder gets a new id, and counts as new until its copies have caught up.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use candor_replica::NodeId;
+use candor_cluster::Layout;
+use candor_replica::{FolderId, NodeId};
 
 use crate::files::FolderLock;
+use crate::process::random_bytes;
 
 const OWNER_FILE: &str = "owner";
-const MAX_OWNER_BYTES: u64 = 1024;
+/// Written once a copy here has a commit. Until then a wrong config may still be corrected.
+const LAYOUT_FILE: &str = "layout";
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const READ_TRIES: usize = 5;
+const READ_RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Owner {
-    pub cluster_id: [u8; 16],
-    pub node: NodeId,
+#[derive(Clone, Debug)]
+pub struct DataFolder {
+    pub path: PathBuf,
+    pub id: FolderId,
+    /// It had no intact owner file, so `id` has just been drawn.
+    pub is_new: bool,
+    /// It has held mail under the config's layout, which is therefore the right one.
+    pub knows_layout: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -34,65 +45,160 @@ pub enum FolderError {
          Check `node` and `data_dir`, and which disk is mounted there"
     )]
     OtherNode { folder: PathBuf, found: NodeId },
+    #[error(
+        "the data folder {folder} holds mail under a layout of {found}, but the config has \
+         {configured}. That mail would not be found, so nothing was changed. Correct the config"
+    )]
+    OtherLayout {
+        folder: PathBuf,
+        found: String,
+        configured: String,
+    },
     #[error("cannot use the data folder {folder}: {cause}")]
     Unusable { folder: PathBuf, cause: io::Error },
 }
 
-pub fn claim(folder: &Path, me: Owner) -> Result<FolderLock, FolderError> {
-    let unusable = |cause| FolderError::Unusable {
-        folder: folder.to_owned(),
-        cause,
-    };
-    let lock = FolderLock::take(folder).map_err(unusable)?;
-    let lock = lock.ok_or_else(|| FolderError::InUse(folder.to_owned()))?;
-    let path = folder.join(OWNER_FILE);
-    match Owner::read(&path) {
-        Some(found) if found.cluster_id != me.cluster_id => Err(FolderError::OtherCluster {
-            folder: folder.to_owned(),
-            found: hex::encode(found.cluster_id),
-        }),
-        Some(found) if found.node != me.node => Err(FolderError::OtherNode {
-            folder: folder.to_owned(),
-            found: found.node,
-        }),
-        Some(_) => Ok(lock),
-        None => match me.write(&path) {
-            Ok(()) => Ok(lock),
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(unusable(error)),
-            Err(error) => {
-                // A node with a failing disk can still pass requests on, and lend its pages.
-                tracing::warn!(%error, file = %path.display(), "cannot write the owner file");
-                Ok(lock)
+struct Owner {
+    cluster_id: [u8; 16],
+    node: NodeId,
+    folder: FolderId,
+}
+
+impl DataFolder {
+    pub fn claim(
+        path: &Path,
+        node: NodeId,
+        layout: &Layout,
+    ) -> Result<(Self, FolderLock), FolderError> {
+        let folder = path.to_owned();
+        let unusable = |cause| FolderError::Unusable {
+            folder: path.to_owned(),
+            cause,
+        };
+        let lock = FolderLock::take(path).map_err(unusable)?;
+        let lock = lock.ok_or_else(|| FolderError::InUse(path.to_owned()))?;
+        let owner_text = read_checked(&path.join(OWNER_FILE));
+        let is_readable = owner_text.is_ok();
+        let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
+        let stored_layout = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
+        let knows_layout = stored_layout.is_some();
+        match (&owner, stored_layout, describe(layout)) {
+            (Some(owner), ..) if owner.cluster_id != layout.cluster_id => {
+                let found = hex::encode(owner.cluster_id);
+                return Err(FolderError::OtherCluster { folder, found });
             }
-        },
+            (Some(owner), ..) if owner.node != node => {
+                let found = owner.node;
+                return Err(FolderError::OtherNode { folder, found });
+            }
+            (_, Some(found), configured) if found != configured => {
+                return Err(FolderError::OtherLayout {
+                    folder,
+                    found,
+                    configured,
+                });
+            }
+            _ => {}
+        }
+        let is_new = owner.is_none();
+        let owner = owner.unwrap_or_else(|| Owner {
+            cluster_id: layout.cluster_id,
+            node,
+            folder: FolderId(u64::from_le_bytes(random_bytes())),
+        });
+        // A file that cannot be read now may be readable at the next start, so it is left alone.
+        if is_new && is_readable {
+            match write_checked(path, OWNER_FILE, &owner.to_text()) {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    return Err(unusable(error));
+                }
+                // A node with a failing disk can still pass requests on, and lend its pages.
+                Err(error) => {
+                    tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
+                }
+            }
+        }
+        let claimed = Self {
+            path: folder,
+            id: owner.folder,
+            is_new,
+            knows_layout,
+        };
+        Ok((claimed, lock))
+    }
+
+    /// From now on the folder refuses any other layout.
+    pub fn remember(&self, layout: &Layout) -> io::Result<()> {
+        write_checked(&self.path, LAYOUT_FILE, &describe(layout))
     }
 }
 
+/// This is stored and compared, so its wording is part of the format.
+fn describe(layout: &Layout) -> String {
+    let nodes: Vec<_> = layout.nodes.iter().map(NodeId::to_string).collect();
+    format!(
+        "{} databases, logs of {} bytes, nodes {} and the storage_secret with fingerprint {}",
+        layout.databases,
+        layout.log_bytes,
+        nodes.join(" "),
+        hex::encode(layout.secret_fingerprint)
+    )
+}
+
 impl Owner {
-    fn to_text(self) -> String {
-        let (cluster, node) = (hex::encode(self.cluster_id), self.node);
-        let body = format!("cluster {cluster}\nnode {node}\n");
-        format!("{body}checksum {}\n", blake3::hash(body.as_bytes()))
+    fn to_text(&self) -> String {
+        let cluster = hex::encode(self.cluster_id);
+        format!(
+            "cluster {cluster}\nnode {}\nfolder {}",
+            self.node, self.folder
+        )
     }
 
-    fn read(path: &Path) -> Option<Self> {
-        let mut text = String::new();
-        let mut file = File::open(path).ok()?.take(MAX_OWNER_BYTES);
-        file.read_to_string(&mut text).ok()?;
+    fn parse(text: &str) -> Option<Self> {
         let mut values = text.split_whitespace().skip(1).step_by(2);
-        let owner = Self {
+        Some(Self {
             cluster_id: hex::FromHex::from_hex(values.next()?).ok()?,
             node: NodeId(values.next()?.parse().ok()?),
-        };
-        (owner.to_text() == text).then_some(owner)
+            folder: FolderId(u64::from_str_radix(values.next()?, 16).ok()?),
+        })
     }
+}
 
-    /// In place, since a torn file is just written again at the next start.
-    fn write(self, path: &Path) -> io::Result<()> {
-        let mut file = File::create(path)?;
-        file.write_all(self.to_text().as_bytes())?;
-        file.sync_all()
-    }
+fn with_checksum(body: &str) -> String {
+    format!("{body}\nchecksum {}\n", blake3::hash(body.as_bytes()))
+}
+
+/// `None` if the file is missing or garbled.
+fn read_checked(path: &Path) -> io::Result<Option<String>> {
+    let read = || -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        (File::open(path)?.take(MAX_FILE_BYTES)).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    };
+    let mut tries = 1;
+    let text = loop {
+        match read() {
+            Ok(bytes) => break String::from_utf8(bytes).unwrap_or_default(),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if tries == READ_TRIES => {
+                tracing::warn!(%error, "cannot read {}", path.display());
+                return Err(error);
+            }
+            Err(_) => std::thread::sleep(READ_RETRY_PAUSE),
+        }
+        tries += 1;
+    };
+    let body = text.rsplit_once("\nchecksum ").map(|(body, _)| body);
+    Ok((body.filter(|body| with_checksum(body) == text)).map(str::to_owned))
+}
+
+/// In place, since an intact file is never replaced, and a torn one is written again.
+fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
+    let mut file = File::create(folder.join(name))?;
+    file.write_all(with_checksum(body).as_bytes())?;
+    file.sync_all()?;
+    File::open(folder)?.sync_all()
 }
 
 #[cfg(test)]
@@ -101,50 +207,80 @@ mod tests {
 
     use super::*;
 
-    const ME: Owner = Owner {
-        cluster_id: [7; 16],
-        node: NodeId(1),
-    };
-    const NEIGHBOUR: Owner = Owner {
-        node: NodeId(2),
-        ..ME
-    };
+    const ME: NodeId = NodeId(1);
+
+    fn layout() -> Layout {
+        Layout {
+            cluster_id: [7; 16],
+            secret_fingerprint: [1; 16],
+            nodes: [1, 2, 3].map(NodeId).into(),
+            databases: 3,
+            log_bytes: 32 << 20,
+        }
+    }
+
+    fn claim(path: &Path) -> Result<DataFolder, FolderError> {
+        DataFolder::claim(path, ME, &layout()).map(|(folder, _)| folder)
+    }
 
     #[test]
-    fn a_new_folder_or_a_fresh_mount_is_taken() {
+    fn a_new_folder_or_a_fresh_mount_is_taken_and_keeps_its_id() {
         let root = tempfile::tempdir().unwrap();
-        claim(&root.path().join("new/data"), ME).unwrap();
+        let first = claim(&root.path().join("new/data")).unwrap();
         fs::create_dir_all(root.path().join("mount/lost+found")).unwrap();
-        claim(&root.path().join("mount"), ME).unwrap();
+        let second = claim(&root.path().join("mount")).unwrap();
+        assert!(first.is_new && second.is_new && first.id != second.id);
+        let again = claim(&first.path).unwrap();
+        assert!(!again.is_new && again.id == first.id);
     }
 
     #[test]
     fn a_folder_in_use_is_refused_until_it_is_let_go() {
         let folder = tempfile::tempdir().unwrap();
-        let held = claim(folder.path(), ME).unwrap();
-        let second = claim(folder.path(), ME);
-        assert!(matches!(second, Err(FolderError::InUse(_))));
+        let held = DataFolder::claim(folder.path(), ME, &layout()).unwrap();
+        assert!(matches!(claim(folder.path()), Err(FolderError::InUse(_))));
         drop(held);
-        claim(folder.path(), ME).unwrap();
+        claim(folder.path()).unwrap();
     }
 
     #[test]
     fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
         let folder = tempfile::tempdir().unwrap();
-        claim(folder.path(), ME).unwrap();
-        let refusal = claim(folder.path(), NEIGHBOUR);
-        assert!(matches!(refusal, Err(FolderError::OtherNode { found, .. }) if found == ME.node));
-        let cluster_id = [8; 16];
-        let refusal = claim(folder.path(), Owner { cluster_id, ..ME });
+        let id = claim(folder.path()).unwrap().id;
+        let refusal = DataFolder::claim(folder.path(), NodeId(2), &layout());
+        assert!(matches!(refusal, Err(FolderError::OtherNode { found, .. }) if found == ME));
+        let other = Layout {
+            cluster_id: [8; 16],
+            ..layout()
+        };
+        let refusal = DataFolder::claim(folder.path(), ME, &other);
         assert!(matches!(refusal, Err(FolderError::OtherCluster { .. })));
-        claim(folder.path(), ME).unwrap();
+        assert_eq!(claim(folder.path()).unwrap().id, id);
+    }
+
+    #[test]
+    fn another_layout_is_refused_once_the_folder_has_held_mail() {
+        let folder = tempfile::tempdir().unwrap();
+        let [mut count, mut log, mut nodes, mut secret] = [(); 4].map(|()| layout());
+        secret.secret_fingerprint[0] += 1;
+        count.databases += 1;
+        log.log_bytes *= 2;
+        nodes.nodes.push(NodeId(4));
+        DataFolder::claim(folder.path(), ME, &count).unwrap();
+        claim(folder.path()).unwrap().remember(&layout()).unwrap();
+        for other in [count, log, nodes, secret] {
+            let refusal = DataFolder::claim(folder.path(), ME, &other);
+            assert!(matches!(refusal, Err(FolderError::OtherLayout { .. })));
+        }
+        assert!(claim(folder.path()).unwrap().knows_layout);
     }
 
     #[test]
     fn a_garbled_owner_file_is_written_again() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(OWNER_FILE);
-        let good = ME.to_text().into_bytes();
+        claim(folder.path()).unwrap();
+        let good = fs::read(&path).unwrap();
         let flipped = (0..good.len()).map(|index| {
             let mut bytes = good.clone();
             bytes[index] ^= 2;
@@ -152,8 +288,8 @@ mod tests {
         });
         for garbled in flipped.chain([vec![], vec![0; 4096], vec![0xff; 100]]) {
             fs::write(&path, garbled).unwrap();
-            claim(folder.path(), ME).unwrap();
-            assert_eq!(fs::read(&path).unwrap(), good);
+            assert!(claim(folder.path()).unwrap().is_new);
+            assert!(!claim(folder.path()).unwrap().is_new);
         }
     }
 }

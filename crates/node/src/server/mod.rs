@@ -4,6 +4,7 @@ mod data_folder;
 mod doors;
 mod entrance;
 mod floor;
+mod layout;
 mod listener;
 mod proxy;
 mod seldom;
@@ -18,14 +19,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use candor_cluster::{Coordinator, CoordinatorError};
+use candor_cluster::Coordinator;
 use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
 use candor_host::{Host, HostSettings};
 
 use crate::admin::faults::Injector;
 use crate::config::Config;
 use crate::process::{self, StopSignals};
-use data_folder::Owner;
+pub use data_folder::DataFolder;
 use doors::Doors;
 use floor::Floor;
 use tls::NodeTls;
@@ -35,8 +36,7 @@ pub use service::HostService;
 pub use tls::Certificates;
 
 const EARLIER_WRITES_PATIENCE: Duration = Duration::from_secs(60);
-const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
-const LAYOUT_RETRY: Duration = Duration::from_millis(500);
+const EARLY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(file: &Path) -> anyhow::Result<()> {
     process::log_to_stderr("info");
@@ -64,13 +64,14 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> {
     let tls = NodeTls::start(&config)?;
     let open_files = process::raise_open_file_limit();
-    let owner = Owner {
-        cluster_id: config.cluster.keys.cluster_id,
-        node: config.node,
-    };
-    let folder = config.data_dir.clone();
+    let (path, node, layout) = (
+        config.data_dir.clone(),
+        config.node,
+        config.cluster.layout(),
+    );
     // On a thread, so that a hung disk does not keep a signal from being heard.
-    let lock = tokio::task::spawn_blocking(move || data_folder::claim(&folder, owner)).await??;
+    let claim = move || DataFolder::claim(&path, node, &layout);
+    let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
     // Disk threads may write until the process has ended, so only its end may release the folder.
     std::mem::forget(lock);
     let settings = config.clone();
@@ -81,12 +82,18 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
     let layout = config.cluster.layout();
     let address = config.cluster.coordinator_address(tls.etcd.clone());
     let coordinator = Coordinator::new(address, layout.clone())?;
-    let mut mismatch = Box::pin(find_mismatch(coordinator.clone()));
     // A wrong layout is best caught before any copy opens, but a coordinator that is down must not
     // keep a node from passing requests on.
-    let early = tokio::time::timeout(LAYOUT_PATIENCE, &mut mismatch).await;
-    if let Ok(Some(error)) = early {
-        return Err(error.into());
+    let early = layout::check(&coordinator, folder.knows_layout);
+    if let Ok(outcome) = tokio::time::timeout(EARLY_CHECK_TIMEOUT, early).await {
+        outcome?;
+    }
+    if folder.is_new {
+        tracing::warn!(
+            "the data folder {} is empty, or has no owner file. If this node has run before, check \
+             that its disk is mounted",
+            folder.path.display()
+        );
     }
 
     let members = config.cluster.members.iter();
@@ -100,6 +107,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
         cache_bytes: config.cache_bytes(),
         repair: config.repair,
         data_folder: config.data_dir.clone(),
+        folder: folder.id,
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
     doors.open(
@@ -109,7 +117,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
             host: host.clone(),
             floor,
         },
-        coordinator,
+        coordinator.clone(),
         injector,
     )?;
     tracing::info!(
@@ -123,7 +131,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
     );
     tokio::select! {
         reason = host.fatal() => bail!(reason),
-        Some(error) = mismatch, if early.is_err() => Err(error.into()),
+        mismatch = layout::keep(&host, &coordinator, &folder) => Err(mismatch.into()),
     }
 }
 
@@ -148,24 +156,4 @@ fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Injector>
     let hosted = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
     let injector = Injector::new(disk.clone(), hosted.collect());
     Ok((disk, Some(injector)))
-}
-
-/// Asks until the coordinator has said whether it has the same layout.
-async fn find_mismatch(coordinator: Coordinator) -> Option<CoordinatorError> {
-    let mut has_warned = false;
-    loop {
-        match coordinator.check_layout().await {
-            Ok(()) => return None,
-            Err(
-                error @ (CoordinatorError::LayoutMismatch { .. }
-                | CoordinatorError::OtherStorageSecret),
-            ) => return Some(error),
-            Err(_) if has_warned => {}
-            Err(error) => {
-                tracing::warn!(%error, "cannot check the layout yet; starting anyway");
-                has_warned = true;
-            }
-        }
-        tokio::time::sleep(LAYOUT_RETRY).await;
-    }
 }

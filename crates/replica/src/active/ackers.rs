@@ -3,6 +3,10 @@
 //! A failover looks for commits only on the copies that the record lists. So the counted passives
 //! must always be among the listed ones, even while the outcome of a swap is unknown: one counts
 //! only after it is listed, and stops counting before it is taken off.
+//!
+//! What is listed is an instance (I11). A copy that has restarted counts again only after a swap has
+//! named it. That swap also shows that the record still stands, in case the copy has forgotten a
+//! promise and a restored coordinator has failed to remind it.
 
 use std::collections::BTreeMap;
 
@@ -11,17 +15,13 @@ use candor_store::Position;
 use super::{Active, Feed};
 use crate::context::Context;
 use crate::message::Ack;
-use crate::{Assignment, NodeId, Notice, Proof};
+use crate::{Assignment, InstanceId, NodeId, Notice, Proof};
 
 #[derive(Default)]
 pub(super) struct Ackers {
     /// Each acker counts once it has synced the record that marks its joining. So whichever two
     /// copies hold a commit also hold the version of the assignment that allowed it.
-    marks: BTreeMap<NodeId, Position>,
-    /// A copy that has restarted may have forgotten promising to obey another. The coordinator would
-    /// remind it, unless it was restored. So if it has not seen this active's record there, it
-    /// counts again only after a swap from this version has shown that the record stands.
-    restarted: BTreeMap<NodeId, u64>,
+    marks: BTreeMap<NodeId, (InstanceId, Position)>,
     /// The older record that the coordinator has shown, and the proof asked for since.
     rollback: Option<(Assignment, Proof)>,
 }
@@ -34,21 +34,19 @@ impl Ackers {
         cx: &Context,
     ) -> impl Iterator<Item = (NodeId, Ack)> {
         let proposal = cx.coordinator.proposal();
-        self.marks.iter().filter_map(move |(node, &mark)| {
-            let stays = proposal.is_none_or(|proposal| proposal.ackers.contains(node))
-                && !self.restarted.contains_key(node);
-            let ack = feeds.get(node)?.ack?;
-            (stays && ack.durable >= mark).then_some((*node, ack))
-        })
+        self.marks
+            .iter()
+            .filter_map(move |(node, &(instance, mark))| {
+                let feed = feeds.get(node)?;
+                let stays = feed.follower.0 == instance
+                    && proposal.is_none_or(|proposal| feed.is_listed_in(proposal));
+                let ack = feed.ack?;
+                (stays && ack.durable >= mark).then_some((*node, ack))
+            })
     }
 }
 
 impl Active {
-    pub(super) fn note_restart(&mut self, cx: &Context, node: NodeId) {
-        let latest = cx.coordinator.proposal().unwrap_or(&self.assignment);
-        self.ackers.restarted.insert(node, latest.version);
-    }
-
     pub fn swapped(&mut self, cx: &mut Context, assignment: Assignment) {
         if !self.is_published() {
             cx.trusted = true;
@@ -59,10 +57,9 @@ impl Active {
         } else if assignment.ackers != self.assignment.ackers {
             cx.notice(Notice::Ackers(assignment.ackers.clone()));
         }
-        self.ackers
-            .marks
-            .retain(|node, _| assignment.ackers.contains(node));
-        (self.ackers.restarted).retain(|_, version| *version >= assignment.version);
+        self.ackers.marks.retain(|&node, &mut (instance, _)| {
+            assignment.ackers.contains(&node) && assignment.names(node, instance)
+        });
         self.ackers.rollback = None;
         self.assignment = assignment;
     }
@@ -74,7 +71,8 @@ impl Active {
             && cx.store.mark(self.assignment.version).is_ok()
         {
             for &node in listed {
-                marks.entry(node).or_insert(cx.store.end().position);
+                let instance = self.assignment.members[&node].instance;
+                (marks.entry(node)).or_insert((instance, cx.store.end().position));
             }
         }
     }
@@ -94,11 +92,7 @@ impl Active {
         }
         // Should the same old record show again, what was proved the last time no longer holds.
         self.ackers.rollback = None;
-        let listed = &self.assignment.ackers;
-        let must_confirm =
-            self.is_published() && (listed.iter()).any(|it| self.ackers.restarted.contains_key(it));
-        let unchanged = must_confirm.then(|| listed.clone());
-        let Some(ackers) = self.wanted_ackers(cx).or(unchanged) else {
+        let Some(ackers) = self.wanted_ackers(cx) else {
             return;
         };
         // A passive is lost as an acker until its removal is settled, so don't start that while
@@ -107,13 +101,22 @@ impl Active {
         if removes && !cx.coordinator.is_fresh(cx.now) {
             return cx.coordinator.refresh();
         }
-        cx.coordinator.propose(Assignment {
+        let mut next = Assignment {
             published_epoch: self.assignment.epoch,
             active: cx.me,
             ackers,
             doubted: false,
             ..self.assignment.successor()
-        });
+        };
+        next.enrol(cx.me, cx.instance, cx.folder);
+        // An acker that merely stays keeps its entry: the instance that follows for it now may be
+        // another, and still lack what the listed one acknowledged.
+        for (&node, feed) in &self.feeds {
+            if next.ackers.contains(&node) && (feed.is_sound(cx) || !self.is_published()) {
+                next.enrol(node, feed.follower.0, feed.follower.1);
+            }
+        }
+        cx.coordinator.propose(next);
     }
 
     /// The coordinator has gone backwards, and may have forgotten this copy's successor. An acker
@@ -149,10 +152,10 @@ impl Active {
         }
         let listed = &self.assignment.ackers;
         let is_sound = |node: &NodeId| self.feeds.get(node).is_some_and(|feed| feed.is_sound(cx));
-        if let Some(&node) =
-            (self.feeds.keys()).find(|node| !listed.contains(node) && is_sound(node))
-        {
-            return Some(listed.iter().copied().chain([node]).collect());
+        let is_due = |feed: &Feed| feed.is_sound(cx) && !feed.is_listed_in(&self.assignment);
+        if let Some((&node, _)) = self.feeds.iter().find(|(_, feed)| is_due(feed)) {
+            let joining = (!listed.contains(&node)).then_some(node);
+            return Some(listed.iter().copied().chain(joining).collect());
         }
         // Whoever stays must hold every commit, since those who leave will no longer be asked.
         let has_all =
@@ -219,7 +222,7 @@ mod tests {
             proof.is_some_and(|proof| active.is_proven(proof))
         };
         assert!(!is_heard(&active, &cx, node, session));
-        active.ackers.marks.insert(node, Position::START);
+        (active.ackers.marks).insert(node, (InstanceId::default(), Position::START));
         assert!(is_heard(&active, &cx, node, session));
         assert!(!is_heard(&active, &cx, node, Session(6)));
         assert!(!is_heard(&active, &cx, NodeId(2), session));

@@ -12,7 +12,7 @@ use super::dispatch::GROUP_BYTES;
 use crate::context::{BATCH_BYTES, Context, Reader};
 use crate::message::{Ack, Append, Session};
 use crate::standing::{Standing, common_end};
-use crate::{Message, NodeId, Notice};
+use crate::{Assignment, FolderId, InstanceId, Message, NodeId, Notice};
 
 /// The most log that a passive may have been sent and not have synced.
 pub(crate) const WINDOW_BYTES: u64 = 8 << 20;
@@ -29,6 +29,8 @@ const SEED_PATIENCE: Duration = Duration::from_secs(5);
 pub(super) struct Feed {
     node: NodeId,
     stage: Stage,
+    /// Who began the session. Sessions are random, so every acknowledgement in it is that one's.
+    pub follower: (InstanceId, FolderId),
     /// The passive's last word, in this session.
     pub ack: Option<Ack>,
     /// When it last synced more, or owed nothing.
@@ -73,6 +75,7 @@ impl Feed {
         Self {
             node,
             stage: Stage::Greeting,
+            follower: Default::default(),
             ack: None,
             progressed: now,
             asked_at: None,
@@ -102,6 +105,11 @@ impl Feed {
         self.ack.map(|ack| ack.durable)
     }
 
+    /// Whether `assignment` has the instance that follows now as an acker.
+    pub fn is_listed_in(&self, assignment: &Assignment) -> bool {
+        assignment.ackers.contains(&self.node) && assignment.names(self.node, self.follower.0)
+    }
+
     /// Trusted, and keeping up its end.
     pub fn is_sound(&self, cx: &Context) -> bool {
         // An idle database gets no ticks, so `progressed` is old although nothing is owed.
@@ -115,6 +123,7 @@ impl Feed {
             return;
         }
         self.restart();
+        self.follower = (standing.instance, standing.folder);
         self.asked_at = Some(cx.now);
         let at = common_end(&cx.store.runs_from(Position::START), &standing.runs);
         if at < cx.store.log_start() {
@@ -259,7 +268,8 @@ impl Feed {
         match &mut self.stage {
             Stage::Greeting if waited.is_none_or(|waited| waited >= GREET_EVERY) => {
                 self.asked_at = Some(cx.now);
-                cx.send(self.node, Message::Lead { epoch });
+                let claimant = cx.instance;
+                cx.send(self.node, Message::Lead { epoch, claimant });
             }
             Stage::Seeding { .. } if waited > Some(SEED_PATIENCE) => self.greet_now(),
             Stage::Streaming(stream) => {

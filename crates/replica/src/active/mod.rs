@@ -121,10 +121,10 @@ impl Active {
         match message {
             Message::Follow {
                 epoch,
+                claimant,
                 session,
                 standing,
-                record,
-            } if epoch == self.assignment.epoch => {
+            } if (epoch, claimant) == (self.assignment.epoch, cx.instance) => {
                 // A better log than the adopted one mostly ends in a tail that was never committed.
                 // But if the coordinator was restored, a fenced copy may have restarted, forgotten
                 // its promise and saved mail since. Only publishing rules that out.
@@ -135,13 +135,9 @@ impl Active {
                         &cx.store.runs_from(Position::START),
                         published,
                     );
-                let has_restarted = !standing.trusted && feed.session() != Some(session);
                 match may_cut {
                     true => feed.follow(cx, session, &standing),
                     false => feed.restart(),
-                }
-                if has_restarted && record < self.assignment.version {
-                    self.note_restart(cx, from);
                 }
             }
             Message::Ack(ack) if ack.probe <= self.dispatch.probe() => feed.acknowledged(cx, ack),
@@ -325,7 +321,7 @@ impl Active {
                 node,
                 lag_bytes: cx.store.end().position - durable,
                 lag: self.lag.lag(durable, cx.now),
-                is_acker: feed.is_sound(cx) && self.assignment.ackers.contains(&node),
+                is_acker: feed.is_sound(cx) && feed.is_listed_in(&self.assignment),
             })
         };
         self.feeds.iter().filter_map(status).collect()

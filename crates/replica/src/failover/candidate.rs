@@ -117,10 +117,10 @@ impl Candidate {
             .is_none_or(|at| cx.since(at) >= ASK_AGAIN_AFTER)
         {
             self.fenced_at = Some(cx.now);
-            let epoch = self.claim.epoch;
+            let (epoch, claimant) = (self.claim.epoch, cx.instance);
             for peer in cx.peers() {
                 if !self.heard.contains_key(&peer) {
-                    cx.send(peer, Message::Fence { epoch });
+                    cx.send(peer, Message::Fence { epoch, claimant });
                 }
             }
         }

@@ -9,7 +9,7 @@ use candor_store::Epoch;
 use super::{Heard, WaitReason, Waiting, rule};
 use crate::context::Context;
 use crate::standing::Standing;
-use crate::{Assignment, Message, NodeId};
+use crate::{Assignment, InstanceId, Message, NodeId};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
 const FORGET_AFTER: Duration = Duration::from_secs(1);
@@ -83,7 +83,7 @@ impl Canvass {
             .retain(|_, (_, at)| cx.since(*at) < FORGET_AFTER);
         let others = (self.others.iter()).map(|(&node, (standing, _))| (node, standing.clone()));
         let heard: Heard = others.chain([(cx.me, cx.standing())]).collect();
-        let Some(claim) = claim(cx.me, &known, heard.values()) else {
+        let Some(claim) = claim(cx.me, cx.instance, &known, heard.values()) else {
             return;
         };
         self.waiting = rule::judge(&claim, cx.coordinator.noted_commit, &heard).err();
@@ -118,7 +118,7 @@ impl Canvass {
     pub fn take_over(cx: &mut Context) {
         let standing = cx.standing();
         if let Some(known) = &cx.coordinator.known
-            && let Some(claim) = claim(cx.me, known, [&standing].into_iter())
+            && let Some(claim) = claim(cx.me, cx.instance, known, [&standing].into_iter())
             && cx.coordinator.proposal().is_none()
             && standing.willing
         {
@@ -133,6 +133,7 @@ impl Canvass {
 /// fails. If it succeeds, the coordinator went backwards, and the claim says so.
 pub fn claim<'a>(
     me: NodeId,
+    claimant: InstanceId,
     known: &Assignment,
     standings: impl Iterator<Item = &'a Standing>,
 ) -> Option<Assignment> {
@@ -145,6 +146,7 @@ pub fn claim<'a>(
         version: version.checked_add(1)?,
         epoch: Epoch(epoch.0.checked_add(1)?),
         candidate: me,
+        claimant,
         doubted: known.doubted || version > known.version || epoch > known.epoch,
         ..known.clone()
     })
@@ -162,6 +164,8 @@ fn rank(me: NodeId, known: &Assignment, heard: &Heard) -> Option<u32> {
         let preference = known.copies.iter().position(|&copy| copy == node)?;
         Some((
             is_near,
+            // It may be the bare mount point of a disk that is about to come back.
+            (known.members.get(&node)).is_none_or(|member| member.folder == standing.folder),
             !standing.disk_lies,
             !standing.has_pending_pages,
             Reverse(preference),

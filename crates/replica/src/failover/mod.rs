@@ -10,6 +10,7 @@
 mod candidate;
 mod canvass;
 mod chain;
+mod folders;
 mod rule;
 
 pub(crate) use candidate::{Candidate, Outcome};

@@ -3,10 +3,11 @@
 //! Every commit was on the old active and on one acker. Two of three is not enough to find it
 //! again: one of that pair may have come back with an old disk, and the third copy never knew.
 
+use candor_store::sabotage::Sabotage;
 use candor_store::{Position, Run};
 use serde::{Deserialize, Serialize};
 
-use super::{Heard, chain};
+use super::{Heard, chain, folders};
 use crate::standing::{Standing, end_of};
 use crate::{Assignment, NodeId};
 
@@ -29,6 +30,11 @@ pub enum WaitReason {
     CoordinatorRestored,
     #[error("the coordinator does not answer")]
     NoCoordinator,
+    #[error(
+        "two data folders are not the ones that hold the newest mail; are the disks mounted? \
+         Nothing was discarded"
+    )]
+    NewFolders,
 }
 
 pub struct Permit {
@@ -59,12 +65,20 @@ pub fn judge(
         return wait(WaitReason::CoordinatorRestored, silent);
     }
 
-    let is_trusted = |node: &NodeId| heard.get(node).is_some_and(|standing| standing.trusted);
+    // An instance vouches only for its own acknowledgements. Another process of the same node may
+    // have given later ones, unless the record names this one.
+    let is_trusted = |node: &NodeId| {
+        (heard.get(node)).is_some_and(|its| its.trusted && assignment.names(*node, its.instance))
+    };
     let pairs = assignment
         .ackers
         .iter()
         .map(|&acker| [assignment.active, acker]);
     let untrusted: Vec<_> = pairs.filter(|pair| !pair.iter().any(is_trusted)).collect();
+    let missing = folders::missing(assignment, heard, &untrusted);
+    if !missing.is_empty() && !Sabotage::IgnoreNewFolders.is_on() {
+        return wait(WaitReason::NewFolders, missing);
+    }
     // A log that has opened a later epoch was adopted under this same rule, and nothing has been
     // committed since. So an interrupted activation can be resumed.
     let resumes =

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use candor_disk::{Disk, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request};
-use candor_replica::NodeId;
+use candor_replica::{FolderId, NodeId};
 use candor_store::IoId;
 use rand::RngExt;
 
@@ -16,6 +16,7 @@ use crate::chance::Random;
 
 pub(super) struct Device {
     pub disk: FaultyDisk<MemoryDisk>,
+    pub folder: FolderId,
     /// What the disk held at some earlier time.
     pub backup: MemoryDisk,
     /// Added to every request.
@@ -29,6 +30,7 @@ impl Device {
     pub fn new(random: &mut Random) -> Self {
         Self {
             disk: faulty(MemoryDisk::new(), random),
+            folder: FolderId(0),
             backup: MemoryDisk::new(),
             slowness: Duration::ZERO,
             hung_files: BTreeSet::new(),

@@ -195,7 +195,8 @@ impl Cluster {
                     "{node}: opened at {last}..{end}, commit {known}, {islands:?}"
                 ));
                 let pacer = self.process(node).pacer.clone();
-                let replica = Replica::new(node, store, pacer, self.random.random());
+                let folder = self.nodes[node].device.folder;
+                let replica = Replica::new(node, folder, store, pacer, self.random.random());
                 let database = Database::new(replica).with_stride(self.swarm.stride);
                 self.process(node).copy = Copy::Open(Box::new(database));
                 self.drive(node);

@@ -60,6 +60,7 @@ impl Rig {
                 peers.remove(&NODES[2]);
             }
             let settings = HostSettings {
+                folder: candor_replica::FolderId(0),
                 me,
                 layout: layout.clone(),
                 peers,

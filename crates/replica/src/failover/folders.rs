@@ -1,0 +1,56 @@
+//! Which copies answer from another data folder than the one that holds their commits (I11).
+//!
+//! A disk that is not mounted looks like an empty one. Its copy answers truthfully that it has
+//! nothing, while the mail lies intact beneath. One such answer is survived like any lying disk.
+
+use candor_store::Position;
+
+use super::Heard;
+use crate::standing::Standing;
+use crate::{Assignment, NodeId};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Folder {
+    /// The one in which the copy last became the active or an acker, if it ever did.
+    Current,
+    /// It was current before, and lacks what was committed since.
+    Former,
+    /// The copy has never been the active or an acker in it.
+    New,
+}
+
+/// The copies whose answers cannot be used, given the `pairs` that have no trusted member.
+///
+/// Both of a pair in other folders may lack a commit. Two new folders are refused even if the third
+/// copy is in every pair: mail would go on in them, and be out of reach once the disks are mounted.
+pub(super) fn missing(
+    assignment: &Assignment,
+    heard: &Heard,
+    pairs: &[[NodeId; 2]],
+) -> Vec<NodeId> {
+    let has_history = heard.values().any(|its| its.known_commit > Position::START);
+    let folder = |node: &NodeId| match (heard.get(node), assignment.members.get(node)) {
+        // A restored coordinator does not know the folders. Only an empty log shows a new one then.
+        (Some(its), _) if assignment.doubted && has_history && is_empty(its) => Folder::New,
+        (Some(its), Some(member)) if !assignment.doubted && its.folder != member.folder => {
+            match member.former_folder == Some(its.folder) {
+                true => Folder::Former,
+                false => Folder::New,
+            }
+        }
+        _ => Folder::Current,
+    };
+    let new: Vec<_> = (heard.keys().copied())
+        .filter(|node| folder(node) == Folder::New)
+        .collect();
+    if new.len() >= 2 && (assignment.doubted || !pairs.is_empty()) {
+        return new;
+    }
+    let is_replaced = |node: &NodeId| folder(node) != Folder::Current;
+    let pair = pairs.iter().find(|pair| pair.iter().all(is_replaced));
+    pair.map_or_else(Vec::new, |pair| pair.to_vec())
+}
+
+fn is_empty(standing: &Standing) -> bool {
+    standing.log_end().1 == Position::START && standing.islands.is_empty()
+}
