@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -28,6 +29,8 @@ pub(crate) struct HostedCopy {
     state: Mutex<State>,
     /// Results that a task is about to hand in.
     results: Mutex<Vec<Work>>,
+    /// Counts requests to the coordinator. Only the last one's answer is handed in.
+    requests: AtomicU64,
     /// The copy wants ticks again, or has failed.
     pub stirred: Notify,
     /// The copy has an alarm again.
@@ -67,6 +70,8 @@ pub(crate) enum Work {
     Input(Input),
     /// For one opening alone.
     Result(u64, Input),
+    /// The same, with the number of the request to the coordinator that it answers.
+    Answer(u64, u64, Input),
     Question(Question, Asker),
 }
 
@@ -88,6 +93,7 @@ impl HostedCopy {
             id,
             state: Mutex::new(state),
             results: Mutex::default(),
+            requests: AtomicU64::new(0),
             stirred: Notify::new(),
             alarm_set: Notify::new(),
         })
@@ -178,7 +184,10 @@ impl HostedCopy {
         let mut state = self.state.lock();
         let now = host.now();
         for work in work {
-            state.take(work, now, &mut outgoing);
+            if !matches!(work, Work::Answer(_, it, _) if it != self.requests.load(Ordering::Relaxed))
+            {
+                state.take(work, now, &mut outgoing);
+            }
         }
         let generation = state.generation;
         if let Ok(open) = &mut state.open {
@@ -277,21 +286,23 @@ impl HostedCopy {
     }
 
     fn start(self: &Arc<Self>, host: &Host, generation: u64, action: Action) {
-        let deliver = || {
-            let (copy, host) = (self.clone(), host.clone());
-            move |input| copy.post(host, Work::Result(generation, input))
-        };
+        let handles = || (self.clone(), host.clone());
         match action {
             Action::Io(id, request) => {
-                let deliver = deliver();
-                (host.0.disk).submit(request, move |result| deliver(Input::Io(id, result)));
+                let (copy, to) = handles();
+                host.0.disk.submit(request, move |result| {
+                    copy.post(to, Work::Result(generation, Input::Io(id, result)));
+                });
             }
             // Under the lock, so that messages leave in the order in which they were made.
             Action::Send(node, message) => drop(host.send(node, Frame::Replica(self.id, message))),
             Action::Coordinator(request) => {
-                let (deliver, coordinator, id) = (deliver(), host.0.coordinator.clone(), self.id);
+                let (copy, to) = handles();
+                let number = self.requests.fetch_add(1, Ordering::Relaxed) + 1;
                 host.0.runtime.spawn(async move {
-                    deliver(Input::Coordinator(coordinator.ask(id, request).await.ok()));
+                    let input =
+                        Input::Coordinator(to.0.coordinator.ask(copy.id, request).await.ok());
+                    copy.post(to, Work::Answer(generation, number, input));
                 });
             }
             Action::Failed(error) => {
@@ -312,8 +323,9 @@ impl State {
             _ => {}
         }
         match (work, &mut self.open) {
-            (Work::Result(generation, _), _) if generation != self.generation => {}
-            (Work::Input(input) | Work::Result(_, input), Ok(open)) => {
+            (Work::Result(generation, _) | Work::Answer(generation, ..), _)
+                if generation != self.generation => {}
+            (Work::Input(input) | Work::Result(_, input) | Work::Answer(.., input), Ok(open)) => {
                 open.database.handle(now, input)
             }
             (
@@ -333,7 +345,7 @@ impl State {
                 open.database.handle(now, Input::Chore(id, chore));
             }
             (Work::Question(_, asker), _) => outgoing.responses.push((asker, Response::Nothing)),
-            (Work::Input(_) | Work::Result(..), Err(_)) => {}
+            (Work::Input(_) | Work::Result(..) | Work::Answer(..), Err(_)) => {}
         }
     }
 }

@@ -14,6 +14,10 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const FRESH_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a copy has one request at a time"
+)]
 pub enum CoordinatorRequest {
     Read,
     /// Stores `new` if the record equals `expected`. Doing it twice is harmless.
@@ -38,6 +42,7 @@ pub(crate) struct Coordinator {
     /// A swap whose outcome is not known yet.
     proposal: Option<(Assignment, Assignment)>,
     wants_read: bool,
+    last_hint: Option<u64>,
     in_flight: Option<CoordinatorRequest>,
     not_before: Duration,
     answered_at: Option<Duration>,
@@ -46,6 +51,20 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     pub fn refresh(&mut self) {
         self.wants_read = true;
+    }
+
+    /// A watch has shown the record with this version. It shows one twice only after reconnecting.
+    pub fn hinted(&mut self, version: u64) {
+        if self.last_hint.replace(version) == Some(version) {
+            self.ask_again();
+        }
+        self.wants_read |= (self.known.as_ref()).is_none_or(|known| known.version != version);
+    }
+
+    /// The coordinator is in reach again, so a request that was sent before is not waited for.
+    pub fn ask_again(&mut self) {
+        self.wants_read |= self.in_flight.take().is_some();
+        self.not_before = Duration::ZERO;
     }
 
     pub fn proposal(&self) -> Option<&Assignment> {

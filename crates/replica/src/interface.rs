@@ -27,6 +27,7 @@ pub enum Input {
     /// The node has fallen silent, or the link to it broke. A restart always shows as this.
     PeerDown(NodeId),
     /// The one answer to the last `Action::Coordinator`: `None` if it failed or timed out.
+    /// The answer to an earlier one must be dropped.
     Coordinator(Option<CoordinatorReply>),
     /// The coordinator's record was seen with this version.
     AssignmentSeen {

@@ -83,17 +83,11 @@ impl Replica {
                 let answer = cx.coordinator.answered(reply, now);
                 self.role.coordinator_answered(cx, answer);
             }
-            Input::AssignmentSeen { version } => {
-                if cx
-                    .coordinator
-                    .known
-                    .as_ref()
-                    .is_none_or(|known| known.version != version)
-                {
-                    cx.coordinator.refresh();
-                }
+            Input::AssignmentSeen { version } => cx.coordinator.hinted(version),
+            Input::CoordinatorBack => {
+                cx.coordinator.ask_again();
+                cx.coordinator.refresh();
             }
-            Input::CoordinatorBack => cx.coordinator.refresh(),
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {
                     active.hand_over(cx, to);

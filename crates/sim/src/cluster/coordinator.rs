@@ -83,16 +83,14 @@ impl Cluster {
     }
 
     pub(super) fn ask_coordinator(&mut self, run: Run, request: CoordinatorRequest) {
-        let opening = self.process(run.node).openings;
+        self.process(run.node).requests += 1;
+        let number = self.process(run.node).requests;
         let is_cut_off = self.coordinator.is_cut_off[run.node];
         if !is_cut_off && !self.is_unlucky() {
             let delay = self.coordinator_delay();
-            return self.after(delay, Event::Coordinator(Some((run, opening)), request));
+            return self.after(delay, Event::Coordinator(Some((run, number)), request));
         }
-        self.after(
-            TIMEOUT,
-            Event::Local(run, Local::Coordinator(opening, None)),
-        );
+        self.after(TIMEOUT, Event::Local(run, Local::Coordinator(number, None)));
         if !is_cut_off && self.random.random() {
             let delay = TIMEOUT + millis(&mut self.random, 1, 8_000);
             self.after(delay, Event::Coordinator(None, request));
@@ -113,7 +111,7 @@ impl Cluster {
             self.coordinator.state.assignment = new;
             self.send_hints();
         }
-        let Some((run, opening)) = asker else {
+        let Some((run, number)) = asker else {
             return;
         };
         let (delay, reply) = match self.coordinator.is_cut_off[run.node] || self.is_unlucky() {
@@ -125,7 +123,7 @@ impl Cluster {
         };
         self.totals
             .add(Path::CoordinatorReplyLost, reply.is_none().into());
-        self.after(delay, Event::Local(run, Local::Coordinator(opening, reply)));
+        self.after(delay, Event::Local(run, Local::Coordinator(number, reply)));
     }
 
     fn send_hints(&mut self) {

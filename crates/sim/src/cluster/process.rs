@@ -28,7 +28,7 @@ pub(super) enum Local {
     Patrol,
     Input(Input),
     Io(Option<IoId>, Result<Outcome, DiskError>),
-    /// For the copy as it was opened that time.
+    /// The answer to the request with that number.
     Coordinator(u64, Option<CoordinatorReply>),
     Call(Attempt, Box<Call>, Option<Witness>),
     Routing(Routing),
@@ -55,8 +55,8 @@ pub(super) struct Process {
     /// While it is stopped, what has arrived meanwhile.
     pub paused: Option<Vec<Local>>,
     pub verification: Verification,
-    /// How often the copy has been opened.
-    pub openings: u64,
+    /// Numbers the requests to the coordinator. It also rises when the copy closes.
+    pub requests: u64,
     pub pacer: Pacer,
     copy: Copy,
     cache: Arc<PageCache>,
@@ -77,7 +77,7 @@ impl Process {
             router: Router::new(run),
             paused: None,
             verification: Verification::NotAsked,
-            openings: 0,
+            requests: 0,
             copy: Copy::Closed,
             cache: PageCache::new(swarm.cache_bytes),
             io_in_flight: 0,
@@ -167,7 +167,7 @@ impl Cluster {
                 self.tell(node, delay, Local::Patrol);
             }
             Local::Input(input) => self.input(node, input),
-            Local::Coordinator(opening, reply) if opening == process.openings => {
+            Local::Coordinator(number, reply) if number == process.requests => {
                 self.input(node, Input::Coordinator(reply));
             }
             Local::Coordinator(..) => {}
@@ -274,7 +274,7 @@ impl Cluster {
         machine.lacked_pages = store.is_seeding() || !store.pending().is_empty();
         if store.failure().is_some() && process.io_in_flight == 0 {
             assert!(process.tickets.is_empty(), "hang: a failed copy kept calls");
-            (process.copy, process.openings) = (Copy::Closed, process.openings + 1);
+            (process.copy, process.requests) = (Copy::Closed, process.requests + 1);
             self.totals.hit(Path::CopyReopened);
             return self.tell(node, REOPEN_AFTER, Local::Open);
         }

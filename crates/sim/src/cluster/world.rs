@@ -58,7 +58,7 @@ pub(super) enum Event {
     Local(Run, Local),
     /// The disk gets round to a request. One without an id belongs to the opening of the store.
     Disk(Run, Option<IoId>, Request),
-    /// A request reaches the coordinator, from one opening of a copy, if that still waits for it.
+    /// A request reaches the coordinator, with its sender and number if it is still waited for.
     Coordinator(Option<(Run, u64)>, CoordinatorRequest),
     Heartbeat,
     LinksChanged,
