@@ -15,3 +15,12 @@ for a node whose clock is slow. And a call on a link without noise is no longer 
 
 **As strict.** The verdicts and time limits are the same. Each new request is a call of its own in the history, and
 a call that only the 3 s timer would have saved now fails. `RetryWithoutId` is still caught.
+
+## The model: `taking_the_epoch_from_the_disk_loses_mail`
+
+A restarted acker now counts only after a swap has named it, and a deposed active's swap fails. So the mutation
+alone no longer loses mail. It now also counts ackers by name, as the product did before, and the test adds that
+counting by name alone loses nothing in that scenario. So the loss is still shown to come from the epoch.
+
+The model's check that two trusted copies resume service now means copies whose instance the record names, if it
+lists them at all. The product no longer takes the word of any other.
