@@ -81,6 +81,10 @@ impl<D: Disk> Disk for CountingDisk<D> {
         self.inner.sync(file)
     }
 
+    fn release(&self, database: DatabaseId) {
+        self.inner.release(database);
+    }
+
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         self.inner.length(file)
     }

@@ -236,6 +236,10 @@ impl Disk for FileDisk {
         DiskSpace::of_folder(&self.folder)
     }
 
+    fn release(&self, database: DatabaseId) {
+        self.close(database);
+    }
+
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {
         Shortcut::find(&self.files, request)
     }

@@ -86,6 +86,9 @@ pub trait Disk: Send + Sync {
     /// Deletes the file, if it exists. A power cut may bring it back.
     fn remove(&self, file: FileId) -> Result<(), DiskError>;
 
+    /// Lets go of the database's files, which are about to be moved. No call may be under way.
+    fn release(&self, _database: DatabaseId) {}
+
     /// Offered if one read or write of the kernel's can do all that the request asks. Never blocks.
     fn shortcut(&self, _request: &Request) -> Option<Shortcut> {
         None
@@ -119,6 +122,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn remove(&self, file: FileId) -> Result<(), DiskError> {
         D::remove(self, file)
+    }
+
+    fn release(&self, database: DatabaseId) {
+        D::release(self, database);
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

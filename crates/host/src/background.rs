@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_replica::{Input, PATROL};
+use candor_replica::{Input, NotedCommit, PATROL};
 
 use crate::Host;
 use crate::copy::Work;
@@ -44,9 +44,11 @@ pub(crate) async fn note_commits(host: Host) {
         for (&id, copy) in &host.0.copies {
             let commit = copy.inspect(|database| {
                 let replica = database.replica();
-                replica.serving().map(|_| replica.store().committed())
+                let now = host.now().unix_seconds;
+                (replica.serving()).map(|_| NotedCommit::of(replica.store(), now))
             });
-            commits.extend(commit.ok().flatten().map(|commit| (id, commit)));
+            let is_news = |it: &NotedCommit| noted.get(&id).is_none_or(|last| it.is_beyond(last));
+            commits.extend(commit.ok().flatten().filter(is_news).map(|it| (id, it)));
         }
         let is_due = is_in_doubt || commits != noted;
         if is_due && (host.0.coordinator.note_commits(host.me(), &commits).await).is_ok() {

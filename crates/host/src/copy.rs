@@ -11,7 +11,7 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Clock, Database, Output, Ticket};
 use candor_replica::{Action, ChoreId, Input, NodeId, Notice, Witness};
-use candor_store::Epoch;
+use candor_store::{Epoch, StoreError};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -79,7 +79,7 @@ pub(crate) enum Need {
     Nothing,
     Ticks,
     /// The copy has failed, and its last request has ended.
-    Reopening(String),
+    Reopening(StoreError),
 }
 
 impl HostedCopy {
@@ -136,7 +136,7 @@ impl HostedCopy {
     }
 
     pub fn report(&self) -> CopyReport {
-        let status = self.inspect(|database| database.replica().status());
+        let status = self.inspect(|database| Box::new(database.replica().status()));
         status.map_or_else(CopyReport::Closed, CopyReport::Open)
     }
 
@@ -163,7 +163,7 @@ impl HostedCopy {
         let store = open.database.replica().store();
         open.is_ticking = open.database.wants_ticks() || store.failure().is_some();
         match store.failure() {
-            Some(error) if store.is_idle() => Need::Reopening(error.to_string()),
+            Some(error) if store.is_idle() => Need::Reopening(error.clone()),
             _ if open.is_ticking => Need::Ticks,
             _ => Need::Nothing,
         }

@@ -26,8 +26,9 @@ use crate::incidents::{IncidentExtract, Recorder};
 use crate::peers::OpenQuestions;
 use crate::push::Debts;
 use crate::router::SharedRoute;
+use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
-use crate::{background, lifecycle, push};
+use crate::{background, forcing, lifecycle, push};
 
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const INCIDENTS_PATIENCE: Duration = Duration::from_secs(5);
@@ -53,11 +54,13 @@ pub struct NodeReport {
     pub copies: BTreeMap<DatabaseId, CopyReport>,
     /// Of the databases that are active here, and have lost pages.
     pub quarantines: BTreeMap<DatabaseId, QuarantineReport>,
+    /// The paths of the files that this node keeps for an operator to look at.
+    pub set_aside: Vec<(DatabaseId, String)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CopyReport {
-    Open(CopyStatus),
+    Open(Box<CopyStatus>),
     /// With the reason.
     Closed(String),
 }
@@ -77,6 +80,7 @@ pub(crate) struct Shared {
     pub cache: Arc<PageCache>,
     pub pacer: Pacer,
     pub recorder: Recorder,
+    pub set_aside: SetAside,
     pub links: Links,
     pub coordinator: Coordinator,
     pub copies: BTreeMap<DatabaseId, Arc<HostedCopy>>,
@@ -118,6 +122,7 @@ impl Host {
             cache: PageCache::new(settings.cache_bytes),
             pacer: Pacer::default(),
             recorder: Recorder::start(me, &settings.data_folder),
+            set_aside: SetAside::new(&settings.data_folder),
             links: Links::new(LinkSettings {
                 me,
                 peers,
@@ -148,6 +153,7 @@ impl Host {
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(background::sample_space(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
+        tokio::spawn(forcing::watch_set_aside(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));
         Ok(host)
     }
@@ -285,6 +291,7 @@ impl Host {
         NodeReport {
             quarantines: quarantines.collect(),
             copies: copies.collect(),
+            set_aside: self.0.set_aside.entries(),
         }
     }
 

@@ -4,6 +4,7 @@
 mod background;
 mod copy;
 mod disk;
+mod forcing;
 mod host;
 mod incidents;
 mod lifecycle;
@@ -12,6 +13,7 @@ mod peers;
 mod push;
 mod relays;
 mod router;
+mod set_aside;
 mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, NodeReport};

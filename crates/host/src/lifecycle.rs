@@ -24,7 +24,11 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 let (folder, pacer) = (host.0.folder, host.0.pacer.clone());
                 let replica = Replica::new(host.me(), folder, store, pacer, crate::random());
                 copy.open(&host, Database::new(replica));
-                copy.close(run(&host, &copy).await);
+                let failure = run(&host, &copy).await;
+                copy.close(failure.to_string());
+                if let StoreError::Diverged { .. } = failure {
+                    host.set_aside(&copy, &failure).await;
+                }
                 retry = FIRST_RETRY;
             }
             Err(error) => {
@@ -60,7 +64,7 @@ async fn open(host: &Host, copy: &HostedCopy, doubt: &mut Doubt) -> Result<Store
 }
 
 /// Returns why the copy failed.
-async fn run(host: &Host, copy: &Arc<HostedCopy>) -> String {
+async fn run(host: &Host, copy: &Arc<HostedCopy>) -> StoreError {
     loop {
         match copy.need() {
             Need::Nothing => copy.stirred.notified().await,

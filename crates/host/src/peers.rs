@@ -131,6 +131,13 @@ impl Host {
                 let question = self.question_for(database, call, interest);
                 self.relay(to, question, bytes, asker);
             }
+            Question::KeepEvidence(database, kept) if self.0.copies.contains_key(&database) => {
+                self.save_evidence(database, kept, asker);
+            }
+            Question::Force(database, loss) if self.0.copies.contains_key(&database) => {
+                self.obey_force(database, &loss);
+                self.respond(asker, Response::Nothing);
+            }
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Incidents { limit } => {
                 let host = self.clone();

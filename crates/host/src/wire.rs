@@ -7,7 +7,8 @@ use bytes::Bytes;
 use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
-use candor_replica::{Chore, ChoreReport, Message, NodeId, Witness};
+use candor_replica::{Chore, ChoreReport, Loss, Message, NodeId, Witness};
+use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
 
 use crate::push::{Interest, Word};
@@ -39,6 +40,9 @@ pub(crate) enum Question {
     Incidents {
         limit: usize,
     },
+    /// With the end of the log that a forced activation keeps.
+    KeepEvidence(DatabaseId, Lsn),
+    Force(DatabaseId, Box<Loss>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +51,8 @@ pub(crate) enum Response {
     Chore(ChoreReport),
     Report(NodeReport),
     Incidents(IncidentExtract),
+    /// Where it is kept, or why it could not be.
+    Evidence(Result<String, String>),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,
 }

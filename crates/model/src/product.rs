@@ -1,7 +1,7 @@
 //! Puts the model's questions to the product's own decision functions.
 
 use candor_replica::decisions::{self, Heard};
-use candor_replica::{Assignment, FolderId, InstanceId, Member, NodeId};
+use candor_replica::{Assignment, FolderId, InstanceId, Member, NodeId, NotedCommit};
 use candor_store::{Epoch, Position, Run};
 
 use crate::copy::Standing;
@@ -94,7 +94,11 @@ impl Scenario {
                 _ => {}
             }
         }
-        let permit = decisions::judge(&assignment, self.position(noted), &heard).ok()?;
+        let noted = NotedCommit {
+            position: self.position(noted),
+            ..NotedCommit::default()
+        };
+        let permit = decisions::judge(&assignment, noted, &heard).ok()?;
         let mut epochs = Vec::new();
         for run in &permit.chain {
             epochs.resize(self.index(run.end).into(), run.epoch.0 as u8);

@@ -8,6 +8,7 @@ use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Finding, IoId, JobId, LogError, Position, ReadId, Record, Store};
 
 use crate::coordinator::Coordinator;
+use crate::failover::PendingForce;
 use crate::repair::{Cases, Pacer};
 use crate::standing::Standing;
 use crate::{Action, FolderId, InstanceId, Message, NoRoom, NodeId, Notice, SpaceGauge};
@@ -51,6 +52,10 @@ pub(crate) struct Context {
     pub highest_version: u64,
     pub trusted: bool,
     pub unwilling_until: Duration,
+    /// An operator's order to activate whatever is missing.
+    pub force: Option<PendingForce>,
+    /// It has dropped the tail of a diverged log from memory, so its standing no longer shows that.
+    pub hides_divergence: bool,
     pub io_started: BTreeMap<IoId, Duration>,
     pub log_reads: BTreeMap<ReadId, (Reader, Position)>,
     next_id: u64,
@@ -81,6 +86,8 @@ impl Context {
             actions: VecDeque::new(),
             trusted: Sabotage::TrustRestartedDisk.is_on(),
             unwilling_until: Duration::ZERO,
+            force: None,
+            hides_divergence: false,
             io_started: BTreeMap::new(),
             log_reads: BTreeMap::new(),
             next_id: 0,
@@ -182,6 +189,7 @@ impl Context {
             log_start: store.log_start(),
             committed: store.committed(),
             known_commit: store.known_commit(),
+            timeline: store.timeline(),
         }
     }
 

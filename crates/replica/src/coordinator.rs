@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use candor_store::Position;
+use candor_store::{Epoch, Position, Store};
+use serde::{Deserialize, Serialize};
 
 use crate::Assignment;
 
@@ -32,13 +33,36 @@ pub struct CoordinatorReply {
     /// The record as it was at some moment after the request was made, and after any swap.
     pub assignment: Assignment,
     /// The highest commit position that the database's nodes have noted.
-    pub noted_commit: Position,
+    pub noted_commit: NotedCommit,
+}
+
+/// A commit position that a node has noted in the coordinator. Any of a later timeline is higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NotedCommit {
+    pub timeline: Epoch,
+    pub position: Position,
+    /// By that node's wall clock. It is only shown to the operator.
+    pub unix_seconds: u64,
+}
+
+impl NotedCommit {
+    pub fn of(store: &Store, unix_seconds: u64) -> Self {
+        Self {
+            timeline: store.committed_timeline(),
+            position: store.committed(),
+            unix_seconds,
+        }
+    }
+
+    pub fn is_beyond(&self, other: &Self) -> bool {
+        (self.timeline, self.position) > (other.timeline, other.position)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Coordinator {
     pub known: Option<Assignment>,
-    pub noted_commit: Position,
+    pub noted_commit: NotedCommit,
     /// A swap whose outcome is not known yet.
     proposal: Option<(Assignment, Assignment)>,
     wants_read: bool,

@@ -6,7 +6,8 @@ use candor_disk::{DiskError, Outcome, Request};
 use candor_store::{Epoch, Finding, IoId, JobId, PageFault, Position, StoreError};
 
 use crate::{
-    Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Incident, Message, NodeId,
+    Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Force, Incident, Message,
+    NodeId,
 };
 
 /// How often a replica that wants ticks should get one.
@@ -39,6 +40,8 @@ pub enum Input {
     Switchover {
         to: NodeId,
     },
+    /// Activates a database that waits. Every copy that answers should get the order.
+    Force(Force),
     Chore(ChoreId, Chore),
 }
 
@@ -54,7 +57,8 @@ pub enum Action {
     Notice(Notice),
     /// For the lasting record of faults.
     Incident(Box<Incident>),
-    /// The copy has stopped. Open it again, as a new replica, once its I/O has ended.
+    /// The copy has stopped. Open it again, as a new replica, once its I/O has ended. After
+    /// `StoreError::Diverged`, set its files aside first.
     Failed(StoreError),
 }
 
@@ -79,7 +83,10 @@ pub enum Notice {
     Cut { at: Position, bytes: u64 },
     #[error("node {0} is too far behind for the log, and is being seeded")]
     Seeding(NodeId),
-    #[error("its committed log differs from that of node {0}, which it cannot follow")]
+    #[error(
+        "the copy on node {0} holds changes that the database does not have. It will be set aside \
+         and seeded afresh, once that is safe"
+    )]
     Diverged(NodeId),
     #[error("the coordinator has gone back to version {found} from {expected}")]
     CoordinatorWentBack { found: u64, expected: u64 },

@@ -30,8 +30,8 @@ pub mod decisions {
 
 pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
-pub use coordinator::{CoordinatorReply, CoordinatorRequest};
-pub use failover::{WaitReason, Waiting};
+pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
+pub use failover::{Force, Loss, WaitReason, Waiting};
 pub use identity::{FolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
 pub use message::{Message, Witness};

@@ -68,6 +68,13 @@ pub enum Message {
         claimant: InstanceId,
         session: Session,
         standing: Standing,
+        /// It has found that its committed log is not the receiver's, though the epochs agree.
+        diverged: bool,
+    },
+    /// The receiver holds changes that the database does not. Repeated for as long as that is so.
+    Diverged {
+        session: Session,
+        remedy: Remedy,
     },
     /// The two logs agree up to `at`. Cut there; appends follow.
     Resume {
@@ -115,6 +122,14 @@ pub enum Message {
         /// The next record boundary that the sender knows. If its log starts later, that is where.
         boundary: Position,
     },
+}
+
+/// What a leader asks of a copy that has diverged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Remedy {
+    /// The leader lacks pages, which that copy may be the last to have.
+    SupplyPages,
+    SetAside,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

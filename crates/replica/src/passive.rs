@@ -9,7 +9,7 @@ use crate::active::WINDOW_BYTES;
 use crate::bridge::Bridge;
 use crate::context::Context;
 use crate::failover::Canvass;
-use crate::message::{Ack, Append, Session};
+use crate::message::{Ack, Append, Remedy, Session};
 use crate::{InstanceId, Message, NodeId, Notice};
 
 /// The first claim may rest on an outdated record, or meet a change of the ackers.
@@ -23,6 +23,8 @@ pub(crate) struct Passive {
     claimant: InstanceId,
     pub began: Duration,
     stage: Stage,
+    /// The leader's log has contradicted this copy's committed log.
+    has_diverged: bool,
     /// When the leader asked this copy to replace it.
     pub asked_to_take_over: Option<Duration>,
 }
@@ -63,6 +65,7 @@ impl Passive {
             claimant,
             began: now,
             stage,
+            has_diverged: false,
             asked_to_take_over: None,
         }
     }
@@ -180,7 +183,7 @@ impl Passive {
             return cx.send(self.leader, Message::SeedTaken { session, index });
         }
         let Some(image) = std::mem::take(&mut **map).finish() else {
-            return self.diverged(cx, session);
+            return self.lose(cx, session);
         };
         // The seed may replace records that this copy once acknowledged.
         cx.trusted = false;
@@ -194,7 +197,8 @@ impl Passive {
     fn take_seed(&mut self, cx: &mut Context, session: Session, image: MapImage) {
         match cx.store.seed(image) {
             Ok(()) => self.offer(),
-            Err(_) => self.diverged(cx, session),
+            // A new leader may not have applied all that this copy knows to be committed.
+            Err(_) => self.lose(cx, session),
         }
     }
 
@@ -214,10 +218,27 @@ impl Passive {
     fn diverged(&mut self, cx: &mut Context, session: Session) {
         cx.trusted = false;
         let committed = cx.store.committed();
-        if committed == cx.store.end().position || cx.cut(committed).is_err() {
-            cx.notice(Notice::Diverged(self.leader));
-        }
+        self.has_diverged = committed == cx.store.end().position || cx.cut(committed).is_err();
         self.lose(cx, session);
+    }
+
+    pub fn remedy(&mut self, cx: &mut Context, session: Session, remedy: Remedy) {
+        if !matches!(self.stage, Stage::Offered(offered, _) if offered == session) {
+            return;
+        }
+        cx.trusted = false;
+        let is_confirmed = cx.coordinator.is_fresh(cx.now)
+            && (cx.coordinator.known.as_ref())
+                .is_some_and(|known| (known.epoch, known.claimant) == (self.epoch, self.claimant));
+        match remedy {
+            // No page is read while the tail's fate is open. The ring keeps what is cut here.
+            Remedy::SupplyPages if cx.store.is_recovering() => {
+                cx.hides_divergence |= cx.store.cut(cx.store.committed()).is_ok();
+            }
+            Remedy::SupplyPages => {}
+            Remedy::SetAside if is_confirmed => cx.store.stop_as_diverged(),
+            Remedy::SetAside => cx.coordinator.refresh(),
+        }
     }
 
     fn send_offer(&mut self, cx: &mut Context, session: Session) {
@@ -227,6 +248,7 @@ impl Passive {
             claimant: self.claimant,
             session,
             standing: cx.standing(),
+            diverged: self.has_diverged || cx.hides_divergence,
         };
         cx.send(self.leader, follow);
     }
@@ -271,7 +293,7 @@ impl Stream {
         self.ack.disk_lies = cx.disk_lies;
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {
-            cx.trusted = true;
+            (cx.trusted, cx.force) = (true, None);
             cx.notice(Notice::Trusted(leader));
         }
         if self.sent != Some(self.ack) {

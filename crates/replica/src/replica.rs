@@ -88,6 +88,7 @@ impl Replica {
                 cx.coordinator.ask_again();
                 cx.coordinator.refresh();
             }
+            Input::Force(order) => self.role.force(cx, order),
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {
                     active.hand_over(cx, to);
@@ -324,6 +325,8 @@ impl Replica {
             disk_lies: cx.disk_lies,
             pages_pending: store.pending().len(),
             waiting: None,
+            loss: self.role.loss(cx).map(Box::new),
+            diverged: Vec::new(),
             disk_trouble: (!cx.disk_works()).then(|| {
                 (store.refused_write())
                     .map_or("the disk does not answer".into(), ToString::to_string)
@@ -346,6 +349,7 @@ impl Replica {
                     status.waiting = active.waiting(cx);
                 }
                 status.passives = active.passives(cx);
+                status.diverged = active.diverged();
             }
         }
         status

@@ -15,7 +15,7 @@ use crate::context::{Context, Reader};
 use crate::coordinator::Answer;
 use crate::failover::{Candidate, Canvass, Outcome};
 use crate::passive::Passive;
-use crate::{Assignment, InstanceId, Message, NodeId, Notice};
+use crate::{Assignment, Force, InstanceId, Loss, Message, NodeId, Notice, WaitReason};
 
 /// After a failed activation, the other copies get this long to try.
 const UNWILLING_FOR: Duration = Duration::from_secs(2);
@@ -59,6 +59,24 @@ impl Role {
     fn give_up(&mut self, cx: &mut Context, reason: &'static str) {
         cx.unwilling_until = cx.now + UNWILLING_FOR;
         self.resign(cx, reason);
+    }
+
+    /// What it would cost to force the database on, if it waits.
+    pub fn loss(&self, cx: &Context) -> Option<Loss> {
+        let (waiting, heard) = match self {
+            Self::Leaderless(canvass) => (canvass.waiting.clone()?, canvass.standings(cx)),
+            Self::Candidate(candidate) => (candidate.waiting.clone()?, candidate.heard.clone()),
+            Self::Active(active) => (active.waiting(cx)?, active.standings(cx)),
+            Self::Passive(_) => return None,
+        };
+        Loss::new(cx, &heard).filter(|_| waiting.reason != WaitReason::NoCoordinator)
+    }
+
+    pub fn force(&mut self, cx: &mut Context, order: Force) {
+        let leads_in_vain = !matches!(self, Self::Leaderless(_)) && self.loss(cx).is_some();
+        if cx.take_force(order) && leads_in_vain {
+            self.resign(cx, "an operator is forcing a new activation");
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -237,6 +255,7 @@ impl Role {
                     part,
                     lacks_pages,
                 } => passive.seed(cx, session, index, part, lacks_pages),
+                Message::Diverged { session, remedy } => passive.remedy(cx, session, remedy),
                 Message::TakeOver { epoch } if epoch == passive.epoch => {
                     passive.asked_to_take_over = Some(cx.now);
                 }

@@ -25,12 +25,27 @@ pub struct Standing {
     pub log_start: Position,
     pub committed: Position,
     pub known_commit: Position,
+    /// The timeline of its log's end, and so of `known_commit`.
+    pub timeline: Epoch,
 }
 
 impl Standing {
     /// Logs compare by last epoch, then by length.
     pub(crate) fn log_end(&self) -> (Epoch, Position) {
         end_of(&self.runs)
+    }
+
+    /// Whether it holds log that `chain` gave up in a forced activation, or knows of such commits.
+    /// `published` is the last published epoch. Before that, the copies that take part in the
+    /// activation may still know of them: they kept their evidence when it was ordered.
+    pub(crate) fn is_given_up_by(&self, chain: &[Run], published: Epoch) -> bool {
+        let is_later = |run: &&Run| run.starts_timeline() && run.epoch > self.log_end().0;
+        chain.iter().find(is_later).is_some_and(|forced| {
+            let islands = self.islands.iter().map(|island| island.end);
+            let has_lost_log = islands.fold(self.known_commit, Position::max) > forced.start;
+            self.log_end() > (forced.parent, forced.start)
+                || (has_lost_log && forced.epoch <= published)
+        })
     }
 }
 

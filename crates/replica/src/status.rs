@@ -5,7 +5,7 @@ use std::time::Duration;
 use candor_store::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, RepairCounts, Waiting};
+use crate::{Loss, NodeId, RepairCounts, Waiting};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoleName {
@@ -43,6 +43,10 @@ pub struct CopyStatus {
     pub disk_lies: bool,
     /// Set while the database takes no mail, if this copy knows why.
     pub waiting: Option<Waiting>,
+    /// Set while it waits, unless for the coordinator.
+    pub loss: Option<Box<Loss>>,
+    /// The copies that this leader cannot feed until they have been set aside.
+    pub diverged: Vec<NodeId>,
     /// A write that the disk keeps refusing, or that it hangs.
     pub disk_trouble: Option<String>,
     /// Known only to the active, and only for the passives that it is feeding.

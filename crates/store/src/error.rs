@@ -83,6 +83,15 @@ pub enum StoreError {
         database: DatabaseId,
         position: Position,
     },
+    #[error(
+        "this copy's log, which ends at {end} in epoch {epoch}, holds changes that database \
+         {database} does not have"
+    )]
+    Diverged {
+        database: DatabaseId,
+        epoch: Epoch,
+        end: Position,
+    },
 }
 
 /// Why the log refused a change. Nothing has happened.

@@ -45,6 +45,19 @@ number!(
     ReadId(u64)
 );
 
+impl Epoch {
+    /// A forced activation skips at least this many epochs, and no other activation does.
+    pub const TIMELINE_GAP: u32 = 1 << 22;
+
+    /// Whether a log that goes from `parent` to this epoch may have given up committed records.
+    ///
+    /// A *timeline* is the log from one such step to the next. It is named by its first epoch, and
+    /// the first timeline by zero. Commit positions of different timelines cannot be compared.
+    pub fn starts_timeline(self, parent: Self) -> bool {
+        self.0.saturating_sub(parent.0) >= Self::TIMELINE_GAP
+    }
+}
+
 impl PageId {
     /// Where the page lies in the page file.
     pub fn offset(self) -> u64 {

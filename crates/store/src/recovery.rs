@@ -68,12 +68,17 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         None => return Err(findings.swap_remove(findings_before).into()),
     };
     let needs_snapshot = named.is_none() || findings.len() > findings_before;
+    let root_epoch = root.checkpoint.last.epoch;
     root.checkpoint = image.point;
     root.marks.retain(|&mark| mark <= image.point.position);
 
     // A seeded copy's log starts at its checkpoint. Any other must hold the record before it.
     let expects_last = root.marks.iter().any(|&mark| mark < image.point.position);
-    let scan = log::scan(io, config, image.point, expects_last).await;
+    let timeline = image.map.epochs.timeline(image.point.position);
+    let scan = log::scan(io, config, image.point, timeline, expects_last).await;
+    if root_epoch < scan.timeline {
+        root.known_commit = Position::START;
+    }
     refuse_other_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
     let mut known_commit = scan.known_commit.max(root.known_commit);
     // Pages hold only committed changes. Without this, the next root could call the copy new.

@@ -19,6 +19,12 @@ pub enum Sabotage {
     FlushUncommitted,
     /// A change that is sent again gets a new id.
     RetryWithoutId,
+    /// Commit positions that a forced activation gave up still count in later failovers.
+    CommitsOutliveTimeline,
+    /// A diverged copy is set aside on any leader's word.
+    SetAsideAtOnce,
+    /// A forced activation leaves UIDVALIDITY as it was.
+    KeepUidValidity,
     /// A page from the disk is taken as it comes. The benchmarks learn from this what checking costs.
     NoPageCheck,
     /// The log is recycled without its pages being read back. It is for the benchmarks too.

@@ -275,7 +275,7 @@ impl Trio {
         }
         CoordinatorReply {
             assignment: self.assignment.clone(),
-            noted_commit: Position(0),
+            noted_commit: Default::default(),
         }
     }
 }

@@ -7,7 +7,6 @@ use candor_cluster::Layout;
 use candor_cluster::fuzzing::{Commits, Record};
 use candor_disk::DatabaseId;
 use candor_replica::{Assignment, NodeId};
-use candor_store::Position;
 
 use crate::rigs::trio::{NODES, Trio};
 
@@ -47,7 +46,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let records = [
         layout.encode(),
-        Commits::from([(DatabaseId(1), Position(4096))]).encode(),
+        Commits::from([(DatabaseId(1), Default::default())]).encode(),
         Assignment::new(NODES.into()).encode(),
         Trio::with_mail().assignment.encode(),
     ];

@@ -7,8 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId};
-use candor_store::Position;
+use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId, NotedCommit};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -135,12 +134,12 @@ impl Coordinator {
                 transaction.swap = Some(swap(Some(stored.clone()), new));
                 continue;
             }
-            let mut noted_commit = Position::default();
+            let mut noted_commit = NotedCommit::default();
             for (key, note) in transaction.gets.iter().zip(&values).skip(1) {
                 if let Some(note) = note
-                    && let Some(position) = Commits::decode(key, note)?.get(&database)
+                    && let Some(noted) = Commits::decode(key, note)?.get(&database)
                 {
-                    noted_commit = noted_commit.max(*position);
+                    noted_commit = noted_commit.max(*noted);
                 }
             }
             return Ok(CoordinatorReply {
@@ -155,7 +154,7 @@ impl Coordinator {
     pub async fn note_commits(
         &self,
         node: NodeId,
-        commits: &BTreeMap<DatabaseId, Position>,
+        commits: &BTreeMap<DatabaseId, NotedCommit>,
     ) -> Result<(), CoordinatorError> {
         let deadline = Instant::now() + PATIENCE;
         for database in commits.keys() {
@@ -173,10 +172,11 @@ impl Coordinator {
                 None => Commits::new(),
             };
             let mut raised = false;
-            for (database, position) in commits {
+            for (database, commit) in commits {
                 let noted = merged.entry(*database).or_default();
-                raised |= *position > *noted;
-                *noted = (*noted).max(*position);
+                if commit.is_beyond(noted) {
+                    (*noted, raised) = (*commit, true);
+                }
             }
             if !raised {
                 return Ok(());

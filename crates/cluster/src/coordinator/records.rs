@@ -3,15 +3,14 @@
 //! ```text
 //! /candor/<cluster id>/layout              {"format":1,"layout":{..}}
 //! /candor/<cluster id>/databases/<number>  {"format":1,"assignment":{"version":7,"epoch":2,..}}
-//! /candor/<cluster id>/commits/<node>      {"format":1,"commits":{"<database>":<position>,..}}
+//! /candor/<cluster id>/commits/<node>      {"format":1,"commits":{"<database>":{"position":..},..}}
 //! ```
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use candor_disk::DatabaseId;
-use candor_replica::{Assignment, NodeId};
-use candor_store::Position;
+use candor_replica::{Assignment, NodeId, NotedCommit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -21,7 +20,7 @@ use crate::Layout;
 
 const FORMAT: u32 = 1;
 
-pub type Commits = BTreeMap<DatabaseId, Position>;
+pub type Commits = BTreeMap<DatabaseId, NotedCommit>;
 
 pub struct Keys {
     prefix: String,

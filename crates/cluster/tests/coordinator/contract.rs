@@ -6,7 +6,6 @@ use std::time::Duration;
 use candor_cluster::{Coordinator, CoordinatorError, Layout};
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
-use candor_store::Position;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -143,7 +142,7 @@ async fn notes_only_rise_and_count_only_from_the_databases_nodes(kind: Kind) {
     // The swap succeeds, and then fails.
     for _ in 0..2 {
         let reply = client.ask(FIRST, request.clone()).await.unwrap();
-        assert_eq!(reply.noted_commit, Position(u64::MAX - 1));
+        assert_eq!(reply.noted_commit, commit_at(u64::MAX - 1));
     }
 }
 
@@ -234,7 +233,7 @@ async fn acknowledged_swaps_survive_a_kill(kind: Kind) {
 }
 
 async fn assert_every_call_fails(client: &Coordinator) {
-    let commits = BTreeMap::from([(FIRST, Position(1))]);
+    let commits = BTreeMap::from([(FIRST, commit_at(1))]);
     tokio::join!(
         assert_unavailable(try_read(client, FIRST)),
         assert_unavailable(client.check_layout()),

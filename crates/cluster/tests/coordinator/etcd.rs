@@ -102,7 +102,10 @@ async fn an_operator_can_read_the_records() {
     note(&server.client(), 2, &[(FIRST, 4096)]).await;
     assert_eq!(get(&server, FIRST_KEY).await, FIRST_VALUE);
     let notes = get(&server, &FIRST_KEY.replace("databases/0", "commits/2")).await;
-    assert_eq!(notes, r#"{"format":1,"commits":{"0":4096}}"#);
+    assert_eq!(
+        notes,
+        r#"{"format":1,"commits":{"0":{"timeline":0,"position":4096,"unix_seconds":0}}}"#
+    );
 }
 
 #[tokio::test]

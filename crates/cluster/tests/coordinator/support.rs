@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_cluster::{Coordinator, CoordinatorError, Layout};
 use candor_disk::DatabaseId;
-use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId};
+use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId, NotedCommit};
 use candor_store::{Epoch, Position};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -58,7 +58,12 @@ pub async fn read(client: &Coordinator, database: DatabaseId) -> Assignment {
 }
 
 pub async fn noted(client: &Coordinator, database: DatabaseId) -> u64 {
-    try_read(client, database).await.unwrap().noted_commit.0
+    try_read(client, database)
+        .await
+        .unwrap()
+        .noted_commit
+        .position
+        .0
 }
 
 pub async fn swap(client: &Coordinator, expected: &Assignment, new: &Assignment) -> Assignment {
@@ -74,10 +79,17 @@ pub async fn advance(client: &Coordinator) -> Assignment {
     new
 }
 
+pub fn commit_at(position: u64) -> NotedCommit {
+    NotedCommit {
+        position: Position(position),
+        ..NotedCommit::default()
+    }
+}
+
 pub async fn note(client: &Coordinator, node: u32, commits: &[(DatabaseId, u64)]) {
     let commits = commits
         .iter()
-        .map(|&(database, position)| (database, Position(position)));
+        .map(|&(database, position)| (database, commit_at(position)));
     client
         .note_commits(NodeId(node), &BTreeMap::from_iter(commits))
         .await

@@ -279,6 +279,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         Ok(())
     }
 
+    fn release(&self, database: DatabaseId) {
+        self.inner.release(database);
+    }
+
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         let cached = self.state.lock().records.cached_length(file);
         Ok(self.inner.length(file)?.max(cached))

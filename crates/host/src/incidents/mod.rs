@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
+use candor_disk::DatabaseId;
 use candor_replica::{Incident, NodeId};
 use candor_store::Finding;
 use jiff::Timestamp;
@@ -56,6 +57,7 @@ type Reply = Box<dyn FnOnce(Option<IncidentExtract>) + Send>;
 enum Entry {
     Incident(Timestamp, Box<Incident>),
     Finding(Timestamp, Box<Finding>),
+    DataLoss(Timestamp, DatabaseId, &'static str, String),
     /// In the same queue, so that a reader sees all that was found before it asked.
     Read(usize, Reply),
 }
@@ -97,6 +99,11 @@ impl Recorder {
 
     pub fn finding(&self, finding: Finding) {
         self.push(Entry::Finding(Timestamp::now(), Box::new(finding)));
+    }
+
+    /// For a database that has given up changes, or is about to.
+    pub fn data_loss(&self, database: DatabaseId, kind: &'static str, detail: String) {
+        self.push(Entry::DataLoss(Timestamp::now(), database, kind, detail));
     }
 
     /// The reply is `None` if the queue is full.
@@ -147,6 +154,13 @@ impl Writer {
             match entry {
                 Entry::Incident(time, it) => records.push(self.origin.incident(time, &it)),
                 Entry::Finding(time, it) => records.push(self.origin.finding(time, &it)),
+                Entry::DataLoss(time, database, kind, detail) => {
+                    self.write(&std::mem::take(&mut records));
+                    self.write(&[self.origin.data_loss(time, database, kind, detail)]);
+                    if let Err(error) = self.files.sync() {
+                        self.complain(&error);
+                    }
+                }
                 Entry::Read(limit, reply) => {
                     self.write(&std::mem::take(&mut records));
                     let (records, garbled) = self.files.newest(limit);

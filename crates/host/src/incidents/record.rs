@@ -1,6 +1,6 @@
 //! What is kept about one fault.
 
-use candor_disk::{DatabaseId, FileId};
+use candor_disk::{DatabaseId, FileId, FileKind};
 use candor_replica::{Incident, NodeId};
 use candor_store::{Damage, Finding, PageId};
 use jiff::Timestamp;
@@ -27,6 +27,9 @@ pub struct IncidentRecord {
     pub source: Option<String>,
     pub refused: Vec<RefusedSource>,
     pub took_ms: u64,
+    /// Only for the kinds `forced` and `diverged`, which concern a whole copy.
+    #[serde(default)]
+    pub detail: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +63,24 @@ impl Origin {
 
     pub fn finding(&self, time: Timestamp, finding: &Finding) -> IncidentRecord {
         self.damage(time, finding.file, finding.offset, &finding.damage)
+    }
+
+    pub fn data_loss(
+        &self,
+        time: Timestamp,
+        database: DatabaseId,
+        kind: &str,
+        detail: String,
+    ) -> IncidentRecord {
+        let log = FileId {
+            database,
+            kind: FileKind::Log,
+        };
+        IncidentRecord {
+            kind: kind.into(),
+            detail: Some(detail),
+            ..self.damage(time, log, 0, &Damage::Truncated)
+        }
     }
 
     fn damage(
@@ -96,6 +117,7 @@ impl Origin {
             source: None,
             refused: Vec::new(),
             took_ms: 0,
+            detail: None,
         }
     }
 }

@@ -65,7 +65,7 @@ fn a_record_has_the_published_shape() {
         "time": "1970-01-01T00:00:00Z", "node": 1, "disk": "/mail", "database": 4, "file": "pages",
         "page": 0, "offset": 0, "kind": "stale", "expected": "2:9000", "found": "2:5000",
         "source": "node 3", "refused": [{"node": 2, "why": "its own page failed the check"}],
-        "took_ms": 12,
+        "took_ms": 12, "detail": null,
     });
     assert_eq!(json!(records([0])[0]), expected);
 }

@@ -148,6 +148,8 @@ pub enum Refusal {
     NoSuchAccount,
     #[error("the password has been changed")]
     PasswordChanged,
+    #[error("the database was forced to activate, and may have lost changes; log in again")]
+    NewTimeline,
     #[error("no such folder")]
     NoSuchFolder,
     #[error("the folder exists already")]
@@ -172,7 +174,7 @@ impl Refusal {
     pub fn is_temporary(&self) -> bool {
         matches!(
             self,
-            Self::NotActive { .. } | Self::Unavailable | Self::NewEra(_)
+            Self::NotActive { .. } | Self::Unavailable | Self::NewEra(_) | Self::NewTimeline
         )
     }
 }

@@ -8,7 +8,8 @@ use super::*;
 pub struct Request {
     /// For requests about a whole database, any address of that database.
     pub account: Address,
-    /// If present and no longer current, the answer is `NoSuchAccount` or `PasswordChanged`.
+    /// If present and no longer current, the answer is `NoSuchAccount`, `PasswordChanged` or
+    /// `NewTimeline`.
     pub incarnation: Option<Incarnation>,
     pub operation: Operation,
     /// Asks for the news of one folder as well, as it is just after the operation.

@@ -1,3 +1,4 @@
+use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 /// A folder's UIDs, or some of them. Its `rank` and `select` are IMAP's sequence numbers.
@@ -29,12 +30,20 @@ pub struct UidValidity(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FolderId(pub u32);
 
-/// What a login has proved. It ends when the account is deleted or its password is changed.
+/// What a login has proved. It ends when the account is deleted or its password is changed, or
+/// the database is forced to activate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     /// A new account's INBOX has a higher id than any folder of a deleted one.
     pub(crate) inbox: FolderId,
     pub(crate) password_changes: u32,
+    pub(crate) timeline: Epoch,
+}
+
+impl Incarnation {
+    pub fn timeline(&self) -> Epoch {
+        self.timeline
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -78,7 +78,8 @@ impl Database {
             (Stage::Run, Operation::Query(query)) => {
                 wrote = false;
                 let reply = replica.read(id, |pages| {
-                    let mut reply = model::query(pages, &call.request, query, is_quarantined)?;
+                    let mut reply =
+                        model::query(pages, &call.request, query, time.timeline, is_quarantined)?;
                     (self.claims).discount(pages, &call.request.account, &mut reply.answer)?;
                     Ok(reply)
                 });

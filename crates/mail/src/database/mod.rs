@@ -63,6 +63,7 @@ pub struct Database {
     replica: Replica,
     /// The epoch in which `jobs` were taken.
     epoch: Option<Epoch>,
+    timeline: Epoch,
     /// How long it has served in that epoch.
     served: Stopwatch,
     leeway: Leeway,
@@ -89,6 +90,7 @@ impl Database {
         Self {
             replica,
             epoch: None,
+            timeline: Epoch(0),
             served: Stopwatch::default(),
             leeway: Leeway::default(),
             jobs: BTreeMap::new(),
@@ -199,6 +201,7 @@ impl Database {
             return;
         }
         self.epoch = serving;
+        self.timeline = self.replica.store().timeline();
         self.served.reset();
         while let Some((&id, _)) = self.jobs.first_key_value() {
             self.finish(id, Err(self.not_active()));
@@ -274,6 +277,7 @@ impl Database {
         Time {
             unix_seconds: now.unix_seconds,
             epoch: self.epoch.unwrap_or(Epoch(0)),
+            timeline: self.timeline,
             served_seconds: self.served.elapsed().as_secs(),
         }
     }

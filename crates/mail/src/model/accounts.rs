@@ -1,11 +1,11 @@
 //! Creating, changing and deleting accounts.
 
-use candor_store::{ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, WritePages};
 
 use super::directory::{self, Listing};
 use super::mailbox::Mailbox;
 use super::misses::{Misses, unless_missed};
-use super::{Result, Stop, graveyard};
+use super::{Result, Stop, Time, graveyard};
 use crate::{Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota};
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
@@ -17,7 +17,7 @@ const MAX_SEED: u64 = 3 << 30;
 pub(super) fn create(
     pages: &mut dyn WritePages,
     new: &[(Address, Account)],
-    unix_seconds: u64,
+    now: Time,
 ) -> Result<u32> {
     if new.len() > MAX_NEW_ACCOUNTS {
         let why = format!("at most {MAX_NEW_ACCOUNTS} accounts can be created at once");
@@ -32,7 +32,9 @@ pub(super) fn create(
 
     // The clock only makes it unlikely that another server has used the number for this address.
     let inbox = super::folders::id_after(graveyard::highest_folder(pages)?)?;
-    let inbox = FolderId(inbox.0.max(unix_seconds.min(MAX_SEED) as u32));
+    let seed = now.unix_seconds.min(MAX_SEED) as u32;
+    // An earlier timeline may have had an account of this name.
+    let inbox = FolderId(inbox.0.max(seed).max(now.timeline.0));
     let mut created = 0;
     for (address, account) in new {
         if directory::find(pages, address)?.is_none() {
@@ -41,6 +43,7 @@ pub(super) fn create(
                 inbox,
                 root: None,
                 password_changes: 0,
+                timeline: now.timeline,
             };
             directory::put(pages, address, &listing)?;
             created += 1;
@@ -104,9 +107,12 @@ fn edit(
     directory::put(pages, address, &listing)
 }
 
-pub(super) fn delete(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
+pub(super) fn delete(pages: &mut dyn WritePages, address: &Address, timeline: Epoch) -> Result<()> {
     let mailbox = Mailbox::open(pages, address)?;
-    graveyard::bury(pages, mailbox.tree, mailbox.header.last_folder)?;
+    let last = mailbox.header.last_folder;
+    // The next account of this name starts above this one's ids and its UIDVALIDITYs.
+    let validity = directory::require(pages, address)?.validity(last, timeline);
+    graveyard::bury(pages, mailbox.tree, FolderId(last.0.max(validity.0)))?;
     directory::delete(pages, address)
 }
 

@@ -5,7 +5,7 @@ use candor_store::WritePages;
 use super::folder_edit::FolderEdit;
 use super::mailbox::{Entry, Mailbox};
 use super::stop::increase;
-use super::{Result, Stop, flags, folders, stored};
+use super::{Result, Stop, flags, stored, validity};
 use crate::{
     Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
     PIECE_BYTES, Refusal,
@@ -30,7 +30,7 @@ impl Mailbox<'_> {
         let uid = edit.add(pages, entry)?;
         edit.finish(pages, &mut self.header)?;
         self.save(pages)?;
-        let uid_validity = folders::validity(folder.id);
+        let uid_validity = validity::original(folder.id);
         Ok(Answer::Appended { uid_validity, uid })
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::folder_edit::FolderEdit;
 use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
-use super::{Result, Stop, Time, flags, folders, keys, stored, uploads};
+use super::{Result, Stop, Time, flags, keys, stored, uploads, validity};
 use crate::{
     Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
     MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Refusal, Uid, UploadId,
@@ -97,7 +97,7 @@ impl Batch {
 
     pub fn answer(&self) -> Answer {
         Answer::Appended {
-            uid_validity: folders::validity(self.folder),
+            uid_validity: validity::original(self.folder),
             uid: self.first,
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::flags::{self, Edit};
 use super::folder_edit::FolderEdit;
-use super::folders::{self, FolderState};
+use super::folders::FolderState;
 use super::mailbox::{Entry, Mailbox};
 use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
@@ -172,7 +172,7 @@ impl Plan {
                 conflicts: advance.conflicts,
             },
             Action::Copy { to, first, .. } => Answer::Copied {
-                uid_validity: folders::validity(to),
+                uid_validity: super::validity::original(to),
                 source: self.uids,
                 first,
             },

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use candor_store::{PageId, ReadPages, WritePages};
+use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
@@ -19,14 +19,25 @@ pub(super) struct Listing {
     pub inbox: FolderId,
     pub root: Option<PageId>,
     pub password_changes: u32,
+    /// The one in which the account was created.
+    pub timeline: Epoch,
 }
 
 impl Listing {
-    pub fn incarnation(&self) -> Incarnation {
+    pub fn incarnation(&self, timeline: Epoch) -> Incarnation {
         Incarnation {
+            timeline,
             inbox: self.inbox,
             password_changes: self.password_changes,
         }
+    }
+}
+
+/// A session from before a forced activation may know UIDs that now name other messages.
+pub(super) fn check_timeline(request: &Request, timeline: Epoch) -> Result<()> {
+    match request.incarnation {
+        Some(meant) if meant.timeline != timeline => Err(Refusal::NewTimeline.into()),
+        _ => Ok(()),
     }
 }
 
@@ -39,7 +50,7 @@ pub(super) fn check_incarnation(
         return Ok(None);
     };
     let listing = require(pages, &request.account)?;
-    match listing.incarnation() {
+    match listing.incarnation(meant.timeline) {
         current if current == meant => Ok(Some(listing)),
         current if current.inbox == meant.inbox => Err(Refusal::PasswordChanged.into()),
         _ => Err(Refusal::NoSuchAccount.into()),

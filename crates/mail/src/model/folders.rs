@@ -1,8 +1,8 @@
 //! Folders: their ids, their counters, and opening one.
 //!
-//! A folder's id is also its UIDVALIDITY. Ids rise within an account, and a new account starts above
-//! all that deleted accounts had. So neither a client's cache nor an open session can take a new
-//! folder for an old one.
+//! Ids rise within an account, and a new account starts above all that deleted accounts had. The
+//! `validity` of a folder follows from its id. So neither a client's cache nor an open session can
+//! take a new folder for an old one.
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
@@ -12,7 +12,7 @@ use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
 use super::stop::increase;
 use super::{Result, Stop, keys, records};
-use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, UidValidity, Watch};
+use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
 use crate::{MAX_DESCRIBED, canonical_name};
 
 /// It bounds the bitmaps, which one job must be able to read.
@@ -87,7 +87,7 @@ impl FolderState {
         Folder {
             id: self.id,
             name,
-            uid_validity: validity(self.id),
+            uid_validity: super::validity::original(self.id),
             uid_next: self.uid_next,
             highest_modseq: self.highest_modseq,
             messages: self.messages as u32,
@@ -97,10 +97,6 @@ impl FolderState {
             bytes: self.bytes,
         }
     }
-}
-
-pub(super) fn validity(id: FolderId) -> UidValidity {
-    UidValidity(id.0)
 }
 
 pub(super) fn id_after(id: FolderId) -> Result<FolderId> {

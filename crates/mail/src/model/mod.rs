@@ -39,8 +39,9 @@ mod subscriptions;
 pub(crate) mod tests;
 mod time;
 mod uploads;
+mod validity;
 
-use candor_store::{PageId, ReadPages, WritePages};
+use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request};
@@ -60,8 +61,10 @@ pub(crate) fn query(
     pages: &mut dyn ReadPages,
     request: &Request,
     query: &Query,
+    timeline: Epoch,
     is_quarantined: bool,
 ) -> Result<Reply> {
+    directory::check_timeline(request, timeline)?;
     let listing = directory::check_incarnation(pages, request)?;
     let address = &request.account;
     let mut opened = None;
@@ -72,7 +75,7 @@ pub(crate) fn query(
     let answer = match query {
         Query::Account => {
             let listing = directory::require(pages, address)?;
-            let incarnation = listing.incarnation();
+            let incarnation = listing.incarnation(timeline);
             Answer::Account(listing.account, incarnation)
         }
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
@@ -131,7 +134,7 @@ pub(crate) fn query(
             length,
         } => Answer::Content(open(pages)?.content(pages, folder, uid, offset, length)?),
     };
-    reply(pages, request, opened, answer)
+    reply(pages, request, opened, timeline, answer)
 }
 
 /// Applies the change, or repeats its first answer. `None` means that a long change has only been
@@ -145,6 +148,7 @@ pub(crate) fn change(
     stride: Stride,
     is_quarantined: bool,
 ) -> Result<Option<Reply>> {
+    directory::check_timeline(&call.request, now.timeline)?;
     let answer = match receipts::find(pages, call.id)? {
         Some(Receipt::Answered(answer)) => answer,
         Some(Receipt::Refused(refusal)) => return Err(refusal.into()),
@@ -167,7 +171,7 @@ pub(crate) fn change(
             answer
         }
     };
-    reply(pages, &call.request, None, answer).map(Some)
+    reply(pages, &call.request, None, now.timeline, answer).map(Some)
 }
 
 /// Leaves a receipt for a change that was refused, so that no other copy of the call succeeds.
@@ -222,13 +226,13 @@ fn apply(
     };
     match change {
         Change::CreateAccounts(new) => {
-            let created = accounts::create(pages, new, now.unix_seconds)?;
+            let created = accounts::create(pages, new, now)?;
             return Ok(Some(Answer::Created(created)));
         }
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
         Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
-        Change::DeleteAccount => accounts::delete(pages, address)?,
+        Change::DeleteAccount => accounts::delete(pages, address, now.timeline)?,
         Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;
@@ -299,8 +303,10 @@ fn reply(
     pages: &mut dyn ReadPages,
     request: &Request,
     opened: Option<Mailbox>,
-    answer: Answer,
+    timeline: Epoch,
+    mut answer: Answer,
 ) -> Result<Reply> {
+    validity::update(pages, &request.account, timeline, &mut answer)?;
     let Some(watch) = request.watch else {
         return Ok(Reply { answer, news: None });
     };

@@ -10,6 +10,7 @@ pub(crate) struct Time {
     /// May be wrong by years, so it only seeds UIDVALIDITY.
     pub unix_seconds: u64,
     pub epoch: Epoch,
+    pub timeline: Epoch,
     /// How long the active has served in this epoch, by its monotonic clock.
     pub served_seconds: u64,
 }

@@ -44,8 +44,12 @@ impl Lone {
     }
 
     pub fn lead(&mut self) {
+        self.lead_in(Epoch(self.store.end().last.epoch.0 + 1));
+    }
+
+    pub fn lead_in(&mut self, epoch: Epoch) {
         self.commit();
-        let epoch = Epoch(self.store.end().last.epoch.0 + 1);
+        self.store.follow();
         self.store.lead(epoch).expect("the epoch is new");
         self.served_seconds = 0;
         self.commit();
@@ -55,6 +59,7 @@ impl Lone {
         model::Time {
             unix_seconds: self.unix_seconds,
             epoch: self.store.end().last.epoch,
+            timeline: self.store.timeline(),
             served_seconds: self.served_seconds,
         }
     }
@@ -75,9 +80,9 @@ impl Lone {
     pub fn attempt(&mut self, call: &Call) -> Result<Option<Reply>, Stop> {
         let (now, stride) = (self.time(), self.stride);
         match &call.request.operation {
-            Operation::Query(query) => {
-                self.read(|pages| model::query(pages, &call.request, query, false).map(Some))
-            }
+            Operation::Query(query) => self.read(|pages| {
+                model::query(pages, &call.request, query, now.timeline, false).map(Some)
+            }),
             Operation::Change(change) => {
                 self.write(|pages| model::change(pages, call, change, now, stride, false))
             }

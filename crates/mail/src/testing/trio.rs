@@ -9,7 +9,7 @@ use candor_replica::{
     Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, FolderId,
 };
 use candor_replica::{Input, NodeId, Pacer, RepairSettings, Replica, TICK};
-use candor_store::{Config, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Position, Store};
+use candor_store::{Config, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Store};
 
 use crate::model::tests::support::address;
 use crate::*;
@@ -306,7 +306,7 @@ impl Trio {
                 }
                 let reply = CoordinatorReply {
                     assignment: self.assignment.clone(),
-                    noted_commit: Position(0),
+                    noted_commit: Default::default(),
                 };
                 (node, Input::Coordinator(Some(reply)))
             }

@@ -36,6 +36,10 @@ pub enum ApiError {
     NoSuccessor(String),
     #[error("node {0} has not taken over yet, and may still do so; see `candor status`")]
     SwitchoverUnfinished(NodeId),
+    #[error("{0}. Nothing was changed")]
+    CannotForce(String),
+    #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
+    ForceUnfinished(DatabaseId),
     #[error(
         "node {0} was not started with faulty disks, so it takes no faults. For a test, use \
          `candor dev --faulty-disks`, or `faulty_disks = true` in the node's configuration"
@@ -52,18 +56,20 @@ impl IntoResponse for ApiError {
             Self::NoSuchDatabase(_) | Self::Refused(Refusal::NoSuchAccount) => {
                 StatusCode::NOT_FOUND
             }
-            Self::UserExists(_) | Self::NoSuccessor(_) | Self::HonestDisk(_) => {
-                StatusCode::CONFLICT
-            }
+            Self::UserExists(_)
+            | Self::NoSuccessor(_)
+            | Self::CannotForce(_)
+            | Self::HonestDisk(_) => StatusCode::CONFLICT,
             Self::Fault(FaultError::Disk(_)) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Fault(_) => StatusCode::BAD_REQUEST,
             Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
             Self::BadRequest(_) | Self::BadAddress(_) | Self::BadPassword(_) | Self::Refused(_) => {
                 StatusCode::BAD_REQUEST
             }
-            Self::Offline(_) | Self::CheckpointFailed(_) | Self::SwitchoverUnfinished(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Offline(_)
+            | Self::CheckpointFailed(_)
+            | Self::SwitchoverUnfinished(_)
+            | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let body = serde_json::json!({ "error": self.to_string() });
         (code, Json(body)).into_response()

@@ -43,6 +43,11 @@ const COPY_GAUGES: &[CopyFigure] = &[
         |copy| copy.waiting.is_some().into(),
     ),
     (
+        "passives_diverged",
+        "Other copies that hold changes which this leader's log does not",
+        |copy| copy.diverged.len() as u64,
+    ),
+    (
         "copy_disk_trouble",
         "Whether the disk refuses writes or hangs",
         |copy| copy.disk_trouble.is_some().into(),
@@ -231,9 +236,16 @@ fn add_quarantine(registry: &mut Registry, report: &NodeReport) {
 
 fn add_copies(registry: &mut Registry, report: &NodeReport) {
     let is_open = gauges(registry, "copy_open", "Whether the copy is open");
+    let set_aside = gauges(
+        registry,
+        "copy_set_aside",
+        "Folders kept with changes that the database gave up",
+    );
     let mut open = Vec::new();
     for (database, copy) in &report.copies {
         let labels = vec![("database", database.to_string())];
+        let kept = report.set_aside.iter().filter(|(of, _)| of == database);
+        set_aside(&labels, kept.count() as f64);
         is_open(&labels, matches!(copy, CopyReport::Open(_)).into());
         if let CopyReport::Open(copy) = copy {
             open.push((labels, copy));

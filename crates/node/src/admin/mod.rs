@@ -3,6 +3,7 @@
 pub mod chores;
 mod error;
 pub mod faults;
+pub mod force;
 pub mod import;
 pub mod incidents;
 mod metrics;
@@ -61,6 +62,7 @@ impl Admin {
             .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))
+            .route("/v1/databases/{id}/force-activate", post(force::run))
             .route("/v1/faults", get(faults::show).post(faults::act))
             .route("/v1/incidents", get(incidents::list))
             .route("/v1/passwd-file", post(import::run))

@@ -173,7 +173,15 @@ impl Client {
     }
 
     pub async fn run_chore<T: DeserializeOwned>(&self, path: &[&str]) -> anyhow::Result<T> {
-        let request = self.request(Method::POST, path).await?;
+        self.run_chore_with(path, &serde_json::Map::new()).await
+    }
+
+    pub async fn run_chore_with<T: DeserializeOwned>(
+        &self,
+        path: &[&str],
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let request = self.request(Method::POST, path).await?.json(body);
         let answer = request.timeout(CHORE_TIMEOUT).send().await?;
         Ok(accept(answer).await?.json().await?)
     }

@@ -13,6 +13,7 @@ pub const KINDS: &str = "Kinds of damage:
   corrupt                             a write was torn, or bits have flipped
   ahead                               the page is newer than the log, whose tail was lost
   unreadable                          the disk reports an error
+  forced, diverged                    the database gave up changes; see docs/forced-activation.md
 
 A version is epoch:position in the log. The whole record is in `incidents` in each data folder.";
 
@@ -43,6 +44,14 @@ fn render(all: &Incidents) -> String {
         true => "No faults are on record.".to_owned(),
         false => table(header, all.incidents.iter().map(row)) + "\n",
     };
+    for record in &all.incidents {
+        if let Some(detail) = &record.detail {
+            text += &format!(
+                "\nDatabase {}, on node {}: {detail}.",
+                record.database, record.node
+            );
+        }
+    }
     if all.more {
         text += "\nThese are the newest. --limit shows more.";
     }
@@ -69,6 +78,7 @@ fn row(record: &IncidentRecord) -> [String; 10] {
         record.database.to_string(),
         match record.page {
             Some(page) => format!("page {page}"),
+            None if record.detail.is_some() => "whole copy".to_owned(),
             None => format!("{} byte {}", record.file, record.offset),
         },
         record.kind.clone(),

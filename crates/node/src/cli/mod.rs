@@ -2,6 +2,7 @@
 
 mod certify;
 pub mod client;
+mod database;
 mod disks;
 mod fault;
 mod import;
@@ -93,6 +94,13 @@ enum Command {
     },
     /// Make a node's disk lie. Only for a node that was started with faulty disks
     Fault(fault::Options),
+    /// Manage databases
+    Database {
+        #[command(subcommand)]
+        command: database::Command,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Manage accounts
     User {
         #[command(subcommand)]
@@ -147,6 +155,7 @@ impl Command {
                 target,
             } => verify::run(&target.client()?, &databases, json).await,
             Self::Fault(options) => fault::run(options).await,
+            Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,
             Self::Switchover {
                 database,

@@ -45,6 +45,7 @@ pub fn render(status: &ClusterStatus) -> String {
     );
     text += &format!("\n{}", table(header, status.databases.iter().map(row)));
     let mut notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
+    notes.extend(super::database::notes(status));
     notes.extend(disks::notes(status));
     if !notes.is_empty() {
         text += &format!("\n\n{}", notes.join("\n"));

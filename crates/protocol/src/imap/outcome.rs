@@ -62,6 +62,9 @@ impl From<Refusal> for Failure {
         match refusal {
             Refusal::NoSuchAccount => Self::Bye("The account has been deleted"),
             Refusal::PasswordChanged => Self::Bye("[EXPIRED] The password has been changed"),
+            Refusal::NewTimeline => {
+                Self::Bye("[UNAVAILABLE] UIDVALIDITY has changed; log in again")
+            }
             other => Self::Refused(other),
         }
     }
@@ -69,7 +72,10 @@ impl From<Refusal> for Failure {
 
 fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
-        Refusal::NotActive { .. } | Refusal::Unavailable | Refusal::NewEra(_) => "UNAVAILABLE",
+        Refusal::NotActive { .. }
+        | Refusal::Unavailable
+        | Refusal::NewEra(_)
+        | Refusal::NewTimeline => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",
         Refusal::PasswordChanged => "EXPIRED",
         Refusal::FolderExists => "ALREADYEXISTS",

@@ -49,7 +49,7 @@ impl Ackers {
 impl Active {
     pub fn swapped(&mut self, cx: &mut Context, assignment: Assignment) {
         if !self.is_published() {
-            cx.trusted = true;
+            (cx.trusted, cx.force) = (true, None);
             cx.notice(Notice::Published(assignment.epoch));
             // A copy with a better log has been kept waiting for this.
             let waiting = self.feeds.values_mut().filter(|it| it.session().is_none());

@@ -40,6 +40,8 @@ pub(super) struct Feed {
 
 enum Stage {
     Greeting,
+    /// The passive has diverged, so it is sent neither log nor seed.
+    Suspended(Session),
     Seeding {
         session: Session,
         index: u32,
@@ -87,6 +89,10 @@ impl Feed {
         (self.stage, self.ack) = (Stage::Greeting, None);
     }
 
+    pub fn suspend(&mut self, session: Session) {
+        (self.stage, self.ack) = (Stage::Suspended(session), None);
+    }
+
     pub fn greet_now(&mut self) {
         self.restart();
         self.asked_at = None;
@@ -95,9 +101,9 @@ impl Feed {
     pub fn session(&self) -> Option<Session> {
         match &self.stage {
             Stage::Greeting => None,
-            Stage::Seeding { session, .. } | Stage::Streaming(Stream { session, .. }) => {
-                Some(*session)
-            }
+            Stage::Suspended(session)
+            | Stage::Seeding { session, .. }
+            | Stage::Streaming(Stream { session, .. }) => Some(*session),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod ackers;
 mod dispatch;
+mod diverged;
 mod feed;
 mod lag;
 
@@ -13,13 +14,15 @@ use candor_store::{Epoch, Position, ReadId, Record};
 
 use ackers::Ackers;
 use dispatch::{Dispatch, Progress};
+use diverged::Divergence;
 pub(crate) use feed::WINDOW_BYTES;
 use feed::{Feed, GATHER_FOR, News};
 use lag::LagClock;
 
 use crate::context::Context;
-use crate::failover::outranks;
+use crate::failover::{Heard, outranks};
 use crate::message::{Ack, Witness};
+use crate::standing::{Standing, common_end};
 use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
 
 /// An unpublished active whose passives make no progress for this long lets another copy try.
@@ -36,6 +39,8 @@ pub(crate) struct Active {
     began: Duration,
     feeds: BTreeMap<NodeId, Feed>,
     ackers: Ackers,
+    /// The passives that are not fed, because their committed log differs from this one.
+    divergences: BTreeMap<NodeId, Divergence>,
     lag: LagClock,
     dispatch: Dispatch,
     /// When something that is held back may have to leave.
@@ -58,6 +63,7 @@ impl Active {
             began: cx.now,
             feeds: cx.peers().into_iter().map(feed).collect(),
             ackers: Ackers::default(),
+            divergences: BTreeMap::new(),
             lag: LagClock::new(cx.now),
             dispatch: Dispatch::default(),
             alarm: None,
@@ -124,18 +130,22 @@ impl Active {
                 claimant,
                 session,
                 standing,
+                diverged,
             } if (epoch, claimant) == (self.assignment.epoch, cx.instance) => {
                 // A better log than the adopted one mostly ends in a tail that was never committed.
                 // But if the coordinator was restored, a fenced copy may have restarted, forgotten
                 // its promise and saved mail since. Only publishing rules that out.
                 let published = self.assignment.published_epoch;
-                let may_cut = published == epoch
-                    || !outranks(
-                        &standing.runs,
-                        &cx.store.runs_from(Position::START),
-                        published,
-                    );
+                let runs = cx.store.runs_from(Position::START);
+                let may_cut = published == epoch || !outranks(&standing.runs, &runs, published);
+                let diverged = diverged
+                    || common_end(&runs, &standing.runs) < standing.committed
+                    || standing.is_given_up_by(&runs, published);
                 match may_cut {
+                    true if diverged => {
+                        feed.suspend(session);
+                        self.note_divergence(cx, from, session, standing.timeline);
+                    }
                     true => feed.follow(cx, session, &standing),
                     false => feed.restart(),
                 }
@@ -179,6 +189,7 @@ impl Active {
         self.mark_ackers(cx);
         self.commit(cx);
         self.lag.observe(cx.store.end().position, cx.now);
+        self.remedy_divergences(cx);
         self.ship(cx);
         self.revise(cx);
         // With a sound passive at hand, staying alone means that the coordinator is out of reach
@@ -299,6 +310,18 @@ impl Active {
             },
             nodes: self.feeds.keys().copied().filter(is_awaited).collect(),
         })
+    }
+
+    /// The copies that answer. The passives' logs are prefixes of this one, so they add nothing.
+    pub fn standings(&self, cx: &Context) -> Heard {
+        let passives = self.feeds.iter().filter(|(_, feed)| feed.ack.is_some());
+        let trusted = Standing {
+            trusted: true,
+            ..Standing::default()
+        };
+        let passives = passives.filter(|(node, _)| cx.up.contains(node));
+        let passives = passives.map(|(&node, _)| (node, trusted.clone()));
+        passives.chain([(cx.me, cx.standing())]).collect()
     }
 
     /// How far the slowest passive that is keeping up is behind, by more than it is meant to be.

@@ -17,7 +17,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) struct Candidate {
     pub claim: Assignment,
-    heard: Heard,
+    pub heard: Heard,
     began: Duration,
     progressed: Duration,
     fenced_at: Option<Duration>,
@@ -143,7 +143,10 @@ impl Candidate {
         for standing in self.heard.values_mut() {
             standing.islands.retain(|island| island.start < island.end);
         }
-        let verdict = rule::judge(&self.claim, cx.coordinator.noted_commit, &self.heard);
+        let verdict = match cx.force_behind(&self.claim) {
+            Some(force) => force.judge(&self.claim, &self.heard),
+            None => rule::judge(&self.claim, cx.coordinator.noted_commit, &self.heard),
+        };
         self.waiting = verdict.as_ref().err().cloned();
         let chain = match verdict {
             Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit.chain,

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_store::Epoch;
+use candor_store::{Epoch, Run};
 
 use super::{Heard, WaitReason, Waiting, rule};
 use crate::context::Context;
@@ -59,6 +59,11 @@ impl Canvass {
         self.announced_at = None;
     }
 
+    pub fn standings(&self, cx: &Context) -> Heard {
+        let others = (self.others.iter()).map(|(&node, (standing, _))| (node, standing.clone()));
+        others.chain([(cx.me, cx.standing())]).collect()
+    }
+
     pub fn advance(&mut self, cx: &mut Context) {
         let Some(known) = cx.coordinator.known.clone() else {
             self.waiting = Some(Waiting {
@@ -81,18 +86,23 @@ impl Canvass {
 
         self.others
             .retain(|_, (_, at)| cx.since(*at) < FORGET_AFTER);
-        let others = (self.others.iter()).map(|(&node, (standing, _))| (node, standing.clone()));
-        let heard: Heard = others.chain([(cx.me, cx.standing())]).collect();
-        let Some(claim) = claim(cx.me, cx.instance, &known, heard.values()) else {
+        let (heard, force) = (self.standings(cx), cx.valid_force());
+        let claim = claim(cx.me, cx.instance, &known, heard.values());
+        let Some(claim) = claim.and_then(|it| force.map_or(Some(it.clone()), |by| by.raise(it)))
+        else {
             return;
         };
-        self.waiting = rule::judge(&claim, cx.coordinator.noted_commit, &heard).err();
+        let verdict = match force {
+            Some(force) => force.judge(&claim, &heard),
+            None => rule::judge(&claim, cx.coordinator.noted_commit, &heard),
+        };
+        self.waiting = verdict.as_ref().err().cloned();
         let working = heard
             .values()
             .filter(|standing| standing.disk_works)
             .count();
-        let rank = rank(cx.me, &known, &heard).filter(|_| self.waiting.is_none() && working >= 2);
-        let Some(rank) = rank else {
+        let permit = verdict.ok().filter(|_| working >= 2);
+        let Some(rank) = permit.and_then(|it| rank(cx.me, &known, &heard, &it.chain)) else {
             self.possible_since = None;
             return;
         };
@@ -104,6 +114,9 @@ impl Canvass {
             && (heard.get(&known.candidate)).is_none_or(|its| its.promised < known.epoch);
         let delay = PATIENCE * (rank + u32::from(is_under_way));
         if cx.since(since) >= delay && cx.coordinator.proposal().is_none() {
+            if force.is_some() {
+                cx.note_forced_claim(claim.epoch);
+            }
             cx.coordinator.propose(claim);
         }
         if cx.since(since) > delay + FORGET_AFTER && !cx.coordinator.is_fresh(cx.now) {
@@ -153,12 +166,13 @@ pub fn claim<'a>(
 }
 
 /// How many copies are better placed to activate than `me`, if `me` can at all.
-fn rank(me: NodeId, known: &Assignment, heard: &Heard) -> Option<u32> {
+fn rank(me: NodeId, known: &Assignment, heard: &Heard, chain: &[Run]) -> Option<u32> {
     let best = heard.values().max_by_key(|standing| standing.log_end())?;
     let merit = |node: NodeId| {
         let standing = heard
             .get(&node)
-            .filter(|its| its.disk_works && its.willing)?;
+            .filter(|its| its.disk_works && its.willing)
+            .filter(|its| !its.is_given_up_by(chain, known.published_epoch))?;
         let end = standing.log_end().1;
         let is_near = end >= best.log_start && best.log_end().1 - end <= NEAR_BYTES;
         let preference = known.copies.iter().position(|&copy| copy == node)?;

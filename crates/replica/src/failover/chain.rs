@@ -29,7 +29,7 @@ pub fn outranks(one: &[Run], other: &[Run], published: Epoch) -> bool {
     rank(one, published) > rank(other, published)
 }
 
-fn rank(log: &[Run], published: Epoch) -> Option<(Epoch, Position)> {
+pub(super) fn rank(log: &[Run], published: Epoch) -> Option<(Epoch, Position)> {
     let counts = |run: &&Run| run.epoch <= published || !is_only_opened(run);
     log.iter().rfind(counts).map(|run| (run.epoch, run.end))
 }

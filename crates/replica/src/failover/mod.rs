@@ -6,17 +6,22 @@
 //! 2. `candidate`: it fences the others, applies the `rule` to their answers, which now bind them,
 //!    and gathers the best `chain` of log.
 //! 3. It opens the epoch, and goes on as an active that publishes itself once a passive has that.
+//!
+//! Where the rule cannot be met, an operator can `force` the same steps without it.
 
 mod candidate;
 mod canvass;
 mod chain;
 mod folders;
+mod force;
 mod rule;
 
 pub(crate) use candidate::{Candidate, Outcome};
 pub(crate) use canvass::Canvass;
 pub use canvass::claim;
 pub use chain::outranks;
+pub(crate) use force::PendingForce;
+pub use force::{Force, Loss};
 pub use rule::{Permit, WaitReason, Waiting, judge, outdates};
 
 use std::collections::BTreeMap;

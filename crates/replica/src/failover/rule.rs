@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Heard, chain, folders};
 use crate::standing::{Standing, end_of};
-use crate::{Assignment, NodeId};
+use crate::{Assignment, NodeId, NotedCommit};
 
 /// Why a database has no active copy, and who could change that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub fn outdates(standing: &Standing, claim: &Assignment) -> bool {
 
 pub fn judge(
     assignment: &Assignment,
-    noted_commit: Position,
+    noted_commit: NotedCommit,
     heard: &Heard,
 ) -> Result<Permit, Waiting> {
     let unheard = |nodes: &[NodeId]| -> Vec<NodeId> {
@@ -95,12 +95,28 @@ pub fn judge(
 
     let chain = chain::best(heard, assignment.published_epoch);
     let (epoch, end) = end_of(&chain);
-    let known_commits = heard.values().map(|standing| standing.known_commit);
-    if epoch < assignment.published_epoch || end < known_commits.fold(noted_commit, Position::max) {
+    if epoch < assignment.published_epoch || end < known_commit(&chain, noted_commit, heard) {
         return wait(WaitReason::LostLog, silent);
     }
     Ok(Permit {
         chain,
         wants_third: !untrusted.is_empty() && !silent.is_empty(),
     })
+}
+
+/// How far `chain` must go to hold every commit that anyone knows of. Those of an earlier timeline
+/// are either part of it, or were given up.
+pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> Position {
+    let timelines = heard.values().map(|standing| standing.timeline);
+    let timeline = timelines.filter(|&first| first <= end_of(chain).0).max();
+    let timeline = timeline.unwrap_or_default();
+    let counts = |of| of >= timeline || Sabotage::CommitsOutliveTimeline.is_on();
+    let noted = match noted.timeline > timeline {
+        // The chain lacks that whole timeline, however long it is.
+        true => noted.position.max(end_of(chain).1 + 1),
+        false if counts(noted.timeline) => noted.position,
+        false => Position::START,
+    };
+    let standings = heard.values().filter(|standing| counts(standing.timeline));
+    (standings.map(|standing| standing.known_commit)).fold(noted, Position::max)
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, Input, NodeId};
-use candor_store::Position;
+use candor_replica::{
+    Assignment, CoordinatorReply, CoordinatorRequest, Input, NodeId, NotedCommit,
+};
 use rand::RngExt;
 
 use super::Path;
@@ -24,7 +25,7 @@ impl Coordinator {
     pub fn new() -> Self {
         let state = CoordinatorReply {
             assignment: Assignment::new(NODES.to_vec()),
-            noted_commit: Position::default(),
+            noted_commit: NotedCommit::default(),
         };
         Self {
             backup: state.clone(),
@@ -152,7 +153,7 @@ impl Cluster {
                 && !self.coordinator.is_cut_off[node]
             {
                 let noted = &mut self.coordinator.state.noted_commit;
-                *noted = replica.store().committed().max(*noted);
+                *noted = NotedCommit::of(replica.store(), 0).max(*noted);
             }
         }
         let delay = millis(&mut self.random, 2_000, 8_000);

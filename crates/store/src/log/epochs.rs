@@ -15,6 +15,12 @@ pub struct Run {
     pub parent: Epoch,
 }
 
+impl Run {
+    pub fn starts_timeline(&self) -> bool {
+        self.epoch.starts_timeline(self.parent)
+    }
+}
+
 /// Where each epoch of a log began. It grows by one entry a failover.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Epochs(Vec<EpochStart>);
@@ -39,6 +45,18 @@ impl Epochs {
         let after = self.0.partition_point(|start| start.position <= position);
         let epoch = after.checked_sub(1).map_or(Epoch(0), |at| self.0[at].epoch);
         Lsn { epoch, position }
+    }
+
+    /// The timeline of a log that ends at `end`.
+    pub fn timeline(&self, end: Position) -> Epoch {
+        let (mut timeline, mut parent) = (Epoch(0), Epoch(0));
+        for start in self.0.iter().take_while(|start| start.position < end) {
+            if start.epoch.starts_timeline(parent) {
+                timeline = start.epoch;
+            }
+            parent = start.epoch;
+        }
+        timeline
     }
 
     pub fn since(&self, position: Position) -> &[EpochStart] {

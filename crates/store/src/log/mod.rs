@@ -27,7 +27,7 @@ pub(crate) use scan::{Scan, scan};
 use writer::Writer;
 
 use crate::outbox::Outbox;
-use crate::{Config, LogPoint, Position};
+use crate::{Config, Epoch, LogPoint, Position};
 
 pub(crate) struct Log {
     /// Holds at least every record that is not applied yet.
@@ -67,6 +67,10 @@ impl Log {
 
     pub fn durable(&self) -> Position {
         self.durable
+    }
+
+    pub fn timeline(&self) -> Epoch {
+        self.epochs.timeline(self.end.position)
     }
 
     pub fn tail_start(&self) -> Position {

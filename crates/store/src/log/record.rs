@@ -109,6 +109,10 @@ impl Record {
         Epoch(self.header().previous_epoch.get())
     }
 
+    pub(crate) fn starts_timeline(&self) -> bool {
+        self.lsn().epoch.starts_timeline(self.parent())
+    }
+
     pub fn end(&self) -> LogPoint {
         LogPoint {
             position: self.end_position(),

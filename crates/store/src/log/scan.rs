@@ -8,7 +8,7 @@ use super::reader::Cursor;
 use super::writer::MAX_WRITE_BYTES;
 use super::{Record, Run};
 use crate::routine::Io;
-use crate::{Config, Damage, Finding, LogPoint, Position};
+use crate::{Config, Damage, Epoch, Finding, LogPoint, Position};
 
 /// A hole longer than this looks like a lost tail, which peers must rule out anyway.
 const HORIZON_BYTES: u64 = 64 << 20;
@@ -25,6 +25,8 @@ pub(crate) struct Scan {
     pub chain_commit: Position,
     /// The same over the islands too. Those may lie on another chain, so it cannot be applied.
     pub known_commit: Position,
+    /// The timeline of `end`.
+    pub timeline: Epoch,
     /// The record before the checkpoint should be there, and is not.
     pub before_checkpoint: Option<Finding>,
 }
@@ -44,7 +46,14 @@ impl Scan {
     }
 }
 
-pub(crate) async fn scan(io: &Io, config: &Config, from: LogPoint, expects_last: bool) -> Scan {
+/// `from` lies in `timeline`.
+pub(crate) async fn scan(
+    io: &Io,
+    config: &Config,
+    from: LogPoint,
+    timeline: Epoch,
+    expects_last: bool,
+) -> Scan {
     let mut before_checkpoint = None;
     if expects_last {
         let mut cursor = Cursor::new(io, config, from.last.position, from.position);
@@ -71,14 +80,19 @@ pub(crate) async fn scan(io: &Io, config: &Config, from: LogPoint, expects_last:
     };
 
     let chain_commit = known_commit;
+    let opening = records.iter().rfind(|record| record.starts_timeline());
+    let timeline = opening.map_or(timeline, |record| record.lsn().epoch);
     let (mut islands, mut last_found) = (Vec::new(), cursor.at);
     while cursor.at < lap_end.min(last_found + HORIZON_BYTES) {
         match cursor.record().await {
             Ok(record) => {
                 cursor.skip(record.bytes().len() as u64);
                 last_found = cursor.at;
-                known_commit = known_commit.max(record.commit());
-                add_to_islands(&mut islands, &record);
+                // A forced activation has given up whatever an earlier timeline left here.
+                if record.lsn().epoch >= timeline {
+                    known_commit = known_commit.max(record.commit());
+                    add_to_islands(&mut islands, &record);
+                }
             }
             Err(debris) => cursor.skip_debris(&debris),
         }
@@ -89,6 +103,7 @@ pub(crate) async fn scan(io: &Io, config: &Config, from: LogPoint, expects_last:
         stopped_by,
         islands,
         chain_commit,
+        timeline,
         known_commit,
         before_checkpoint,
     }

@@ -194,7 +194,8 @@ impl Pager {
 
     fn hold_back(&mut self, page: PageId, found: Lsn, image: Buffer) -> Patched {
         let has_room = self.damaged_bytes + PAGE_BYTES <= self.config.backlog_bytes;
-        let can_be_reached = found.position >= self.applied.position;
+        // A version from a timeline that was given up has a later position, but an earlier epoch.
+        let can_be_reached = found.position >= self.applied.position && found > self.applied.last;
         if has_room
             && can_be_reached
             && let Some(mut damaged) = self.take_damaged(page)

@@ -154,11 +154,16 @@ impl Store {
             true => self.known_commit,
             false => self.known_commit.min(self.log.durable()),
         };
+        let is_new_timeline = last.checkpoint.last.epoch < self.log.timeline();
+        let known_commit = match is_new_timeline {
+            true => known_commit,
+            false => known_commit.max(last.known_commit),
+        };
         let plan = Plan {
             root: Root {
                 read_back_from: self.read_back.oldest().unwrap_or(image.point.position),
                 bookmark: self.bookmark,
-                ..last.successor(image.point, known_commit.max(last.known_commit))
+                ..last.successor(image.point, known_commit)
             },
             parts: match snapshot {
                 true => image.into_parts(),

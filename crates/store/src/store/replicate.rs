@@ -8,7 +8,9 @@ use crate::log::{self, Log};
 use crate::outbox::Event;
 use crate::pager::Pager;
 use crate::routine::Routine;
-use crate::{Damage, Epoch, Finding, LogError, MapImage, Position, ReadId, Record, Run};
+use crate::{
+    Damage, Epoch, Finding, LogError, MapImage, Position, ReadId, Record, Run, StoreError,
+};
 
 impl Store {
     /// Declares this copy's log committed up to `position`, or to its end if that is less.
@@ -24,6 +26,32 @@ impl Store {
     /// the end of the log, the disk has lost records, and the copy cannot lead without them.
     pub fn known_commit(&self) -> Position {
         self.known_commit
+    }
+
+    /// The timeline of the log's end. See [`Epoch::starts_timeline`].
+    pub fn timeline(&self) -> Epoch {
+        self.log.timeline()
+    }
+
+    pub fn committed_timeline(&self) -> Epoch {
+        self.log.epochs.timeline(self.committed)
+    }
+
+    /// Commits that the log lacks when it enters a new timeline have been given up.
+    pub(super) fn push(&mut self, record: Record) {
+        if record.starts_timeline() {
+            self.known_commit = self.committed;
+        }
+        self.log.push(record);
+    }
+
+    /// Stops the copy for good, because it holds commits that the database does not.
+    pub fn stop_as_diverged(&mut self) {
+        self.fail(StoreError::Diverged {
+            database: self.config.database,
+            end: self.end().position,
+            epoch: self.end().last.epoch,
+        });
     }
 
     /// Whether [`Store::append`] would take a record now.
@@ -67,7 +95,7 @@ impl Store {
             return Err(LogError::NoRoom);
         }
         let commit = record.commit();
-        self.log.push(record);
+        self.push(record);
         self.commit(commit);
         Ok(())
     }
@@ -215,6 +243,9 @@ impl Store {
             return false;
         };
         let point = image.point;
+        if image.map.epochs.timeline(point.position) > self.timeline() {
+            self.known_commit = Position::START;
+        }
         image.pending = self.pager.behind(&image.map);
         self.log = Log::new(point, image.map.epochs.clone(), Vec::new(), Vec::new());
         self.pager = Pager::new(self.config, Tenant::new(self.cache.clone()), image);

@@ -51,7 +51,7 @@ impl Store {
         if epoch <= end.last.epoch {
             return Err(LogError::OldEpoch(epoch));
         }
-        if self.known_commit > end.position {
+        if self.known_commit > end.position && !epoch.starts_timeline(end.last.epoch) {
             let (end, committed) = (end.position, self.known_commit);
             return Err(LogError::LostTail { end, committed });
         }
@@ -83,7 +83,7 @@ impl Store {
         if !self.fits_in_ring(&record) {
             return Err(LogError::NoRoom);
         }
-        self.log.push(record);
+        self.push(record);
         Ok(())
     }
 

@@ -1,3 +1,5 @@
+use candor_store::Epoch;
+
 use super::support::*;
 use crate::model::names::MAX_NAMES;
 use crate::*;
@@ -183,4 +185,47 @@ fn local_mail_is_shared_between_threads() {
     let created = std::thread::spawn(move || clone.call(request(create)));
     created.join().unwrap().unwrap();
     assert!(mail.call(request(Operation::Query(Query::Usage))).is_ok());
+}
+
+#[test]
+fn a_new_timeline_raises_every_uid_validity_and_ends_every_session() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, create_folder("Sent"));
+    let mut seen = Vec::new();
+    let mut look = |lone: &mut Lone| {
+        seen.extend([INBOX, "Sent"].map(|name| lone.open(ANN, name).folder.uid_validity.0));
+    };
+    for _ in 0..2 {
+        look(&mut lone);
+        let Ok(Answer::Account(_, incarnation)) = lone.ask(ANN, Query::Account) else {
+            panic!("no account");
+        };
+        let epoch = (lone.unix_seconds as u32).max(lone.time().epoch.0);
+        lone.lead_in(Epoch(epoch + Epoch::TIMELINE_GAP));
+        for operation in [
+            Operation::Query(Query::Nothing),
+            Operation::Change(create_folder("a")),
+        ] {
+            let request = Request {
+                account: ANN.parse().unwrap(),
+                incarnation: Some(incarnation),
+                operation,
+                watch: None,
+            };
+            let call = Call {
+                id: lone.next_id(),
+                request,
+            };
+            assert_eq!(lone.call(&call), Err(Refusal::NewTimeline));
+        }
+        let before = lone.open(ANN, INBOX).folder;
+        lone.lead();
+        assert_eq!(lone.open(ANN, INBOX).folder, before);
+    }
+    look(&mut lone);
+    lone.must(ANN, Change::DeleteAccount);
+    lone.must(ANN, create_accounts([ANN]));
+    lone.must(ANN, create_folder("Sent"));
+    look(&mut lone);
+    assert!(seen.is_sorted_by(|a, b| a < b), "{seen:?}");
 }

@@ -23,9 +23,13 @@ fn cost(lone: &mut Lone, operation: Operation, watch: Option<Watch>) -> Cost {
         attempts += 1;
         let meter = &mut Meter::new(pages);
         match &call.request.operation {
-            Operation::Query(query) => {
-                model::query(meter as &mut dyn ReadPages, &call.request, query, false)?
-            }
+            Operation::Query(query) => model::query(
+                meter as &mut dyn ReadPages,
+                &call.request,
+                query,
+                Default::default(),
+                false,
+            )?,
             Operation::Change(change) => {
                 model::change(meter, &call, change, now, Stride::USUAL, false)?.unwrap()
             }

@@ -291,7 +291,13 @@ fn the_most_names_are_renamed_in_steps_and_listed_by_one_small_job() {
 
     let cost = lone.read(|pages| {
         let meter = &mut Meter::new(pages);
-        let reply = model::query(meter, &listing.request, &ALL_NAMES, false)?;
+        let reply = model::query(
+            meter,
+            &listing.request,
+            &ALL_NAMES,
+            Default::default(),
+            false,
+        )?;
         Ok((meter.touched_and_written().0, reply))
     });
     let (pages, reply) = cost.unwrap();

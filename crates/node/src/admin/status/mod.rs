@@ -76,6 +76,10 @@ pub struct CopySummary {
     pub disk_lies: bool,
     /// Why the copy is down although its node is up.
     pub problem: Option<String>,
+    /// It holds changes that the database does not, and waits to be set aside.
+    pub diverged: bool,
+    /// The paths of earlier files of this copy, which hold changes that the database gave up.
+    pub set_aside: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

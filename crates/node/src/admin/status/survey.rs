@@ -42,7 +42,7 @@ impl Survey {
 
     pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
         (self.0.iter()).filter_map(move |(&node, report)| match report.copies.get(&database)? {
-            CopyReport::Open(status) => Some((node, status)),
+            CopyReport::Open(status) => Some((node, &**status)),
             CopyReport::Closed(_) => None,
         })
     }
@@ -96,10 +96,17 @@ impl Survey {
         };
         let summarize = |&node: &NodeId| {
             let report = self.0.get(&node).and_then(|report| report.copies.get(&id));
-            match report {
+            let summary = match report {
                 Some(CopyReport::Open(copy)) => summarize_open(node, copy, leader),
                 Some(CopyReport::Closed(why)) => summarize_down(node, Some(why.clone())),
                 None => summarize_down(node, None),
+            };
+            let set_aside = self.0.get(&node).into_iter().flat_map(|it| &it.set_aside);
+            let paths = set_aside.filter_map(|(of, path)| (*of == id).then_some(path));
+            CopySummary {
+                diverged: (self.open_copies(id)).any(|(_, copy)| copy.diverged.contains(&node)),
+                set_aside: paths.cloned().collect(),
+                ..summary
             }
         };
         DatabaseStatus {
@@ -153,6 +160,8 @@ fn summarize_open(node: NodeId, copy: &CopyStatus, leader: Option<Leader>) -> Co
         sweeping: copy.sweeping,
         disk_lies: copy.disk_lies,
         problem: copy.disk_trouble.clone(),
+        diverged: false,
+        set_aside: Vec::new(),
     }
 }
 
@@ -171,5 +180,7 @@ fn summarize_down(node: NodeId, problem: Option<String>) -> CopySummary {
         sweeping: false,
         disk_lies: false,
         problem,
+        diverged: false,
+        set_aside: Vec::new(),
     }
 }

@@ -26,6 +26,8 @@ fn copy(role: RoleName, epoch: u32) -> CopyStatus {
         disk_lies: false,
         pages_pending: 0,
         waiting: None,
+        loss: None,
+        diverged: Vec::new(),
         disk_trouble: None,
         passives: Vec::new(),
     }
@@ -61,6 +63,7 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
         Some((
             node,
             NodeReport {
+                set_aside: Vec::new(),
                 copies,
                 quarantines,
             },
@@ -70,7 +73,7 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
 }
 
 fn conclude(copies: [Option<CopyStatus>; 3]) -> DatabaseStatus {
-    conclude_reports(copies.map(|copy| copy.map(CopyReport::Open)))
+    conclude_reports(copies.map(|copy| copy.map(Box::new).map(CopyReport::Open)))
 }
 
 fn states(status: &DatabaseStatus) -> Vec<CopyState> {

@@ -1,0 +1,109 @@
+//! A node's part in a forced activation, and in setting a diverged copy aside.
+
+use std::io;
+use std::time::Duration;
+
+use candor_disk::{DatabaseId, Disk};
+use candor_replica::{Input, Loss, NodeId};
+use candor_store::{Lsn, StoreError};
+
+use crate::Host;
+use crate::copy::{HostedCopy, Work};
+use crate::peers::Asker;
+use crate::set_aside::SetAside;
+use crate::wire::{Question, Response};
+
+/// Keeping evidence reads a whole page file. This only bounds the wait for a lost response.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_SETTING_ASIDE_AFTER: Duration = Duration::from_secs(5);
+const LIST_SET_ASIDE_EVERY: Duration = Duration::from_secs(2);
+
+impl Host {
+    /// Has `node` save what its copy holds from beyond the kept log. Returns where, or why not.
+    pub async fn keep_evidence(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        loss: &Loss,
+    ) -> Result<String, String> {
+        let (epoch, position) = (loss.kept_epoch, loss.kept);
+        let asking = self.ask(
+            node,
+            Question::KeepEvidence(database, Lsn { epoch, position }),
+        );
+        match tokio::time::timeout(EVIDENCE_TIMEOUT, asking).await {
+            Ok(Response::Evidence(result)) => result,
+            _ => Err("it did not answer".to_owned()),
+        }
+    }
+
+    /// Only gives the order. The status shows whether it was carried out.
+    pub async fn force(&self, node: NodeId, database: DatabaseId, loss: &Loss) {
+        let asking = self.ask(node, Question::Force(database, Box::new(loss.clone())));
+        _ = tokio::time::timeout(ORDER_TIMEOUT, asking).await;
+    }
+
+    pub(crate) fn save_evidence(&self, database: DatabaseId, kept: Lsn, asker: Asker) {
+        let host = self.clone();
+        self.0.runtime.spawn(async move {
+            let saving =
+                host.on_disk(move |folder, disk| folder.keep_evidence(disk, database, kept));
+            let saved = saving.await.map(|path| path.display().to_string());
+            host.respond(
+                asker,
+                Response::Evidence(saved.map_err(|it| it.to_string())),
+            );
+        });
+    }
+
+    pub(crate) fn obey_force(&self, database: DatabaseId, loss: &Loss) {
+        let detail = format!("an operator ordered a forced activation. {loss}");
+        tracing::error!("database {database}: {detail}");
+        self.0.recorder.data_loss(database, "forced", detail);
+        let order = loss.accept(self.now().unix_seconds);
+        self.drive(database, [Work::Input(Input::Force(order))]);
+    }
+
+    /// The copy must be closed. It stays so until its files are out of the way.
+    pub(crate) async fn set_aside(&self, copy: &HostedCopy, why: &StoreError) {
+        let database = copy.id;
+        loop {
+            match self
+                .on_disk(move |folder, disk| folder.move_copy(disk, database))
+                .await
+            {
+                Ok(path) => {
+                    let detail = format!("{why}. Its files are kept in {}", path.display());
+                    tracing::error!("database {database}: {detail}, and a new copy is seeded");
+                    return self.0.recorder.data_loss(database, "diverged", detail);
+                }
+                Err(error) => {
+                    let problem = format!("{why}. It cannot be set aside: {error}");
+                    tracing::error!("database {database}: {problem}");
+                    copy.close(problem);
+                }
+            }
+            tokio::time::sleep(RETRY_SETTING_ASIDE_AFTER).await;
+        }
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&SetAside, &dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let host = self.clone();
+        tokio::task::spawn_blocking(move || work(&host.0.set_aside, &*host.0.disk.disk)).await?
+    }
+}
+
+/// The alarm lasts across restarts, until an operator takes the entries away.
+pub(crate) async fn watch_set_aside(host: Host) {
+    let mut is_known = false;
+    loop {
+        if !is_known || !host.0.set_aside.entries().is_empty() {
+            is_known = host.on_disk(|folder, _| folder.refresh()).await.is_ok();
+        }
+        tokio::time::sleep(LIST_SET_ASIDE_EVERY).await;
+    }
+}

@@ -1,0 +1,217 @@
+//! Keeps what a database has given up: the folder `set-aside` in the data folder.
+//!
+//! | entry | holds |
+//! |---|---|
+//! | `db<N>-<time>-diverged` | A whole copy whose log the database does not share |
+//! | `db<N>-<time>-forced` | A copy's log, maps and root before a forced activation, and its pages from beyond the kept log |
+//!
+//! An entry appears by one rename, so a crash leaves it whole or absent. Only an operator removes
+//! one. Every call here blocks.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use candor_disk::{DatabaseId, Disk, FileId, FileKind};
+use candor_store::{Lsn, PAGE_BYTES, claimed_version};
+use jiff::Timestamp;
+use parking_lot::Mutex;
+
+const FOLDER: &str = "set-aside";
+const MAX_ENTRIES_A_DATABASE: usize = 4;
+const PAGES_A_READ: usize = 256;
+
+pub(crate) struct SetAside {
+    data_folder: PathBuf,
+    /// As of the last look, so that a report never waits for the disk.
+    entries: Mutex<Vec<(DatabaseId, String)>>,
+    /// Held while an entry is made.
+    adding: Mutex<()>,
+}
+
+impl SetAside {
+    pub fn new(data_folder: &Path) -> Self {
+        Self {
+            data_folder: data_folder.to_owned(),
+            entries: Mutex::default(),
+            adding: Mutex::default(),
+        }
+    }
+
+    /// With their paths.
+    pub fn entries(&self) -> Vec<(DatabaseId, String)> {
+        self.entries.lock().clone()
+    }
+
+    pub fn refresh(&self) -> io::Result<()> {
+        let mut entries = Vec::new();
+        match fs::read_dir(self.folder()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            listing => {
+                for entry in listing? {
+                    let path = entry?.path();
+                    entries.extend(database_of(&path).map(|id| (id, path.display().to_string())));
+                }
+            }
+        }
+        entries.sort();
+        *self.entries.lock() = entries;
+        Ok(())
+    }
+
+    /// Moves the files of a closed copy, so that it opens as a new one.
+    pub fn move_copy(&self, disk: &dyn Disk, database: DatabaseId) -> io::Result<PathBuf> {
+        let entries = self.entries();
+        let last = entries.iter().rfind(|(id, _)| *id == database);
+        // An earlier attempt may have failed after its rename.
+        if let Some((_, entry)) = last
+            && !self.copy_folder(database).try_exists()?
+        {
+            return sync(&self.folder()).map(|()| entry.into());
+        }
+        self.add(database, "diverged", || {
+            disk.release(database);
+            Ok(self.copy_folder(database))
+        })
+    }
+
+    /// Saves what a copy is about to overwrite, if its log is to go on from `kept`. Only the pages
+    /// themselves say which are newer than that, so it reads them all.
+    pub fn keep_evidence(
+        &self,
+        disk: &dyn Disk,
+        database: DatabaseId,
+        kept: Lsn,
+    ) -> io::Result<PathBuf> {
+        self.add(database, "forced", || {
+            // What an interrupted attempt left here is all still in the copy.
+            let partial = self.folder().join(format!("partial-db{database}"));
+            fs::create_dir_all(&partial)?;
+            for entry in fs::read_dir(self.copy_folder(database))? {
+                let entry = entry?;
+                if entry.file_name() != FileKind::Pages.name() {
+                    let target = partial.join(entry.file_name());
+                    fs::copy(entry.path(), &target)?;
+                    sync(&target)?;
+                }
+            }
+            let pages = File::create(partial.join(FileKind::Pages.name()))?;
+            copy_newer_pages(disk, database, kept, &pages)?;
+            sync(&partial)?;
+            Ok(partial)
+        })
+    }
+
+    fn add(
+        &self,
+        database: DatabaseId,
+        kind: &str,
+        prepare: impl FnOnce() -> io::Result<PathBuf>,
+    ) -> io::Result<PathBuf> {
+        let (_adding, folder) = (self.adding.lock(), self.folder());
+        self.refresh()?;
+        let entries = self.entries().into_iter();
+        if entries.filter(|(id, _)| *id == database).count() >= MAX_ENTRIES_A_DATABASE {
+            return Err(io::Error::other(format!(
+                "{} already has {MAX_ENTRIES_A_DATABASE} entries of database {database}; move some \
+                 elsewhere",
+                folder.display()
+            )));
+        }
+        fs::create_dir_all(&folder)?;
+        sync(&self.data_folder)?;
+        let time = Timestamp::now().strftime("%Y%m%dT%H%M%S%.3fZ");
+        let entry = folder.join(format!("db{database}-{time}-{kind}"));
+        fs::rename(prepare()?, &entry)?;
+        self.entries
+            .lock()
+            .push((database, entry.display().to_string()));
+        sync(&folder)?;
+        sync(&self.data_folder)?;
+        Ok(entry)
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.data_folder.join(FOLDER)
+    }
+
+    fn copy_folder(&self, database: DatabaseId) -> PathBuf {
+        self.data_folder.join(format!("db{database}"))
+    }
+}
+
+fn database_of(entry: &Path) -> Option<DatabaseId> {
+    let name = entry.file_name()?.to_str()?.strip_prefix("db")?;
+    name.split_once('-')?.0.parse().ok().map(DatabaseId)
+}
+
+fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Each goes to its own offset, so `target` is mostly holes.
+fn copy_newer_pages(
+    disk: &dyn Disk,
+    database: DatabaseId,
+    kept: Lsn,
+    target: &File,
+) -> io::Result<()> {
+    let kind = FileKind::Pages;
+    let file = FileId { database, kind };
+    let length = disk.length(file).map_err(io::Error::other)?;
+    let is_newer = |version: Lsn| version.position >= kept.position || version > kept;
+    for start in (0..length).step_by(PAGES_A_READ * PAGE_BYTES) {
+        let batch = disk.read_new(file, start, PAGES_A_READ, PAGE_BYTES).ok();
+        let mut batch = batch.into_iter().flat_map(|(pages, _)| pages);
+        for offset in (start..length).step_by(PAGE_BYTES).take(PAGES_A_READ) {
+            // One unreadable page must cost neither its neighbours nor the activation.
+            let alone = || disk.read_new(file, offset, 1, PAGE_BYTES).ok()?.0.pop();
+            if let Some(page) = batch.next().or_else(alone)
+                && claimed_version(&page).is_some_and(is_newer)
+            {
+                target.write_all_at(&page, offset)?;
+            }
+        }
+    }
+    target.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use candor_disk::{Buffer, FileDisk};
+
+    use super::*;
+
+    #[test]
+    fn copies_are_kept_whole_up_to_a_bound_and_then_left_in_place() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, set_aside) = (
+            FileDisk::open(&folder).unwrap(),
+            SetAside::new(folder.path()),
+        );
+        let (database, kind) = (DatabaseId(7), FileKind::Log);
+        let log = FileId { database, kind };
+        let write = |byte| {
+            disk.write(log, 0, &[Arc::new(Buffer::padded(&[byte]))])
+                .unwrap()
+        };
+        for byte in 1..=MAX_ENTRIES_A_DATABASE as u8 {
+            write(byte);
+            set_aside.move_copy(&disk, database).unwrap();
+            assert_eq!(disk.length(log).unwrap(), 0);
+            std::thread::sleep(std::time::Duration::from_millis(2));
+        }
+        write(9);
+        assert!(set_aside.move_copy(&disk, database).is_err());
+        assert!(disk.length(log).unwrap() > 0);
+
+        let entries = set_aside.entries();
+        let first_byte = |(_, path): &(_, String)| fs::read(format!("{path}/log")).unwrap()[0];
+        assert_eq!(Vec::from_iter(entries.iter().map(first_byte)), [1, 2, 3, 4]);
+        fs::remove_dir_all(&entries[0].1).unwrap();
+        set_aside.move_copy(&disk, database).unwrap();
+    }
+}

@@ -1,0 +1,57 @@
+//! UIDVALIDITY.
+//!
+//! In the timeline in which an account was created, a folder's UIDVALIDITY equals its id. A forced
+//! activation may give up UIDs and MODSEQs that clients have seen, so in each later timeline the
+//! account's folders count up from the timeline's first epoch instead. That is above the time of
+//! the activation, and above the last timeline's, by `Epoch::TIMELINE_GAP` at least.
+//!
+//! Nothing is written for this. The log says which timeline it is in, on every copy alike.
+
+use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, ReadPages};
+
+use super::Result;
+use super::directory::{self, Listing};
+use crate::{Address, Answer, FolderId, UidValidity};
+
+impl Listing {
+    pub fn validity(&self, folder: FolderId, timeline: Epoch) -> UidValidity {
+        if self.timeline == timeline || Sabotage::KeepUidValidity.is_on() {
+            return original(folder);
+        }
+        UidValidity((timeline.0).saturating_add(folder.0.saturating_sub(self.inbox.0)))
+    }
+}
+
+/// What answers and receipts hold until [`update`] has seen them.
+pub(super) fn original(folder: FolderId) -> UidValidity {
+    UidValidity(folder.0)
+}
+
+/// Gives an answer the UIDVALIDITYs of this timeline.
+pub(super) fn update(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    timeline: Epoch,
+    answer: &mut Answer,
+) -> Result<()> {
+    if timeline == Epoch(0) {
+        return Ok(());
+    }
+    let originals = match answer {
+        Answer::Folder(folder) => vec![&mut folder.uid_validity],
+        Answer::Folders(folders) => folders.iter_mut().map(|it| &mut it.uid_validity).collect(),
+        Answer::Opened(opened) => vec![&mut opened.folder.uid_validity],
+        Answer::Appended { uid_validity, .. } | Answer::Copied { uid_validity, .. } => {
+            vec![uid_validity]
+        }
+        _ => return Ok(()),
+    };
+    // A receipt may outlive its account.
+    if let Some(listing) = directory::find(pages, address)? {
+        for validity in originals {
+            *validity = listing.validity(FolderId(validity.0), timeline);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! Activates a database that waits, at the price of whatever the missing copies alone hold.
+
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_replica::{Loss, NodeId};
+use candor_store::Epoch;
+use futures_util::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::status::{DatabaseState, Survey};
+use super::{ApiError, Shared};
+
+/// Longer than the copies act on an order, with their last attempt.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(25);
+const POLL_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForceActivate {
+    /// Without it, nothing is changed.
+    #[serde(default)]
+    pub accept_data_loss: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ForceReport {
+    pub database: DatabaseId,
+    /// Why it waits, or did.
+    pub reason: String,
+    pub loss: Loss,
+    /// Set once the database is online.
+    pub activated: Option<Activated>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Activated {
+    pub active: NodeId,
+    pub epoch: Epoch,
+    /// Where each node has kept what its copy held beyond the kept log.
+    pub evidence: Vec<(NodeId, String)>,
+}
+
+pub(super) async fn run(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+    body: Bytes,
+) -> Result<Json<ForceReport>, ApiError> {
+    let (host, database) = (admin.host(), admin.database(id)?);
+    let ForceActivate { accept_data_loss } = parse_body(&body)?;
+    let mut report = assess(host, database).await?;
+    if accept_data_loss {
+        report.activated = Some(activate(host, database, &report.loss).await?);
+    }
+    Ok(Json(report))
+}
+
+async fn assess(host: &Host, database: DatabaseId) -> Result<ForceReport, ApiError> {
+    let survey = Survey::of_database(host, database).await;
+    let status = survey.describe(host, database);
+    let refuse = |why: String| ApiError::CannotForce(format!("database {database} {why}"));
+    let (DatabaseState::Waiting, Some(reason)) = (status.state, status.reason) else {
+        return Err(refuse(format!("is {}, and does not wait", status.state)));
+    };
+    let losses = (survey.open_copies(database)).filter_map(|(_, copy)| copy.loss.as_deref());
+    let best = losses.max_by_key(|loss| (loss.answering.len(), loss.kept_epoch, loss.kept));
+    let loss = best.ok_or_else(|| refuse(format!("cannot be forced, since {reason}")))?;
+    if let [node] = loss.answering[..] {
+        return Err(refuse(format!(
+            "has only the copy on node {node} left, and mail is saved only once two copies have \
+             it. Start another of its nodes, if need be with an empty data folder, and try again"
+        )));
+    }
+    Ok(ForceReport {
+        database,
+        reason,
+        loss: loss.clone(),
+        activated: None,
+    })
+}
+
+async fn activate(host: &Host, database: DatabaseId, loss: &Loss) -> Result<Activated, ApiError> {
+    let keep = async |&node: &NodeId| match host.keep_evidence(node, database, loss).await {
+        Ok(path) => Ok((node, path)),
+        Err(why) => Err(ApiError::CannotForce(format!(
+            "node {node} could not keep what database {database} would give up: {why}"
+        ))),
+    };
+    let evidence = try_join_all(loss.with_evidence.iter().map(keep)).await?;
+    join_all((loss.answering.iter()).map(|&node| host.force(node, database, loss))).await;
+    let ordered = Instant::now();
+    while ordered.elapsed() < ACTIVATION_TIMEOUT {
+        let status = (Survey::of_database(host, database).await).describe(host, database);
+        if let Some(active) = status.active {
+            let epoch = status.epoch;
+            return Ok(Activated {
+                active,
+                epoch,
+                evidence,
+            });
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+    Err(ApiError::ForceUnfinished(database))
+}

@@ -1,0 +1,76 @@
+//! Deciding when a copy whose committed log differs from this one may be set aside (I11).
+//!
+//! Its files are kept, but repair can no longer read them. So two things must hold:
+//!
+//! - This copy lacks no page. Until then the other stays open, as a source.
+//! - This log is the database's. Either a forced activation has given up the other's timeline, or
+//!   an acker has echoed a probe since, so that two copies agree and nobody has replaced this one.
+//!
+//! The other copy then checks with the coordinator that this one still holds the epoch.
+
+use std::time::Duration;
+
+use candor_store::Epoch;
+use candor_store::sabotage::Sabotage;
+
+use super::Active;
+use crate::context::Context;
+use crate::message::{Remedy, Session};
+use crate::{Message, NodeId, Notice, Proof};
+
+const REPEAT_EVERY: Duration = Duration::from_millis(250);
+
+pub(super) struct Divergence {
+    session: Session,
+    /// `None` if its timeline was given up, which takes no proof.
+    proof: Option<Proof>,
+    told_at: Option<Duration>,
+}
+
+impl Active {
+    pub fn diverged(&self) -> Vec<NodeId> {
+        self.divergences.keys().copied().collect()
+    }
+
+    pub(super) fn note_divergence(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        session: Session,
+        timeline: Epoch,
+    ) {
+        if (self.divergences.get(&node)).is_some_and(|known| known.session == session) {
+            return;
+        }
+        cx.notice(Notice::Diverged(node));
+        let divergence = Divergence {
+            session,
+            proof: (timeline >= cx.store.timeline()).then(|| self.request_proof()),
+            told_at: None,
+        };
+        self.divergences.insert(node, divergence);
+    }
+
+    pub(super) fn remedy_divergences(&mut self, cx: &mut Context) {
+        let (feeds, proven, ackers) = (&self.feeds, self.proven, &self.assignment.ackers);
+        self.divergences.retain(|&node, divergence| {
+            let session = divergence.session;
+            if feeds[&node].session() != Some(session) {
+                return false;
+            }
+            // A failover still looks for commits on a listed acker.
+            let is_outvoted = |proof: Proof| proof.0 <= proven && !ackers.contains(&node);
+            let remedy = match cx.store.pending().is_empty() {
+                _ if Sabotage::SetAsideAtOnce.is_on() => Remedy::SetAside,
+                false => Remedy::SupplyPages,
+                true if divergence.proof.is_none_or(is_outvoted) => Remedy::SetAside,
+                true => return true,
+            };
+            if (divergence.told_at).is_none_or(|at| cx.since(at) >= REPEAT_EVERY) {
+                divergence.told_at = Some(cx.now);
+                cx.send(node, Message::Diverged { session, remedy });
+            }
+            true
+        });
+    }
+}

@@ -1,0 +1,175 @@
+//! Activating a database that rightly waits, on an operator's order.
+//!
+//! It is an ordinary activation with a weaker rule, in an epoch that starts a new timeline (see
+//! [`Epoch::starts_timeline`]). So the record that opens the epoch is all that has to be written.
+//! Until that is done a crash leaves the database waiting, and the order can be given again.
+
+use std::fmt;
+use std::time::Duration;
+
+use candor_store::{Epoch, Position, Run};
+use serde::{Deserialize, Serialize};
+
+use super::{Heard, Permit, WaitReason, Waiting, chain, rule};
+use crate::context::Context;
+use crate::{Assignment, NodeId, NotedCommit};
+
+/// An order is good for a few attempts. After that the operator must look again.
+const ORDER_LIFETIME: Duration = Duration::from_secs(15);
+/// A clock that is far ahead must not use up the epochs.
+const MAX_UNIX_SECONDS: u64 = 3 << 30;
+/// Each skipped epoch stands for this many skipped versions of the assignment.
+const VERSIONS_PER_EPOCH: u64 = 1 << 10;
+
+/// What a forced activation would keep and give up, as one waiting copy sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub answering: Vec<NodeId>,
+    pub missing: Vec<NodeId>,
+    /// The last epoch that took mail, by the coordinator's record.
+    pub published_epoch: Epoch,
+    /// The end of the best unbroken log. Records beyond a hole may add to it.
+    pub kept_epoch: Epoch,
+    pub kept: Position,
+    /// The highest commit position that the coordinator or an answering copy knows of.
+    pub known_commit: Position,
+    pub noted: NotedCommit,
+    /// Each copy with the best log lacks pages. Those that no copy has stay lost.
+    pub lacks_pages: bool,
+    /// The answering copies whose disks may hold log or pages from beyond `kept`.
+    pub with_evidence: Vec<NodeId>,
+}
+
+impl Loss {
+    pub(crate) fn new(cx: &Context, heard: &Heard) -> Option<Self> {
+        let (known, noted) = (cx.coordinator.known.as_ref()?, cx.coordinator.noted_commit);
+        let mut unbroken = heard.clone();
+        unbroken.values_mut().for_each(|its| its.islands.clear());
+        let best = chain::best(&unbroken, known.published_epoch);
+        let (kept_epoch, kept) = rank(&best, known.published_epoch);
+        let known_commit = rule::known_commit(&best, noted, heard);
+        // A trusted copy holds all that it ever had.
+        let with_evidence = heard
+            .iter()
+            .filter(|(_, its)| !its.islands.is_empty() || (!its.trusted && known_commit > kept));
+        let missing = known.copies.iter().filter(|it| !heard.contains_key(it));
+        Some(Self {
+            answering: heard.keys().copied().collect(),
+            missing: missing.copied().collect(),
+            published_epoch: known.published_epoch,
+            kept_epoch,
+            kept,
+            known_commit,
+            noted,
+            lacks_pages: (heard.values())
+                .filter(|its| rank(&its.runs, known.published_epoch) == (kept_epoch, kept))
+                .all(|its| its.has_pending_pages),
+            with_evidence: with_evidence.map(|(&node, _)| node).collect(),
+        })
+    }
+
+    /// The order that accepts this loss, and no greater one.
+    pub fn accept(&self, unix_seconds: u64) -> Force {
+        Force {
+            published_epoch: self.published_epoch,
+            keeps: (self.kept_epoch, self.kept),
+            unix_seconds,
+        }
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let missing: Vec<_> = self.missing.iter().map(|node| node.0).collect();
+        write!(
+            f,
+            "The log is kept up to {} in epoch {}. It was committed up to {} at least, and the \
+             last epoch to take mail was {}. Missing nodes: {missing:?}",
+            self.kept,
+            self.kept_epoch,
+            self.known_commit,
+            self.published_epoch.max(self.kept_epoch),
+        )
+    }
+}
+
+fn rank(log: &[Run], published: Epoch) -> (Epoch, Position) {
+    chain::rank(log, published).unwrap_or((Epoch(0), Position::START))
+}
+
+/// An operator's order. It is void once any epoch has been published since the loss was shown.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Force {
+    published_epoch: Epoch,
+    keeps: (Epoch, Position),
+    unix_seconds: u64,
+}
+
+impl Force {
+    /// Stands in for [`rule::judge`].
+    pub(super) fn judge(&self, claim: &Assignment, heard: &Heard) -> Result<Permit, Waiting> {
+        let chain = chain::best(heard, claim.published_epoch);
+        let reason = match heard.len() {
+            ..2 => WaitReason::NoSecondCopy,
+            _ if rank(&chain, claim.published_epoch) < self.keeps => WaitReason::LostLog,
+            _ => {
+                let wants_third = heard.len() < claim.copies.len();
+                return Ok(Permit { chain, wants_third });
+            }
+        };
+        let silent = claim.copies.iter().filter(|it| !heard.contains_key(it));
+        let nodes = silent.copied().collect();
+        Err(Waiting { reason, nodes })
+    }
+
+    /// Raises a claim above every epoch and version that a missing copy can have seen.
+    ///
+    /// The coordinator may have forgotten those, an earlier forced activation among them. Epochs
+    /// rise more slowly than the clock, so the time is above them too. The first epoch of a
+    /// timeline is also its lowest UIDVALIDITY, and those start from the time as well.
+    pub(super) fn raise(&self, claim: Assignment) -> Option<Assignment> {
+        let now = self.unix_seconds.min(MAX_UNIX_SECONDS) as u32;
+        let epoch = claim.epoch.0.max(now).checked_add(Epoch::TIMELINE_GAP)?;
+        Some(Assignment {
+            epoch: Epoch(epoch),
+            version: claim.version.max(u64::from(epoch) * VERSIONS_PER_EPOCH),
+            ..claim
+        })
+    }
+}
+
+pub(crate) struct PendingForce {
+    order: Force,
+    expires: Duration,
+    /// The epoch that this copy last claimed under the order.
+    claimed: Option<Epoch>,
+}
+
+impl Context {
+    /// Returns false if the order is void.
+    pub fn take_force(&mut self, order: Force) -> bool {
+        self.force = Some(PendingForce {
+            order,
+            expires: self.now + ORDER_LIFETIME,
+            claimed: None,
+        });
+        self.valid_force().is_some()
+    }
+
+    pub(super) fn valid_force(&self) -> Option<Force> {
+        let (pending, known) = (self.force.as_ref()?, self.coordinator.known.as_ref()?);
+        let is_current = known.published_epoch == pending.order.published_epoch;
+        (is_current && self.now < pending.expires).then_some(pending.order)
+    }
+
+    pub(super) fn note_forced_claim(&mut self, epoch: Epoch) {
+        if let Some(pending) = &mut self.force {
+            pending.claimed = Some(epoch);
+        }
+    }
+
+    pub(super) fn force_behind(&self, claim: &Assignment) -> Option<Force> {
+        let pending = self.force.as_ref()?;
+        (pending.claimed == Some(claim.epoch)).then_some(pending.order)
+    }
+}
