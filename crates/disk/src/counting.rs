@@ -3,7 +3,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, SegmentName};
+use crate::{
+    Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, ReadPath, SegmentName,
+};
 
 /// Calls made, and bytes asked for, whether or not they succeeded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,10 @@ impl<D: Disk> Disk for CountingDisk<D> {
 
     fn remove(&self, file: FileId) -> Result<(), DiskError> {
         self.inner.remove(file)
+    }
+
+    fn read_path(&self) -> ReadPath {
+        self.inner.read_path()
     }
 
     fn space(&self) -> Option<DiskSpace> {

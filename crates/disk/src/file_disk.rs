@@ -2,14 +2,15 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 use crate::block::Span;
 use crate::handle::Handle;
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::{
-    Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, Request,
+    Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, ReadPath, Request,
     SegmentName, Shortcut,
 };
 
@@ -19,7 +20,8 @@ pub struct FileDisk {
     /// The folders above `folder` whose entries may be new, innermost first.
     outer_folders: Vec<PathBuf>,
     files: Arc<OpenFiles>,
-    direct: AtomicBool,
+    /// The worst of any file so far.
+    read_path: Mutex<ReadPath>,
 }
 
 impl FileDisk {
@@ -41,13 +43,8 @@ impl FileDisk {
             folder,
             outer_folders,
             files: Arc::default(),
-            direct: true.into(),
+            read_path: Mutex::default(),
         })
-    }
-
-    /// True until the file system has refused direct I/O, which only a read or a write can reveal.
-    pub fn is_direct(&self) -> bool {
-        self.direct.load(Ordering::Relaxed)
     }
 
     /// Drops the database's handles. Calls under way finish, and a later call opens its file again.
@@ -114,10 +111,20 @@ impl FileDisk {
             open => open.map_err(|error| DiskError::new(file, Operation::Open, error))?,
         };
         let result = work(&open);
-        if !open.handle.is_direct() {
-            self.direct.store(false, Ordering::Relaxed);
-        }
+        self.note_read_path(open.handle.read_path());
         result.map_err(|error| DiskError::new(file, operation, error))
+    }
+
+    fn note_read_path(&self, path: ReadPath) {
+        let Some(warning) = path.warning() else {
+            return;
+        };
+        let mut worst = self.read_path.lock();
+        if path > *worst {
+            *worst = path;
+            drop(worst);
+            tracing::warn!(folder = %self.folder.display(), "{warning}");
+        }
     }
 
     fn expect_in_place(&self, file: FileId, open: &OpenFile) -> io::Result<()> {
@@ -238,6 +245,10 @@ impl Disk for FileDisk {
 
     fn release(&self, database: DatabaseId) {
         self.close(database);
+    }
+
+    fn read_path(&self) -> ReadPath {
+        *self.read_path.lock()
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

@@ -6,24 +6,27 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use rustix::fs::{Advice, FallocateFlags, FlockOperation, Mode, OFlags};
+use rustix::fs::{FallocateFlags, FlockOperation, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
+use crate::page_cache::{self, EXT4, Evictor, ReadPath, XFS};
 use crate::{BLOCK_BYTES, Buffer};
 
 /// The kernel's IOV_MAX.
 pub(crate) const MOST_SLICES: usize = 1024;
-/// The magic numbers of ext4 and XFS. They overwrite in place, and can do so without waiting.
-const PLAIN_FILE_SYSTEMS: [u64; 2] = [0xef53, 0x5846_5342];
 /// A file grows ahead in steps of this many bytes, but by a sixteenth of its length at most.
 const GROWTH_STEPS: Range<u64> = 1 << 20..8 << 20;
 
 pub(crate) struct Handle {
     file: File,
-    direct: AtomicBool,
+    has_o_direct: AtomicBool,
+    /// As it was at the opening. An evictor has the last word.
+    read_path: ReadPath,
+    /// Set if the page cache could answer reads.
+    evictor: OnceLock<Evictor>,
     /// If so, the handle holds a shared lock on the file, for [`Handle::is_in_use`].
     on_plain_file_system: bool,
     /// The file's length, as far as this handle knows. It only chooses between ways of doing I/O.
@@ -35,22 +38,22 @@ impl Handle {
         let mut flags = OFlags::RDWR | OFlags::CLOEXEC;
         flags.set(OFlags::CREATE, create);
         let open = |flags| retry_on_intr(|| rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR));
-        let (descriptor, direct) = match open(flags | OFlags::DIRECT) {
+        let (descriptor, has_o_direct) = match open(flags | OFlags::DIRECT) {
             Err(Errno::INVAL) => (open(flags)?, false),
             opened => (opened?, true),
         };
         let file = File::from(descriptor);
-        let handle = Self {
+        let (read_path, evicts) = page_cache::assess(&file, has_o_direct);
+        let evictor = evicts.then(|| Evictor::new(&file, read_path));
+        Ok(Self {
             on_plain_file_system: is_on_plain_file_system(&file)
                 && rustix::fs::flock(&file, FlockOperation::NonBlockingLockShared).is_ok(),
             known_length: file.metadata()?.len().into(),
             file,
-            direct: direct.into(),
-        };
-        if !direct {
-            handle.drop_cached_pages()?;
-        }
-        Ok(handle)
+            has_o_direct: has_o_direct.into(),
+            read_path,
+            evictor: evictor.map_or_else(OnceLock::new, OnceLock::from),
+        })
     }
 
     /// Whether any handle has the file open. The kernel keeps one, and so its lock, for as long
@@ -65,7 +68,7 @@ impl Handle {
     /// Whether I/O that ends there is likely to need nothing but the device.
     pub fn is_plain_through(&self, end: u64) -> bool {
         self.on_plain_file_system
-            && self.is_direct()
+            && self.read_path() == ReadPath::Direct
             && end <= self.known_length.load(Ordering::Relaxed)
     }
 
@@ -93,12 +96,13 @@ impl Handle {
         }
     }
 
-    pub fn is_direct(&self) -> bool {
-        self.direct.load(Ordering::Acquire)
+    pub fn read_path(&self) -> ReadPath {
+        (self.evictor.get()).map_or(self.read_path, |evictor| evictor.path)
     }
 
     /// Returns how many bytes lay inside the file. What follows them in the buffers is undefined.
     pub fn read(&self, offset: u64, into: &mut [Buffer]) -> io::Result<usize> {
+        let end = offset + into.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
         let mut slices: Vec<_> = into
             .iter_mut()
             .map(|buffer| IoSliceMut::new(buffer))
@@ -110,8 +114,12 @@ impl Handle {
         while !left.is_empty() {
             let batch = left.len().min(MOST_SLICES);
             let position = offset + done as u64;
-            let read =
-                self.transfer(|| rustix::io::preadv(&self.file, &mut left[..batch], position))?;
+            let read = self.transfer(|| {
+                if let Some(evictor) = self.evictor.get() {
+                    evictor.evict(&self.file, position..end)?;
+                }
+                rustix::io::preadv(&self.file, &mut left[..batch], position)
+            })?;
             done += read;
             // Reading on from a ragged end would be an unaligned call, which direct I/O may refuse.
             if read == 0
@@ -134,6 +142,9 @@ impl Handle {
             if written == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
+            if let Some(evictor) = self.evictor.get() {
+                evictor.note_write(offset..offset + written as u64);
+            }
             offset += written as u64;
             self.known_length.fetch_max(offset, Ordering::Relaxed);
             IoSlice::advance_slices(&mut left, written);
@@ -142,7 +153,8 @@ impl Handle {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data()?;
+        (self.evictor.get()).map_or(Ok(()), Evictor::take_sync_failure)
     }
 
     /// A file that has lost its name still takes writes and syncs, but no restart will find it.
@@ -162,7 +174,7 @@ impl Handle {
     fn transfer(&self, mut call: impl FnMut() -> Result<usize, Errno>) -> io::Result<usize> {
         loop {
             // Sampled first: another thread may fall back while this call is being refused.
-            let was_direct = self.is_direct();
+            let was_direct = self.has_o_direct.load(Ordering::Acquire);
             match retry_on_intr(&mut call) {
                 Err(Errno::INVAL) if was_direct => self.fall_back_to_buffered()?,
                 result => return Ok(result?),
@@ -171,16 +183,12 @@ impl Handle {
     }
 
     fn fall_back_to_buffered(&self) -> io::Result<()> {
-        self.drop_cached_pages()?;
+        let (path, _) = page_cache::assess(&self.file, false);
+        self.evictor.get_or_init(|| Evictor::new(&self.file, path));
         let flags = rustix::fs::fcntl_getfl(&self.file)?;
         rustix::fs::fcntl_setfl(&self.file, flags - OFlags::DIRECT)?;
-        self.direct.store(false, Ordering::Release);
+        self.has_o_direct.store(false, Ordering::Release);
         Ok(())
-    }
-
-    /// After a failed sync Linux marks the unwritten pages clean, and goes on serving them.
-    fn drop_cached_pages(&self) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 }
 
@@ -190,8 +198,9 @@ impl AsFd for Handle {
     }
 }
 
+/// These overwrite in place, and can do so without waiting.
 fn is_on_plain_file_system(file: &File) -> bool {
-    rustix::fs::fstatfs(file).is_ok_and(|about| PLAIN_FILE_SYSTEMS.contains(&(about.f_type as u64)))
+    matches!(page_cache::file_system(file), Some(EXT4 | XFS))
 }
 
 #[cfg(test)]
@@ -201,7 +210,7 @@ mod tests {
     fn handle_that_meets(mut errors: Vec<Errno>) -> (Handle, io::Result<usize>) {
         let folder = tempfile::tempdir().unwrap();
         let handle = Handle::open(&folder.path().join("file"), true).unwrap();
-        handle.direct.store(true, Ordering::Release);
+        handle.has_o_direct.store(true, Ordering::Release);
         let result = handle.transfer(|| errors.pop().map_or(Ok(7), Err));
         (handle, result)
     }
@@ -210,14 +219,15 @@ mod tests {
     fn an_interrupted_call_is_repeated() {
         let (handle, result) = handle_that_meets(vec![Errno::INTR; 3]);
         assert_eq!(result.unwrap(), 7);
-        assert!(handle.is_direct());
+        assert!(handle.has_o_direct.into_inner());
     }
 
     #[test]
     fn refused_direct_io_is_repeated_buffered() {
         let (handle, result) = handle_that_meets(vec![Errno::INVAL]);
         assert_eq!(result.unwrap(), 7);
-        assert!(!handle.is_direct());
+        assert!(handle.evictor.get().is_some());
+        assert_ne!(handle.read_path(), ReadPath::Direct);
         assert!(
             !rustix::fs::fcntl_getfl(&handle.file)
                 .unwrap()

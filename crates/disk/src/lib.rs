@@ -10,6 +10,7 @@ mod file_disk;
 mod handle;
 mod memory;
 mod open_file;
+mod page_cache;
 mod request;
 mod shortcut;
 mod space;
@@ -27,6 +28,7 @@ pub use faulty::{
 pub use file::{DatabaseId, FileId, FileKind, SegmentName};
 pub use file_disk::FileDisk;
 pub use memory::MemoryDisk;
+pub use page_cache::ReadPath;
 pub use request::{Outcome, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
@@ -89,6 +91,11 @@ pub trait Disk: Send + Sync {
     /// Lets go of the database's files, which are about to be moved. No call may be under way.
     fn release(&self, _database: DatabaseId) {}
 
+    /// How reads reach the device. Only the use of a file can reveal that they are not direct.
+    fn read_path(&self) -> ReadPath {
+        ReadPath::Direct
+    }
+
     /// Offered if one read or write of the kernel's can do all that the request asks. Never blocks.
     fn shortcut(&self, _request: &Request) -> Option<Shortcut> {
         None
@@ -126,6 +133,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn release(&self, database: DatabaseId) {
         D::release(self, database);
+    }
+
+    fn read_path(&self) -> ReadPath {
+        D::read_path(self)
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

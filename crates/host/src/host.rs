@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant, SystemTime};
 
 use candor_cluster::{Coordinator, Layout, LinkSettings, Links, PeerTls, Secret, StorageSecret};
-use candor_disk::{DatabaseId, Disk};
+use candor_disk::{DatabaseId, Disk, ReadPath};
 use candor_mail::{
     Address, Answer, Clock, Database, Operation, QuarantineReport, Query, Refusal, Reply, Request,
 };
@@ -56,6 +56,7 @@ pub struct NodeReport {
     pub quarantines: BTreeMap<DatabaseId, QuarantineReport>,
     /// The paths of the files that this node keeps for an operator to look at.
     pub set_aside: Vec<(DatabaseId, String)>,
+    pub read_path: ReadPath,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -292,6 +293,7 @@ impl Host {
             quarantines: quarantines.collect(),
             copies: copies.collect(),
             set_aside: self.0.set_aside.entries(),
+            read_path: self.0.disk.disk.read_path(),
         }
     }
 

@@ -34,7 +34,7 @@ pub use unsynced::CutWrite;
 use crate::block::{SharedBlock, Span};
 use crate::{
     BLOCK_BYTES, Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, Operation,
-    SegmentName,
+    ReadPath, SegmentName,
 };
 use cache::Cache;
 use change::WriteId;
@@ -286,6 +286,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
     fn length(&self, file: FileId) -> Result<u64, DiskError> {
         let cached = self.state.lock().records.cached_length(file);
         Ok(self.inner.length(file)?.max(cached))
+    }
+
+    fn read_path(&self) -> ReadPath {
+        self.inner.read_path()
     }
 
     fn space(&self) -> Option<DiskSpace> {

@@ -62,7 +62,7 @@ fn a_file_cut_inside_a_block_reads_up_to_the_cut() {
     let (files, memory) = (FileDisk::open(folder.path()).unwrap(), MemoryDisk::new());
     put(&files, PAGES, 0, 7);
     put(&memory, PAGES, 0, 7);
-    let was_direct = files.is_direct();
+    let read_path = files.read_path();
     let path = folder.path().join("db1/pages");
     fs::File::options()
         .write(true)
@@ -82,7 +82,7 @@ fn a_file_cut_inside_a_block_reads_up_to_the_cut() {
             (expected.clone(), PAGE_BYTES)
         );
     }
-    assert_eq!(files.is_direct(), was_direct);
+    assert_eq!(files.read_path(), read_path);
 }
 
 #[test]

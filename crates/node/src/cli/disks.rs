@@ -1,23 +1,20 @@
 //! The part of `candor status` that says what each node's disk has been up to.
 
-use candor_replica::NodeId;
-
 use super::words::count;
-use crate::admin::status::{ClusterStatus, CopySummary};
+use crate::admin::status::{ClusterStatus, CopySummary, NodeStatus};
 
 pub fn notes(status: &ClusterStatus) -> Vec<String> {
-    let of_node = |node: NodeId| {
+    let of_node = |node: &NodeStatus| {
+        let (node, read_path) = (node.id, node.read_path);
         let copies = status.databases.iter().flat_map(|it| &it.copies);
         let copies: Vec<_> = copies.filter(|copy| copy.node == node).collect();
-        let sentences = sentences(&copies);
+        let mut sentences = sentences(&copies);
+        let warning = read_path.and_then(|path| path.warning());
+        sentences.extend(warning.map(|warning| format!("Note that {warning}.")));
         (!sentences.is_empty())
             .then(|| format!("The disk of node {node}:\n  {}", sentences.join("\n  ")))
     };
-    status
-        .nodes
-        .iter()
-        .filter_map(|it| of_node(it.id))
-        .collect()
+    status.nodes.iter().filter_map(of_node).collect()
 }
 
 fn sentences(copies: &[&CopySummary]) -> Vec<String> {

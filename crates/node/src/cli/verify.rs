@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::bail;
-use candor_disk::DatabaseId;
+use candor_disk::{DatabaseId, ReadPath};
 use candor_replica::NodeId;
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
@@ -51,6 +51,13 @@ pub async fn run(client: &Client, databases: &[u32], json: bool) -> anyhow::Resu
         bail!("there is no database {id}");
     }
     chosen.retain(|id| databases.is_empty() || databases.contains(&id.0));
+
+    for node in status.nodes.iter().filter(|_| !json) {
+        let path = node.read_path.filter(|&path| path == ReadPath::Unconfirmed);
+        if let Some(warning) = path.and_then(ReadPath::warning) {
+            say(format_args!("node {}: {warning}", node.id));
+        }
+    }
 
     let mut progress = Progress::new(&chosen, &status);
     let mut running = stream::iter(chosen)

@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use candor_disk::{Buffer, CountingDisk, Disk, FileDisk, FileKind, MemoryDisk, Request};
+use candor_disk::{Buffer, CountingDisk, Disk, FileDisk, FileKind, MemoryDisk, ReadPath, Request};
 use candor_store::{Event, OpenMode, PageCache, PageId, Step, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -153,7 +153,7 @@ pub fn measure_in_this_process(folder: &Path) {
         recovered,
         map_bytes_read: (map_files.iter().map(|&kind| disk.counts(kind).bytes_read)).sum(),
         map_memory_bytes: store.map_memory_bytes() as u64,
-        is_direct: disk.inner().is_direct(),
+        is_direct: disk.read_path() == ReadPath::Direct,
     };
     let report = postcard::to_stdvec(&load).expect("plain numbers encode");
     (std::io::stdout().write_all(&report)).expect("the parent listens");

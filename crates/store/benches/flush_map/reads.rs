@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use candor_disk::{CountingDisk, FileDisk, FileKind};
+use candor_disk::{CountingDisk, Disk, FileDisk, FileKind, ReadPath};
 use candor_store::{Event, Interrupt, JobId, OpenMode, PAGE_BYTES, PageCache, PageId, Store};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -59,7 +59,7 @@ pub fn report(table: &mut Table) {
     table.judge(&what, pages.reads, "one a page", exact);
     let others = total.reads - pages.reads;
     table.judge("reads of map, root and log", others, "0", others == 0);
-    table.note("direct I/O", disk.inner().is_direct());
+    table.note("direct I/O", disk.read_path() == ReadPath::Direct);
     table.note("checking a page and caching it, median", median(checking));
     table.note("reading it from the disk, median", median(reading));
 }

@@ -6,7 +6,7 @@ mod tests;
 
 use std::fmt;
 
-use candor_disk::DatabaseId;
+use candor_disk::{DatabaseId, ReadPath};
 use candor_replica::{NodeId, RepairCounts};
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub id: NodeId,
     pub up: bool,
+    /// How reads, and so all checks, reach its disk. Set while it is up.
+    pub read_path: Option<ReadPath>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -37,7 +37,8 @@ impl Survey {
 
     pub fn node(&self, id: NodeId) -> NodeStatus {
         let up = self.0.contains_key(&id);
-        NodeStatus { id, up }
+        let read_path = self.0.get(&id).map(|report| report.read_path);
+        NodeStatus { id, up, read_path }
     }
 
     pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {

@@ -64,6 +64,7 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
             node,
             NodeReport {
                 set_aside: Vec::new(),
+                read_path: Default::default(),
                 copies,
                 quarantines,
             },
