@@ -39,7 +39,7 @@ COPIES = "db*/*"
 
 
 class Disk:
-    def __init__(self, mount_point, backing, log, seed=0):
+    def __init__(self, mount_point, backing, log, seed=0, buffered=False):
         self.mount_point = mount_point
         self.backing = backing
         mount_point.mkdir(parents=True, exist_ok=True)
@@ -47,6 +47,7 @@ class Disk:
         # A test's own folder can have too long a name for a socket.
         self.socket = Path(tempfile.mkdtemp(prefix="liarfs-")) / "control"
         command = [LIARFS, backing, mount_point, "--socket", self.socket, "--seed", str(seed)]
+        command += ["--buffered"] * buffered
         # It unmounts when its input closes. In a session of its own, it lives to see that happen
         # even if the test's whole session is killed.
         with open(log, "ab") as output:
@@ -136,14 +137,14 @@ class Disk:
 class Disks:
     """A disk for each node of a cluster that has not started yet. Index it with a node."""
 
-    def __init__(self, case, cluster, seed=0):
+    def __init__(self, case, cluster, seed=0, new_disk=Disk):
         self.cluster = cluster
         self.by_id = {}
         case.addCleanup(self.close)
         for id in range(1, cluster.options.get("nodes", 3) + 1):
             mount_point = cluster.dir / f"node{id}" / "data"
             backing, log = cluster.folder / f"disk{id}", cluster.folder / f"disk{id}.log"
-            self.by_id[id] = Disk(mount_point, backing, log, seed * 1000 + id)
+            self.by_id[id] = new_disk(mount_point, backing, log, seed * 1000 + id)
 
     def __getitem__(self, node):
         return self.by_id[node.id]

@@ -13,8 +13,11 @@ from .system import in_parallel, wait_until
 class MountedCase(FaultCase):
     """Far more mail than the caches hold. The victim leads some databases and follows others."""
 
+    def new_disks(self, cluster):
+        return Disks(self, cluster)
+
     def prepare(self):
-        self.disks = Disks(self, self.new_cluster(databases=3, users=90, cache_mib=4))
+        self.disks = self.new_disks(self.new_cluster(databases=3, users=90, cache_mib=4))
         self.cluster.start()
         self.cluster.wait_healthy()
         return SkewedLoad(self.cluster)

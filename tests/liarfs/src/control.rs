@@ -3,12 +3,14 @@
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::PathBuf;
 use std::thread;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::disk::Disk;
+use crate::extents::{Extent, Extents};
 use crate::file::Survivors;
 use crate::gate::Gate;
 use crate::rules::{Fault, Files, Rule};
@@ -28,6 +30,11 @@ enum Request {
     LoseCache {
         files: Files,
         survivors: Survivors,
+    },
+    /// Holds until the next such request, or until the power goes.
+    Extents {
+        image: PathBuf,
+        extents: Vec<Extent>,
     },
     /// Until `PowerOn` every request fails, and the backing folder may be changed.
     PowerOff {
@@ -67,6 +74,7 @@ fn carry_out(request: Request, disk: &mut Disk) -> io::Result<Value> {
         }
         Request::Rot { files, bits } => disk.rot(&files, bits)?,
         Request::LoseCache { files, survivors } => disk.lose_cache(&files, survivors)?,
+        Request::Extents { image, extents } => disk.extents = Extents::new(image, extents),
         Request::PowerOff { survivors } => disk.power_off(survivors)?,
         Request::PowerOn {} => disk.powered = true,
         Request::Ledger {} => {}

@@ -38,6 +38,11 @@ struct Change {
 }
 
 impl Change {
+    /// One byte shows whether a file ends at a place.
+    fn place(&self) -> Range<u64> {
+        self.offset..self.offset + self.new.as_ref().map_or(1, Vec::len) as u64
+    }
+
     fn bytes_held(&self) -> usize {
         size_of::<Self>() + self.old.len() + self.new.as_ref().map_or(0, Vec::len)
     }
@@ -125,26 +130,31 @@ impl CachedFile {
         hole < bytes.end && !self.reserved.iter().any(reserved)
     }
 
-    pub fn is_synced(&self) -> bool {
-        self.unsynced.is_empty()
+    pub fn unsynced_places(&self) -> impl Iterator<Item = Range<u64>> {
+        self.unsynced.iter().map(Change::place)
     }
 
-    pub fn sync(&mut self) {
-        self.unsynced.clear();
-        self.unsynced_bytes = 0;
+    /// Makes the changes at the chosen places safe.
+    pub fn sync(&mut self, chosen: impl Fn(Range<u64>) -> bool) {
+        self.take_unsynced(chosen);
     }
 
-    /// Returns the places that no longer read as they did.
+    fn take_unsynced(&mut self, chosen: impl Fn(Range<u64>) -> bool) -> VecDeque<Change> {
+        let taken;
+        (taken, self.unsynced) = (self.unsynced.drain(..)).partition(|it| chosen(it.place()));
+        self.unsynced_bytes = self.unsynced.iter().map(Change::bytes_held).sum();
+        taken
+    }
+
+    /// Returns those of the chosen places that no longer read as they did.
     pub fn lose_unsynced(
         &mut self,
+        chosen: impl Fn(Range<u64>) -> bool,
         survivors: Survivors,
         dice: &mut Dice,
     ) -> io::Result<Vec<Range<u64>>> {
-        let changes = std::mem::take(&mut self.unsynced);
-        self.sync();
-        // One byte shows whether a file ends at a place.
-        let look =
-            |change: &Change| self.read(change.offset, change.new.as_ref().map_or(1, Vec::len));
+        let changes = self.take_unsynced(chosen);
+        let look = |change: &Change| self.read(change.offset, change.place().count());
         let before = changes.iter().map(look).collect::<io::Result<Vec<_>>>()?;
         for change in changes.iter().rev() {
             self.backing.write_all_at(&change.old, change.offset)?;

@@ -25,11 +25,23 @@ const DIRECT: FopenFlags = FopenFlags::FOPEN_DIRECT_IO
     .union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES)
     .union(FopenFlags::FOPEN_NOFLUSH);
 
-pub struct LiarFs(pub Arc<Gate>);
+pub struct LiarFs {
+    pub gate: Arc<Gate>,
+    pub buffered: bool,
+}
 
 impl LiarFs {
+    fn caching(&self, flags: OpenFlags) -> Result<FopenFlags, Errno> {
+        let wants_direct = OFlags::from_bits_retain(flags.0 as u32).contains(OFlags::DIRECT);
+        match (self.buffered, wants_direct) {
+            (false, _) => Ok(DIRECT),
+            (true, false) => Ok(FopenFlags::FOPEN_KEEP_CACHE),
+            (true, true) => Err(Errno::EINVAL),
+        }
+    }
+
     fn at_once<T>(&self, work: impl FnOnce(&mut Disk) -> io::Result<T>) -> Result<T, Errno> {
-        self.0.at_once(|disk| if_powered(disk, work))
+        self.gate.at_once(|disk| if_powered(disk, work))
     }
 
     /// For a request that has to reach the disk, and so may be held back.
@@ -40,7 +52,7 @@ impl LiarFs {
         work: impl FnOnce(&mut Disk) -> io::Result<T> + Send + 'static,
         answer: impl FnOnce(Result<T, Errno>) + Send + 'static,
     ) {
-        (self.0).submit(number, syncs, |disk| answer(if_powered(disk, work)));
+        (self.gate).submit(number, syncs, |disk| answer(if_powered(disk, work)));
     }
 
     fn make(
@@ -146,7 +158,7 @@ impl Filesystem for LiarFs {
     }
 
     fn forget(&self, _: &Request, number: INodeNo, _: u64) {
-        self.0.at_once(|disk| disk.tree.forget(number));
+        self.gate.at_once(|disk| disk.tree.forget(number));
     }
 
     fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -192,14 +204,18 @@ impl Filesystem for LiarFs {
         name: &OsStr,
         _: Mode,
         _: Mode,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: bool,
         _: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        self.make(parent, name, false, |result| match result {
-            Ok(file) => reply.created(NO_CACHING, &file, Generation(0), FileHandle(0), DIRECT),
+        let caching = match self.caching(flags) {
+            Ok(caching) => caching,
+            Err(error) => return reply.error(error),
+        };
+        self.make(parent, name, false, move |result| match result {
+            Ok(file) => reply.created(NO_CACHING, &file, Generation(0), FileHandle(0), caching),
             Err(error) => reply.error(error),
         });
     }
@@ -240,8 +256,11 @@ impl Filesystem for LiarFs {
         self.submit(parent, false, work, done(reply));
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.opened(FileHandle(0), DIRECT);
+    fn open(&self, _: &Request, _: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        match self.caching(flags) {
+            Ok(caching) => reply.opened(FileHandle(0), caching),
+            Err(error) => reply.error(error),
+        }
     }
 
     fn read(

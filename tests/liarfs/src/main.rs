@@ -5,6 +5,7 @@
 
 mod control;
 mod disk;
+mod extents;
 mod file;
 mod filesystem;
 mod gate;
@@ -37,6 +38,9 @@ struct Arguments {
     socket: PathBuf,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Refuse direct I/O, and let the kernel cache the files' bytes.
+    #[arg(long)]
+    buffered: bool,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -51,7 +55,11 @@ fn main() -> anyhow::Result<()> {
         config.acl = SessionACL::All;
         config.mount_options.push(MountOption::AutoUnmount);
     }
-    let _session = fuser::spawn_mount(LiarFs(gate.clone()), &arguments.mount_point, &config)
+    let file_system = LiarFs {
+        gate: gate.clone(),
+        buffered: arguments.buffered,
+    };
+    let _session = fuser::spawn_mount(file_system, &arguments.mount_point, &config)
         .with_context(|| format!("mounting {}", arguments.mount_point.display()))?;
     let listener = UnixListener::bind(&arguments.socket)
         .with_context(|| format!("listening on {}", arguments.socket.display()))?;
