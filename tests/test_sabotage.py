@@ -15,6 +15,7 @@ from pathlib import Path
 from unittest import mock
 
 from harness import checker, cluster, history, mail
+from harness.block import BlockDisks, device_bytes
 from harness.case import ClusterCase
 from harness.client import Interrupted
 from harness.disk import LOG_BYTES, PAGE_BYTES, File, Pages, as_in, holding
@@ -41,7 +42,7 @@ def happens(condition):
 class Scenarios:
     uses_etcd = True
 
-    def begin(self, sabotage, network=False, fuse=False):
+    def begin(self, sabotage, network=False, fuse=False, file_system=None):
         """Starts one database, with one message in its one mailbox."""
         self.enterContext(mock.patch.dict(os.environ, CANDOR_SABOTAGE=sabotage))
         for module in ("cluster", "network_cluster"):
@@ -51,8 +52,11 @@ class Scenarios:
             self.addCleanup(self.cluster.destroy)
             self.etcd = self.cluster.etcd
         else:
-            self.new_cluster(**OPTIONS)
+            # The injector would keep the node from using io_uring.
+            self.new_cluster(**({"databases": 1, "users": 1} if file_system else OPTIONS))
         self.disks = Disks(self, self.cluster) if fuse else None
+        if file_system:
+            self.disks = BlockDisks(self, self.cluster, file_system)
         self.cluster.start()
         self.cluster.wait_healthy()
         self.load = Load(self.cluster)
@@ -186,6 +190,35 @@ class Scenarios:
         self.cluster.wait_healthy()
         self.read_through(self.second)
         self.judge("lost or stale", self.violations())
+
+    def lose_power_below_the_ring(self, file_system):
+        """As above, on a real file system. It flushes the device when it likes, so this has 3 tries."""
+        self.begin("no-ring-sync", file_system=file_system)
+        # In the log's first lap, many writes need new blocks, and so go to the threads.
+        for _ in range(LOG_BYTES // 4_000_000 + 2):
+            self.client(self.active).deliver(4_000_000)
+        for _ in range(3):
+            self.settled_pages()
+            self.etcd.kill()
+            for node in self.cluster.nodes:
+                subprocess.run(["sync", node.data / "db0/log"], check=True)
+            client, before = self.client(self.active), device_bytes(self.active)
+            for _ in range(5):
+                client.deliver()
+            self.assertGreater((device_bytes(self.active) - before)["disk-ring", "write"], 0)
+            self.disks.cut_power(*self.cluster.nodes, survivors="none", stall_seconds=0)
+            self.etcd.start()
+            for node in self.cluster.nodes:
+                node.start()
+            self.cluster.wait_healthy()
+            self.read_through(self.second)
+        self.judge("lost or stale", self.violations())
+
+    def test_no_ring_sync_on_ext4(self):
+        self.lose_power_below_the_ring("ext4")
+
+    def test_no_ring_sync_on_xfs(self):
+        self.lose_power_below_the_ring("xfs")
 
     def test_trust_restarted_disk(self):
         """Of the two copies with the message, one is dead and the other's disk goes back.

@@ -38,7 +38,7 @@ impl Flight {
     }
 
     /// The entry points into this flight's heap memory. Call it once.
-    pub fn entry(&mut self) -> squeue::Entry {
+    pub fn entry(&mut self, omits_syncs: bool) -> squeue::Entry {
         let file = Fd(self.shortcut.as_fd().as_raw_fd());
         // What would have to wait is declined. The kernel would give it to threads of its own,
         // where a checkpoint could take them all from the log.
@@ -69,7 +69,7 @@ impl Flight {
                 sync,
                 ..
             } => {
-                flags.set(ReadWriteFlags::DSYNC, sync);
+                flags.set(ReadWriteFlags::DSYNC, sync && !omits_syncs);
                 let slices = data.iter().map(|buffer| Slice {
                     bytes: buffer.len(),
                     start: buffer.as_ptr().cast(),

@@ -30,6 +30,7 @@ pub struct Ring<T> {
     free: Vec<usize>,
     bell: Bell,
     hears_bell: bool,
+    omits_syncs: bool,
 }
 
 pub enum Ending {
@@ -51,7 +52,13 @@ impl<T> Ring<T> {
             free: (0..CAPACITY).collect(),
             bell: Bell::new()?,
             hears_bell: false,
+            omits_syncs: false,
         })
+    }
+
+    /// Breaks the ring on purpose, to show that the tests would notice: no write is synced.
+    pub fn omit_syncs(&mut self) {
+        self.omits_syncs = true;
     }
 
     /// Ends a turn from another thread. If none is under way, it ends the next.
@@ -65,7 +72,7 @@ impl<T> Ring<T> {
             return Some((request, tag));
         };
         let (flight, _) = self.slots[slot].insert((Flight::new(shortcut, request), tag));
-        let entry = flight.entry().user_data(slot as u64);
+        let entry = flight.entry(self.omits_syncs).user_data(slot as u64);
         self.push(&entry);
         None
     }

@@ -11,6 +11,8 @@ pub enum Sabotage {
     AckBeforePassive,
     /// Every copy counts a log write as durable, and never syncs it.
     AckBeforeSync,
+    /// The same, but only for the writes that go through io_uring.
+    NoRingSync,
     /// A copy is trusted from its start, which makes failover plain two-of-three voting.
     TrustRestartedDisk,
     /// The active answers reads without asking whether it still is the active.
@@ -59,11 +61,12 @@ mod switches {
     static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 11] = [
+        pub const NAMES: [(&str, Self); 12] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("ack-before-passive", Self::AckBeforePassive),
             ("ack-before-sync", Self::AckBeforeSync),
+            ("no-ring-sync", Self::NoRingSync),
             ("trust-restarted-disk", Self::TrustRestartedDisk),
             ("read-without-proof", Self::ReadWithoutProof),
             ("flush-uncommitted", Self::FlushUncommitted),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use candor_cluster::after_ready_tasks;
 use candor_disk::{Request, Shortcut};
 use candor_ring::{Bell, Ending, Ring};
+use candor_store::sabotage::Sabotage;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -64,6 +65,9 @@ impl RingThread {
     }
 
     fn work(&self, mut ring: Ring<Then>, pool: &Pool) {
+        if Sabotage::NoRingSync.is_on() {
+            ring.omit_syncs();
+        }
         let mut batch = Vec::new();
         loop {
             std::mem::swap(&mut batch, &mut *self.waiting.lock());
