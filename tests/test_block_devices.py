@@ -95,6 +95,21 @@ class BelowTheRing:
             self.take_roles()
         self.finish()
 
+    def test_the_device_fails_reads_and_writes(self):
+        """A failed log write on the ring may be a failed sync, so it must never be run again."""
+        for fault, files in (("write_error", "log"), ("write_error", "pages"), ("read_error", "*")):
+            before = device_bytes(self.victim)
+            self.load.excuse(self.victim)
+            self.lie(fault, f"db*/{files}", rate=0.2)
+            self.await_hits(fault, f"db*/{files}", 5, self.disk.aim)
+            self.load.wait_for_mail(time.monotonic(), self.others)
+            self.heal()
+            self.recover()
+            self.assert_through_the_ring(self.victim, before, "read", "write")
+        self.cut_power(self.victim)
+        self.start_nodes(self.victim)
+        self.finish()
+
     def test_all_nodes_lose_power_again_and_again(self):
         """Also while they recover from the last time. Every device is honest, and must seem so."""
         dice = random.Random(1)

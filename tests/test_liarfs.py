@@ -1,7 +1,8 @@
-"""The FUSE disk does what it says, so that the tests on it can fail."""
+"""The FUSE disk and the block devices on it do what they say, so that the tests on them can fail."""
 
 import contextlib
 import errno
+import mmap
 import os
 import signal
 import subprocess
@@ -9,6 +10,7 @@ import sys
 import threading
 from pathlib import Path
 
+from harness.block import IMAGE, BlockDisk, own_mounts, run
 from harness.case import ClusterCase
 from harness.disk import PAGE_BYTES
 from harness.fuse import WRITE_LIES, Disk
@@ -155,3 +157,84 @@ class LiarFs(ClusterCase):
         result = subprocess.run(command, cwd=Path(__file__).parent, process_group=0)
         self.assertEqual(result.returncode, -signal.SIGKILL)
         wait_until(lambda: str(orphan) not in Path("/proc/mounts").read_text(), "the unmount")
+
+
+class BlockDevice:
+    def setUp(self):
+        super().setUp()
+        self.root, log = self.folder / "mounted", self.folder / "disk.log"
+        self.disk = BlockDisk(self.root, self.folder / "backing", log, file_system=self.file_system)
+        self.addCleanup(self.disk.close)
+        own_mounts()
+        self.disk.mount()
+        (self.root / "db0").mkdir()
+        for name in ("pages", "log"):
+            self.fill(name, OLD, os.O_SYNC)
+
+    def fill(self, name, page, flags):
+        file = os.open(self.root / "db0" / name, os.O_RDWR | os.O_CREAT | os.O_DIRECT | flags)
+        with mmap.mmap(-1, PAGE_BYTES) as aligned:
+            aligned.write(page)
+            for number in range(PAGES):
+                os.pwrite(file, aligned, number * PAGE_BYTES)
+        os.close(file)
+
+    def after_power_loss(self):
+        self.disk.power_off("none")
+        self.disk.power_on()
+        return [(self.root / "db0" / name).read_bytes() for name in ("pages", "log")]
+
+    def test_power_loss_takes_only_what_was_not_flushed(self):
+        self.fill("log", NEW, os.O_DSYNC)
+        self.disk.lie("hang_sync")
+        self.fill("pages", NEW, 0)
+        self.disk.power_off("none")
+        self.disk.heal()
+        self.assertEqual(self.after_power_loss(), [OLD * PAGES, NEW * PAGES])
+
+    def test_lies_spare_other_files_and_the_file_system(self):
+        for fault in (*WRITE_LIES, "ignore_sync"):
+            self.fill("pages", OLD, os.O_SYNC)
+            self.disk.lie(fault, "db0/pages", overtaken_by=100_000)
+            for name in ("pages", "log", fault):
+                self.fill(name, NEW, os.O_SYNC)
+            pages, log = self.after_power_loss()
+            self.disk.heal()
+            self.assertTrue(pages != NEW * PAGES, fault)
+            self.assertEqual([log, (self.root / "db0" / fault).read_bytes()], [NEW * PAGES] * 2)
+            self.assertEqual(list(self.disk.ledger()[fault]), ["db0/pages"])
+        self.disk.unmount()
+        run(*self.check, self.disk.backing / IMAGE)
+
+    def test_the_loop_device_goes_when_its_test_is_killed_while_it_hangs(self):
+        orphan = self.folder / "orphan"
+        script = f"""if True:
+            import os, pathlib, shutil
+            from harness.block import BlockDisk, own_mounts
+            folder = pathlib.Path({str(orphan)!r})
+            places = (folder / name for name in ("mounted", "backing", "log"))
+            disk = BlockDisk(*places, file_system={self.file_system!r})
+            own_mounts()
+            disk.mount()
+            (disk.data / "file").write_text("unsynced")
+            device = os.stat(disk.data).st_dev
+            about = pathlib.Path(f"/sys/dev/block/{{os.major(device)}}:{{os.minor(device)}}")
+            print(about, (about / "diskseq").read_text(), flush=True)
+            disk.lie("hang_sync")
+            shutil.rmtree(disk.socket.parent)
+            os.killpg(0, 9)"""
+        options = {"cwd": Path(__file__).parent, "process_group": 0, "timeout": 60, "text": True}
+        result = subprocess.run([sys.executable, "-c", script], stdout=subprocess.PIPE, **options)
+        self.assertEqual(result.returncode, -signal.SIGKILL)
+        about, sequence = result.stdout.split()
+        # This number changes when the device lets go of its image.
+        wait_until(lambda: Path(about, "diskseq").read_text().strip() != sequence, "the device")
+        wait_until(lambda: str(orphan) not in Path("/proc/mounts").read_text(), "the unmount")
+
+
+class Ext4(BlockDevice, ClusterCase):
+    file_system, check = "ext4", ["e2fsck", "-fn"]
+
+
+class Xfs(BlockDevice, ClusterCase):
+    file_system, check = "xfs", ["xfs_repair", "-nf"]

@@ -100,7 +100,7 @@ def extents_of(path):
 def device_bytes(node):
     """What the node's threads sent to block devices, by (name of the thread, "read" or "write").
 
-    A request that io_uring declines moves no bytes, so "disk-ring" has only those that it carried out.
+    "disk-ring" is io_uring. A request that the file system declines there is not counted.
     """
     totals = Counter()
     for thread in Path(f"/proc/{node.pid}/task").iterdir():
