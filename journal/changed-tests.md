@@ -24,3 +24,10 @@ counting by name alone loses nothing in that scenario. So the loss is still show
 
 The model's check that two trusted copies resume service now means copies whose instance the record names, if it
 lists them at all. The product no longer takes the word of any other.
+
+## The FUSE disk learns of extents
+
+`tests/liarfs` now cuts a request at the extents that a test has named, and syncs or loses unsynced changes by name.
+That lets a fault aim at files inside a loop device's image. Without extents a request stays whole and goes by its file's
+name, so each rule is drawn as often as before. `Disks`, `MountedCase` and `test_sabotage`'s `begin` take another kind of
+disk, and default to the old one. No existing scenario, limit or seed changed.
