@@ -61,6 +61,9 @@ pub(crate) async fn patrol(host: Host) {
     loop {
         tokio::time::sleep(PATROL).await;
         host.tell_copies(|| Input::Patrol);
+        for copy in host.0.copies.values() {
+            copy.announce_if_absent(&host);
+        }
     }
 }
 

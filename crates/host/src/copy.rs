@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Clock, Database, Output, Ticket};
-use candor_replica::{Action, ChoreId, Input, NodeId, Notice, Witness};
+use candor_replica::{Action, ChoreId, Input, Message, NodeId, Notice, Witness};
 use candor_store::{Epoch, StoreError};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -152,6 +152,19 @@ impl HostedCopy {
 
     pub fn epoch_word(&self) -> Option<Word> {
         (self.state.lock().open.as_ref().ok()).map(|open| open.epoch_word(self.id))
+    }
+
+    /// An idle passive waits for its leader for as long as their link is up. So a copy that cannot
+    /// speak for itself is announced again and again.
+    pub fn announce_if_absent(&self, host: &Host) {
+        let state = self.state.lock();
+        let open = state.open.as_ref().ok();
+        if open.is_none_or(|open| open.database.replica().is_absent()) {
+            // Under the lock, so that this cannot overtake what the copy says once it is back.
+            for node in host.layout().copies(self.id) {
+                host.send(node, Frame::Replica(self.id, Message::Closed));
+            }
+        }
     }
 
     /// After `Need::Nothing`, `stirred` tells when to ask again.

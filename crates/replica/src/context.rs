@@ -9,6 +9,7 @@ use candor_store::{Epoch, Finding, IoId, JobId, LogError, Position, ReadId, Reco
 
 use crate::coordinator::Coordinator;
 use crate::failover::PendingForce;
+use crate::invariant::invariant;
 use crate::repair::{Cases, Pacer};
 use crate::standing::Standing;
 use crate::{Action, FolderId, InstanceId, Message, NoRoom, NodeId, Notice, SpaceGauge};
@@ -121,6 +122,36 @@ impl Context {
             self.promised = (epoch, Some(leader));
         }
         keeps
+    }
+
+    pub fn has_promised(&self, epoch: Epoch, leader: (NodeId, InstanceId)) -> bool {
+        self.promised == (epoch, Some(leader))
+    }
+
+    pub fn check_invariants(&self) {
+        invariant!(
+            self,
+            self.store.end().last.epoch <= self.promised(),
+            "the log has no epoch beyond the promised one"
+        );
+        invariant!(
+            self,
+            self.log_reads.len() <= MAX_LOG_READS,
+            "reads of the log are bounded"
+        );
+        invariant!(
+            self,
+            self.actions.is_empty(),
+            "every action has been handed out"
+        );
+        if let Some(known) = &self.coordinator.known {
+            invariant!(
+                self,
+                known.epoch <= self.promised() && known.version <= self.highest_version,
+                "the coordinator's last answer has been taken in"
+            );
+        }
+        self.coordinator.check_invariants(self);
     }
 
     /// The other copies.

@@ -10,9 +10,13 @@ use candor_store::{Epoch, Position, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::Assignment;
+use crate::context::Context;
+use crate::invariant::invariant;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const FRESH_FOR: Duration = Duration::from_secs(1);
+/// Only has to cover the step from taking an answer to acting on it.
+const WRITABLE_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 #[expect(
@@ -70,6 +74,8 @@ pub(crate) struct Coordinator {
     in_flight: Option<CoordinatorRequest>,
     not_before: Duration,
     answered_at: Option<Duration>,
+    /// When it last answered a swap, unless a request has failed since.
+    written_at: Option<Duration>,
 }
 
 impl Coordinator {
@@ -110,6 +116,34 @@ impl Coordinator {
         self.answered_at.is_some_and(|at| now < at + FRESH_FOR)
     }
 
+    /// It has just taken a write. An answer to a read says less: a full etcd still gives those.
+    pub fn is_writable(&self, now: Duration) -> bool {
+        self.written_at.is_some_and(|at| now < at + WRITABLE_FOR)
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        if let Some((expected, new)) = &self.proposal {
+            invariant!(
+                cx,
+                new.version > expected.version && new.epoch >= expected.epoch,
+                "a proposal moves the record forwards"
+            );
+            invariant!(
+                cx,
+                new.candidate == cx.me,
+                "a copy proposes only for itself"
+            );
+        }
+        invariant!(
+            cx,
+            self.in_flight.is_some()
+                || !self.has_work()
+                || cx.now < self.not_before
+                || cx.store.failure().is_some(),
+            "a request that is due has been sent"
+        );
+    }
+
     pub fn has_work(&self) -> bool {
         self.known.is_none() || self.wants_read || self.proposal.is_some()
     }
@@ -133,7 +167,7 @@ impl Coordinator {
         };
         let Some(reply) = reply else {
             (self.wants_read, self.not_before) = (true, now + RETRY_AFTER);
-            self.answered_at = None;
+            (self.answered_at, self.written_at) = (None, None);
             return Answer::Failed;
         };
         self.answered_at = Some(now);
@@ -141,6 +175,7 @@ impl Coordinator {
         self.known = Some(reply.assignment.clone());
         match request {
             CoordinatorRequest::Swap { new, .. } => {
+                self.written_at = Some(now);
                 let ours = self.proposal.take_if(|(_, proposed)| *proposed == new);
                 if ours.is_some() && reply.assignment == new {
                     return Answer::Swapped(new);

@@ -13,6 +13,7 @@ mod coordinator;
 mod failover;
 mod identity;
 mod interface;
+mod invariant;
 mod message;
 mod passive;
 mod repair;

@@ -1,4 +1,7 @@
 //! What the copies of one database say to each other.
+//!
+//! Any message may be lost on a link that stays up, so no state depends on one that is sent once.
+//! Each is repeated while its reason lasts, or answers one that is: see `journal/lost-frames.md`.
 
 use std::time::Duration;
 
@@ -26,7 +29,8 @@ pub struct Witness {
 pub enum Message {
     /// The sender follows no one. Repeated for as long as that is so.
     Leaderless(Standing),
-    /// The sender's copy has stopped.
+    /// The sender's copy has stopped, or has not started yet. Its node repeats this for as long as
+    /// that is so: see [`crate::Replica::is_absent`].
     Closed,
     /// The active asks the receiver to replace it.
     TakeOver {
@@ -48,8 +52,11 @@ pub enum Message {
     Superseded {
         epoch: Epoch,
     },
-    /// The coordinator has shown the sender an older record than it had seen before.
+    /// The coordinator has shown the sender an older record than it had seen before. Repeated
+    /// until it is answered.
     CoordinatorBehind,
+    /// The answer: the sender will read the record.
+    WillCheckCoordinator,
     FetchLog {
         from: Position,
     },

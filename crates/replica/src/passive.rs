@@ -9,29 +9,34 @@ use crate::active::WINDOW_BYTES;
 use crate::bridge::Bridge;
 use crate::context::Context;
 use crate::failover::Canvass;
+use crate::invariant::invariant;
 use crate::message::{Ack, Append, Remedy, Session};
 use crate::{InstanceId, Message, NodeId, Notice};
 
 /// The first claim may rest on an outdated record, or meet a change of the ackers.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(2);
-/// An idle leader that has missed an offer believes in the last session, and sends nothing more.
+/// An idle leader that has missed an offer, or the end of the last session, still believes in that
+/// session and sends nothing more.
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const WARN_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Passive {
     pub leader: NodeId,
     pub epoch: Epoch,
-    claimant: InstanceId,
+    pub claimant: InstanceId,
     pub began: Duration,
     stage: Stage,
     /// The leader's log has contradicted this copy's committed log.
     has_diverged: bool,
     /// When the leader asked this copy to replace it.
     pub asked_to_take_over: Option<Duration>,
+    /// When it last told the leader that the coordinator is behind, if no answer has come.
+    pub warned_at: Option<Duration>,
 }
 
 enum Stage {
-    /// Waits for the leader to start a session.
-    Fenced,
+    /// Waits for the leader to start a session, since then.
+    Fenced(Duration),
     /// Offers to follow as soon as the store has saved its seed.
     ToOffer,
     /// And when it last did.
@@ -58,7 +63,7 @@ struct Stream {
 
 impl Passive {
     pub fn new(leader: NodeId, epoch: Epoch, claimant: InstanceId, now: Duration) -> Self {
-        let stage = Stage::Fenced;
+        let stage = Stage::Fenced(now);
         Self {
             leader,
             epoch,
@@ -67,6 +72,7 @@ impl Passive {
             stage,
             has_diverged: false,
             asked_to_take_over: None,
+            warned_at: None,
         }
     }
 
@@ -87,7 +93,52 @@ impl Passive {
     }
 
     pub fn is_settled(&self) -> bool {
-        !matches!(self.stage, Stage::Offered(..) | Stage::Bridging(..))
+        let has_timer = matches!(
+            self.stage,
+            Stage::Fenced(_) | Stage::Offered(..) | Stage::Bridging(..)
+        );
+        !has_timer && self.warned_at.is_none()
+    }
+
+    pub fn warn_of_old_record(&mut self, cx: &mut Context) {
+        self.warned_at = Some(cx.now);
+        cx.send(self.leader, Message::CoordinatorBehind);
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        invariant!(
+            cx,
+            self.leader != cx.me && cx.up.contains(&self.leader),
+            "a passive has a link to its leader"
+        );
+        let Stage::Streaming(stream) = &self.stage else {
+            return;
+        };
+        let mut next = cx.store.end().position;
+        for record in &stream.inbox {
+            invariant!(cx, record.position() == next, "the inbox continues the log");
+            next = record.end().position;
+        }
+        invariant!(
+            cx,
+            stream.next == next,
+            "a stream's place is the inbox's end"
+        );
+        invariant!(
+            cx,
+            stream.ack.durable <= cx.store.durable(),
+            "a passive acknowledges only what it has synced"
+        );
+        invariant!(
+            cx,
+            stream.sent == Some(stream.ack),
+            "the latest acknowledgement has been sent"
+        );
+        invariant!(
+            cx,
+            cx.trusted || !stream.ack.caught_up,
+            "a passive that says it has caught up is trusted"
+        );
     }
 
     pub fn is_seeding(&self) -> bool {
@@ -209,7 +260,7 @@ impl Passive {
     }
 
     fn lose(&mut self, cx: &mut Context, session: Session) {
-        self.stage = Stage::Fenced;
+        self.stage = Stage::Fenced(cx.now);
         cx.send(self.leader, Message::Lost { session });
     }
 
@@ -256,6 +307,12 @@ impl Passive {
     pub fn advance(&mut self, cx: &mut Context) {
         if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
             Canvass::take_over(cx);
+        }
+        if (self.warned_at).is_some_and(|at| cx.since(at) >= WARN_AGAIN_AFTER) {
+            self.warn_of_old_record(cx);
+        }
+        if matches!(self.stage, Stage::Fenced(at) if cx.since(at) >= OFFER_AGAIN_AFTER) {
+            self.offer();
         }
         match &mut self.stage {
             Stage::ToOffer if !cx.store.is_seeding() => {

@@ -216,6 +216,23 @@ impl Replica {
             && (cx.store.wants_ticks() || cx.coordinator.has_work() || !role_is_settled || !is_idle)
     }
 
+    /// The copy has failed, or does not know its peers yet, so it cannot tell them that it leads
+    /// nobody. While this holds, or the node has no open replica, the node must send
+    /// [`Message::Closed`] to the other copies at every [`crate::PATROL`].
+    pub fn is_absent(&self) -> bool {
+        self.cx.store.failure().is_some() || self.cx.coordinator.known.is_none()
+    }
+
+    /// Checks the whole state, but for that of the store and of repair. It holds whenever
+    /// [`Replica::poll`] has returned nothing.
+    ///
+    /// # Panics
+    /// If the state contradicts itself.
+    pub fn check_invariants(&self) {
+        self.cx.check_invariants();
+        self.role.check_invariants(&self.cx);
+    }
+
     /// When to poll again, if the next tick may be too late. An alarm that is set while another is
     /// pending is no earlier than that one.
     pub fn alarm(&self) -> Option<Duration> {

@@ -14,6 +14,7 @@ use crate::active::Active;
 use crate::context::{Context, Reader};
 use crate::coordinator::Answer;
 use crate::failover::{Candidate, Canvass, Outcome};
+use crate::invariant::invariant;
 use crate::passive::Passive;
 use crate::{Assignment, Force, InstanceId, Loss, Message, NodeId, Notice, WaitReason};
 
@@ -37,6 +38,34 @@ impl Role {
             Self::Candidate(candidate) => Some(candidate.claim.epoch),
             Self::Active(active) => Some(active.epoch()),
         }
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        let leader = match self {
+            Self::Leaderless(_) => return,
+            Self::Passive(passive) => {
+                passive.check_invariants(cx);
+                (passive.leader, passive.claimant)
+            }
+            Self::Candidate(candidate) => {
+                candidate.check_invariants(cx);
+                (cx.me, cx.instance)
+            }
+            Self::Active(active) => {
+                active.check_invariants(cx);
+                (cx.me, cx.instance)
+            }
+        };
+        invariant!(
+            cx,
+            cx.store.failure().is_none(),
+            "a failed copy has no role"
+        );
+        invariant!(
+            cx,
+            (self.epoch()).is_some_and(|epoch| cx.has_promised(epoch, leader)),
+            "a copy's role is in the epoch that it has promised, under that leader"
+        );
     }
 
     fn change(&mut self, cx: &mut Context, next: Self, reason: &'static str) {
@@ -127,7 +156,7 @@ impl Role {
         if let Self::Passive(passive) = self
             && found < expected
         {
-            cx.send(passive.leader, Message::CoordinatorBehind);
+            passive.warn_of_old_record(cx);
         }
         let ours = match self {
             Self::Candidate(candidate) => Some(&candidate.claim),
@@ -209,7 +238,10 @@ impl Role {
             }
             Message::FetchLog { from: position } => drop(cx.read_log(Reader::Peer(from), position)),
             Message::FetchOldLog { from: at } => drop(cx.read_log(Reader::MendingPeer(from), at)),
-            Message::CoordinatorBehind => cx.coordinator.refresh(),
+            Message::CoordinatorBehind => {
+                cx.coordinator.refresh();
+                cx.send(from, Message::WillCheckCoordinator);
+            }
             Message::Superseded { epoch } if leads && self.epoch() == Some(epoch) => {
                 cx.coordinator.refresh();
                 let reason = "a copy has promised to obey another";
@@ -256,6 +288,7 @@ impl Role {
                     lacks_pages,
                 } => passive.seed(cx, session, index, part, lacks_pages),
                 Message::Diverged { session, remedy } => passive.remedy(cx, session, remedy),
+                Message::WillCheckCoordinator => passive.warned_at = None,
                 Message::TakeOver { epoch } if epoch == passive.epoch => {
                     passive.asked_to_take_over = Some(cx.now);
                 }
@@ -336,6 +369,56 @@ mod tests {
         assert!(!cx.standing().willing);
         cx.now += UNWILLING_FOR;
         assert!(cx.standing().willing);
+    }
+
+    /// What the copy sends when it is next advanced, two seconds on.
+    fn sent_later(role: &mut Role, cx: &mut Context) -> Vec<Message> {
+        cx.actions.clear();
+        cx.now += Duration::from_secs(2);
+        role.advance(cx);
+        let sent = cx.actions.drain(..).filter_map(|action| match action {
+            crate::Action::Send(_, message) => Some(message),
+            _ => None,
+        });
+        sent.collect()
+    }
+
+    #[test]
+    fn a_fenced_copy_that_is_never_greeted_offers_to_follow() {
+        let (mut cx, leader) = (Context::of_new_copy(), NodeId(1));
+        cx.up.insert(leader);
+        let mut role = Role::Leaderless(Canvass::new(&cx));
+        role.receive(
+            &mut cx,
+            leader,
+            Message::Fence {
+                epoch: Epoch(1),
+                claimant: InstanceId(1),
+            },
+        );
+        let sent = sent_later(&mut role, &mut cx);
+        assert!(matches!(sent[..], [Message::Follow { .. }]), "{sent:?}");
+    }
+
+    #[test]
+    fn a_passive_warns_of_an_old_record_until_its_leader_answers() {
+        let (mut cx, leader) = (Context::of_new_copy(), NodeId(1));
+        cx.up.insert(leader);
+        cx.highest_version = 9;
+        let mut role = Role::Leaderless(Canvass::new(&cx));
+        role.receive(
+            &mut cx,
+            leader,
+            Message::Lead {
+                epoch: Epoch(1),
+                claimant: InstanceId(1),
+            },
+        );
+        role.observe(&mut cx, &Assignment::new([0, 1, 2].map(NodeId).into()));
+        let is_warning = |message: &Message| matches!(message, Message::CoordinatorBehind);
+        assert!(sent_later(&mut role, &mut cx).iter().any(is_warning));
+        role.receive(&mut cx, leader, Message::WillCheckCoordinator);
+        assert!(!sent_later(&mut role, &mut cx).iter().any(is_warning));
     }
 
     #[test]

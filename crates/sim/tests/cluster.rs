@@ -138,3 +138,19 @@ fn writing_uncommitted_pages_is_seen_at_the_disk() {
 fn retrying_under_a_new_id_repeats_a_change() {
     assert_caught(Sabotage::RetryWithoutId, |_| {}, "impossible");
 }
+
+#[test]
+fn saying_closed_only_once_leaves_a_database_without_an_active() {
+    assert_caught(Sabotage::ClosedSentOnce, |_| {}, "stuck");
+}
+
+#[test]
+fn dropping_an_acker_while_the_coordinator_is_full_stops_mail() {
+    let verdict = "stuck: no mail is taken during FullCoordinator";
+    assert_caught(Sabotage::DropAckerAfterRead, |_| {}, verdict);
+}
+
+#[test]
+fn counting_a_dropped_acker_is_seen_by_the_replicas_own_check() {
+    assert_caught(Sabotage::CountDroppedAcker, |_| {}, "broken invariant");
+}

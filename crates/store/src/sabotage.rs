@@ -27,6 +27,12 @@ pub enum Sabotage {
     SetAsideAtOnce,
     /// A forced activation leaves UIDVALIDITY as it was.
     KeepUidValidity,
+    /// A copy that stops says so once, and its node does not repeat that.
+    ClosedSentOnce,
+    /// The active begins to drop an acker once the coordinator has answered a read.
+    DropAckerAfterRead,
+    /// An acker goes on counting after it has been dropped.
+    CountDroppedAcker,
     /// A page from the disk is taken as it comes. The benchmarks learn from this what checking costs.
     NoPageCheck,
     /// The log is recycled without its pages being read back. It is for the benchmarks too.

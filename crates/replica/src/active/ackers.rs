@@ -11,9 +11,11 @@
 use std::collections::BTreeMap;
 
 use candor_store::Position;
+use candor_store::sabotage::Sabotage;
 
 use super::{Active, Feed};
 use crate::context::Context;
+use crate::invariant::invariant;
 use crate::message::Ack;
 use crate::{Assignment, InstanceId, NodeId, Notice, Proof};
 
@@ -47,6 +49,51 @@ impl Ackers {
 }
 
 impl Active {
+    pub(super) fn check_ackers(&self, cx: &Context) {
+        let (listed, marks) = (&self.assignment.ackers, &self.ackers.marks);
+        invariant!(
+            cx,
+            marks
+                .iter()
+                .all(|(&node, &(instance, _))| listed.contains(&node)
+                    && self.assignment.names(node, instance)),
+            "only a listed acker has a mark"
+        );
+        let own_log = self.opened..=cx.store.end().position;
+        invariant!(
+            cx,
+            marks.values().all(|(_, mark)| own_log.contains(mark)),
+            "marks lie in this epoch's log"
+        );
+        if self.is_published() {
+            invariant!(
+                cx,
+                !listed.is_empty() && listed.iter().all(|node| self.feeds.contains_key(node)),
+                "there is an acker, and each is a passive"
+            );
+        } else {
+            invariant!(cx, marks.is_empty(), "nobody counts before publishing");
+        }
+        if let Some(proposal) = cx.coordinator.proposal() {
+            invariant!(
+                cx,
+                proposal.version > self.assignment.version && proposal.epoch == self.epoch(),
+                "an active proposes only a successor of its record"
+            );
+            invariant!(
+                cx,
+                !proposal.ackers.is_empty(),
+                "the last acker is never dropped"
+            );
+            let mut counted = self.ackers.counted(&self.feeds, cx);
+            invariant!(
+                cx,
+                counted.all(|(node, _)| proposal.ackers.contains(&node)),
+                "a leaving acker does not count"
+            );
+        }
+    }
+
     pub fn swapped(&mut self, cx: &mut Context, assignment: Assignment) {
         if !self.is_published() {
             (cx.trusted, cx.force) = (true, None);
@@ -58,7 +105,8 @@ impl Active {
             cx.notice(Notice::Ackers(assignment.ackers.clone()));
         }
         self.ackers.marks.retain(|&node, &mut (instance, _)| {
-            assignment.ackers.contains(&node) && assignment.names(node, instance)
+            (assignment.ackers.contains(&node) || Sabotage::CountDroppedAcker.is_on())
+                && assignment.names(node, instance)
         });
         self.ackers.rollback = None;
         self.assignment = assignment;
@@ -92,14 +140,19 @@ impl Active {
         }
         // Should the same old record show again, what was proved the last time no longer holds.
         self.ackers.rollback = None;
-        let Some(ackers) = self.wanted_ackers(cx) else {
+        let listed = &self.assignment.ackers;
+        let Some(mut ackers) = self.wanted_ackers(cx) else {
             return;
         };
-        // A passive is lost as an acker until its removal is settled, so don't start that while
-        // the coordinator is down.
-        let removes = self.is_published() && ackers.len() < self.assignment.ackers.len();
-        if removes && !cx.coordinator.is_fresh(cx.now) {
-            return cx.coordinator.refresh();
+        // A passive does not count until its removal is settled, even if it comes back meanwhile.
+        // So first write the record unchanged: if that gets stuck, both passives still count.
+        let removes = self.is_published() && ackers.len() < listed.len();
+        if removes && Sabotage::DropAckerAfterRead.is_on() {
+            if !cx.coordinator.is_fresh(cx.now) {
+                return cx.coordinator.refresh();
+            }
+        } else if removes && !cx.coordinator.is_writable(cx.now) {
+            ackers.clone_from(listed);
         }
         let mut next = Assignment {
             published_epoch: self.assignment.epoch,

@@ -10,6 +10,7 @@ use candor_store::{Epoch, MapParts, Position, ReadId, Record};
 
 use super::dispatch::GROUP_BYTES;
 use crate::context::{BATCH_BYTES, Context, Reader};
+use crate::invariant::invariant;
 use crate::message::{Ack, Append, Session};
 use crate::standing::{Standing, common_end};
 use crate::{Assignment, FolderId, InstanceId, Message, NodeId, Notice};
@@ -104,6 +105,35 @@ impl Feed {
             Stage::Suspended(session)
             | Stage::Seeding { session, .. }
             | Stage::Streaming(Stream { session, .. }) => Some(*session),
+        }
+    }
+
+    pub fn check_invariants(&self, cx: &Context, last_probe: u64) {
+        let Stage::Streaming(stream) = &self.stage else {
+            return invariant!(
+                cx,
+                self.ack.is_none(),
+                "an acknowledgement ends with its stream"
+            );
+        };
+        invariant!(
+            cx,
+            stream.start <= stream.next && stream.next <= cx.store.end().position,
+            "a feed's place lies within the log"
+        );
+        invariant!(
+            cx,
+            (stream.reading).is_none_or(|id| cx.log_reads.contains_key(&id)),
+            "a feed waits only for a read that is under way"
+        );
+        if let Some(ack) = self.ack {
+            invariant!(
+                cx,
+                ack.session == stream.session
+                    && ack.durable <= stream.next
+                    && ack.probe <= last_probe,
+                "a passive acknowledges only what it was sent in this session"
+            );
         }
     }
 

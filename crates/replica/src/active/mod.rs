@@ -21,6 +21,7 @@ use lag::LagClock;
 
 use crate::context::Context;
 use crate::failover::{Heard, outranks};
+use crate::invariant::invariant;
 use crate::message::{Ack, Witness};
 use crate::standing::{Standing, common_end};
 use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
@@ -30,6 +31,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// The first ackers become trusted a round trip after publishing. They are not dropped meanwhile.
 const SETTLING_IN: Duration = Duration::from_secs(1);
 const HAND_OVER_EVERY: Duration = Duration::from_secs(2);
+const REFRESH_ACKS_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Active {
     /// The record as this copy last wrote it.
@@ -52,6 +54,7 @@ pub(crate) struct Active {
     handed_over: Option<(NodeId, Duration)>,
     /// Since when no passive that counts has been there.
     alone_since: Option<Duration>,
+    acks_refreshed_at: Duration,
 }
 
 impl Active {
@@ -71,6 +74,7 @@ impl Active {
             tell_commit: false,
             handed_over: None,
             alone_since: None,
+            acks_refreshed_at: cx.now,
         }
     }
 
@@ -199,6 +203,7 @@ impl Active {
         let is_stranded =
             (self.alone_since).is_some_and(|since| cx.since(since) >= HAND_OVER_EVERY);
         if is_stranded || !cx.disk_works() {
+            self.refresh_acks(cx);
             self.seek_successor(cx, |ack| ack.disk_works);
         } else if cx.disk_lies {
             self.seek_successor(cx, |ack| ack.disk_works && !ack.disk_lies);
@@ -286,6 +291,50 @@ impl Active {
         {
             cx.notice(Notice::HandingOver(node));
             self.hand_over(cx, node);
+        }
+    }
+
+    /// Call it while mail waits for a passive to report better health. A passive reports each change
+    /// once, and that may be lost. A probe makes it report again.
+    fn refresh_acks(&mut self, cx: &Context) {
+        if cx.since(self.acks_refreshed_at) >= REFRESH_ACKS_EVERY {
+            self.acks_refreshed_at = cx.now;
+            self.dispatch.request_probe();
+        }
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        let end = cx.store.end();
+        invariant!(
+            cx,
+            self.assignment.candidate == cx.me && self.assignment.version <= cx.highest_version,
+            "an active has written its own record"
+        );
+        invariant!(
+            cx,
+            end.last.epoch == self.epoch() && self.opened <= end.position,
+            "an active's log ends in its own epoch"
+        );
+        match self.is_published() {
+            true => invariant!(
+                cx,
+                cx.trusted && self.assignment.active == cx.me,
+                "a published active is trusted, and named in its record"
+            ),
+            false => invariant!(
+                cx,
+                cx.store.committed() < self.opened,
+                "nothing of an epoch is committed before it is published"
+            ),
+        }
+        invariant!(
+            cx,
+            self.proven <= self.dispatch.probe() && self.dispatch.released() <= end.position,
+            "only probes and records that exist have left"
+        );
+        self.check_ackers(cx);
+        for feed in self.feeds.values() {
+            feed.check_invariants(cx, self.dispatch.probe());
         }
     }
 

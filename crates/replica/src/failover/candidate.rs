@@ -7,6 +7,7 @@ use candor_store::{Epoch, LogError, Position, Record, Run};
 
 use super::{Heard, Waiting, rule};
 use crate::context::{Context, Reader};
+use crate::invariant::invariant;
 use crate::standing::{Standing, common_end, end_of};
 use crate::{Assignment, Message, NodeId};
 
@@ -59,6 +60,24 @@ impl Candidate {
             dead_ends: Vec::new(),
             waiting: None,
         }
+    }
+
+    pub fn check_invariants(&self, cx: &Context) {
+        invariant!(
+            cx,
+            self.claim.candidate == cx.me && self.claim.serving().is_none(),
+            "a candidate holds its own, unpublished claim"
+        );
+        invariant!(
+            cx,
+            (self.heard.values()).all(|its| its.promised == self.claim.epoch),
+            "every copy that a candidate has heard has promised its epoch"
+        );
+        invariant!(
+            cx,
+            cx.coordinator.proposal().is_none(),
+            "a candidate proposes nothing"
+        );
     }
 
     pub fn fenced(&mut self, node: NodeId, standing: Standing) {

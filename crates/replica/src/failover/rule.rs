@@ -28,7 +28,7 @@ pub enum WaitReason {
     LostLog,
     #[error("the coordinator was restored from a backup, so every copy must answer")]
     CoordinatorRestored,
-    #[error("the coordinator does not answer")]
+    #[error("the coordinator does not answer, or takes no writes")]
     NoCoordinator,
     #[error(
         "two data folders are not the ones that hold the newest mail; are the disks mounted? \

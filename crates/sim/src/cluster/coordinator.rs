@@ -19,6 +19,16 @@ pub(super) struct Coordinator {
     state: CoordinatorReply,
     backup: CoordinatorReply,
     is_cut_off: PerNode<bool>,
+    room: Room,
+}
+
+/// As in etcd, a full coordinator answers reads, and fails every swap whether it matches or not.
+#[derive(Clone, Copy, PartialEq)]
+enum Room {
+    Plenty,
+    /// The next swap takes effect, and fails all the same.
+    ForOneSwap,
+    None,
 }
 
 impl Coordinator {
@@ -31,6 +41,7 @@ impl Coordinator {
             backup: state.clone(),
             state,
             is_cut_off: PerNode::default(),
+            room: Room::Plenty,
         }
     }
 }
@@ -50,11 +61,22 @@ impl Cluster {
         self.coordinator.is_cut_off[node] = true;
     }
 
-    /// Every node can reach it again. A watch that reconnects reports the record that it finds.
+    /// It takes no writes until [`Cluster::reconnect_coordinator`].
+    pub fn fill_coordinator(&mut self) {
+        self.totals.hit(Path::CoordinatorFull);
+        self.coordinator.room = [Room::ForOneSwap, Room::None][self.random.random_range(0..2)];
+    }
+
+    /// It works for every node again. A watch that reconnects reports the record that it finds.
     pub fn reconnect_coordinator(&mut self) {
+        self.reconnect_coordinator_without_hints();
+        self.send_hints();
+    }
+
+    pub(super) fn reconnect_coordinator_without_hints(&mut self) {
         self.story(format_args!("the coordinator is back"));
         self.coordinator.is_cut_off = PerNode::default();
-        self.send_hints();
+        self.coordinator.room = Room::Plenty;
     }
 
     pub fn back_up_coordinator(&mut self) {
@@ -103,9 +125,16 @@ impl Cluster {
         asker: Option<(Run, u64)>,
         request: CoordinatorRequest,
     ) {
+        let room = self.coordinator.room;
+        let is_refused = room != Room::Plenty && matches!(request, CoordinatorRequest::Swap { .. });
+        if is_refused {
+            self.coordinator.room = Room::None;
+        }
         if let CoordinatorRequest::Swap { expected, new } = request
             && expected == *self.assignment()
+            && room != Room::None
         {
+            self.totals.add(Path::RefusedSwapApplied, is_refused.into());
             self.story(format_args!("{new:?}"));
             self.totals
                 .add(Path::SwapAppliedLate, asker.is_none().into());
@@ -117,6 +146,7 @@ impl Cluster {
         };
         let (delay, reply) = match self.coordinator.is_cut_off[run.node] || self.is_unlucky() {
             true => (TIMEOUT, None),
+            false if is_refused => (self.coordinator_delay(), None),
             false => (
                 self.coordinator_delay(),
                 Some(self.coordinator.state.clone()),
@@ -151,6 +181,7 @@ impl Cluster {
             if let Some(replica) = self.nodes[node].replica()
                 && self.nodes[node].is_awake()
                 && !self.coordinator.is_cut_off[node]
+                && self.coordinator.room == Room::Plenty
             {
                 let noted = &mut self.coordinator.state.noted_commit;
                 *noted = NotedCommit::of(replica.store(), 0).max(*noted);

@@ -45,6 +45,7 @@ impl Cluster {
             });
             let took = self.deliver(NODES[0]);
             assert!(took.is_some(), "hang: no mail is taken {}", self.describe());
+            self.survive_single_faults();
             self.read_everything(|_| false);
             self.await_quiet();
             assert_eq!(
@@ -80,6 +81,7 @@ impl Cluster {
         // While hints can still be lost: no copy may depend on one.
         self.reconnect_coordinator();
         self.swarm.noise = Noise::default();
+        self.plan_lost_frames(0.0);
         self.set_repair(RepairSettings::default());
         for node in NODES {
             self.end_lies(node);

@@ -36,6 +36,8 @@ pub(super) enum Harm {
     OneWayIsolation,
     CoordinatorDown,
     CoordinatorCutOff,
+    CoordinatorFull,
+    LostFrames,
     DiskErrors,
     FailedSync,
     FullDisk,
@@ -56,7 +58,7 @@ pub(super) enum Harm {
 
 impl Harm {
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 36] = [
+    pub const ALL: [Self; 38] = [
         Self::Kill,
         Self::PowerCut,
         Self::PowerCutOfAll,
@@ -69,6 +71,8 @@ impl Harm {
         Self::OneWayPartition,
         Self::CoordinatorDown,
         Self::CoordinatorCutOff,
+        Self::CoordinatorFull,
+        Self::LostFrames,
         Self::DiskErrors,
         Self::FullDisk,
         Self::HungDisk,
@@ -238,6 +242,14 @@ impl Cluster {
             Harm::CoordinatorCutOff => {
                 self.cut_off_coordinator(node);
                 Relief::Coordinator
+            }
+            Harm::CoordinatorFull => {
+                self.fill_coordinator();
+                Relief::Coordinator
+            }
+            Harm::LostFrames => {
+                let chance = self.random.random_range(0.1..1.0);
+                return self.plan_lost_frames(chance);
             }
             Harm::DiskErrors if self.liars.is_lying(node) => return,
             Harm::DiskErrors => {

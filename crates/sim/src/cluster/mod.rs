@@ -13,6 +13,8 @@
 //! `logs.rs` (one log, on two disks), `repairs.rs` (pages come from the sources allowed) and
 //! `ending.rs` (it recovers, and goes quiet). The first words of a failure say which was broken.
 //!
+//! `single_faults.rs` adds that mail flows while one fault lasts, whichever frames are lost.
+//!
 //! [`SIMULATION`] draws its faults from the seed. A test can also script a [`Cluster`].
 
 mod account;
@@ -24,6 +26,7 @@ mod faults;
 mod history;
 mod liars;
 mod logs;
+mod lost_frames;
 mod mail;
 mod mailbox;
 mod network;
@@ -35,6 +38,7 @@ mod quarantine;
 mod repairs;
 mod reshaping;
 mod router;
+mod single_faults;
 mod swarm;
 mod traps;
 mod workload;

@@ -6,6 +6,7 @@ use candor_replica::{Input, Message, NodeId};
 use rand::RngExt;
 
 use super::Path;
+use super::lost_frames::LostFrames;
 use super::process::Local;
 use super::swarm::{micros, millis};
 use super::world::{Cluster, Event, NODES, PerNode, others};
@@ -29,6 +30,7 @@ struct End {
 #[derive(Default)]
 pub(super) struct Network {
     ends: PerNode<PerNode<End>>,
+    pub lost_frames: LostFrames,
 }
 
 impl Network {
@@ -115,6 +117,9 @@ impl Cluster {
     }
 
     pub(super) fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
+        if self.loses_frame(from, to, &message) {
+            return;
+        }
         if matches!(&message, Message::Log { records, .. } if !records.is_empty()) {
             self.totals.hit(Path::LogFetched);
         }

@@ -43,10 +43,14 @@ crate::totals::paths! {
     PartialPartition,
     OneWayPartition,
     MessageLost,
+    SingleFrameLost,
     MessageRepeated,
     MessageOvertaken,
     CoordinatorDown,
     CoordinatorCutOff,
+    CoordinatorFull,
+    /// The swap that filled it took effect, and was answered with an error.
+    RefusedSwapApplied,
     CoordinatorRestored,
     CoordinatorReplyLost,
     SwapAppliedLate,
@@ -85,5 +89,6 @@ crate::totals::paths! {
     /// The same, by a fault that nothing could survive.
     PageLostBeyondHelp,
     OnlyOwnersRefused,
+    SingleFaultSurvived,
     EndedIdenticalAndQuiet,
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use candor_disk::{Disk, DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
-use candor_replica::{NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
+use candor_replica::{Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
+use candor_store::sabotage::Sabotage;
 use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
 use rand::RngExt;
 
@@ -163,6 +164,12 @@ impl Cluster {
                 let gauge = process.pacer.space();
                 gauge.note_sample(self.disk(node).space());
                 self.input(node, Input::Patrol);
+                let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent);
+                if is_absent && !Sabotage::ClosedSentOnce.is_on() {
+                    for peer in others(node) {
+                        self.send_message(node, peer, Message::Closed);
+                    }
+                }
                 let delay = PATROL.div_f64(self.nodes[node].clock.rate);
                 self.tell(node, delay, Local::Patrol);
             }
@@ -268,6 +275,7 @@ impl Cluster {
         let Copy::Open(database) = &process.copy else {
             return;
         };
+        database.replica().check_invariants();
         let store = database.replica().store();
         self.logs.inspect(node, store);
         machine.logged_version = store.applied().mark;

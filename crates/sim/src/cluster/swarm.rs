@@ -39,6 +39,8 @@ pub(super) struct Swarm {
     pub harms: Vec<Harm>,
     /// Every disk may lie about pages at once.
     pub has_several_liars: bool,
+    /// How many lasting faults follow, one at a time, once the cluster has recovered.
+    pub single_faults: usize,
 }
 
 /// The chances that each message runs.
@@ -86,6 +88,7 @@ impl Swarm {
             fault_ms: 1,
             harms: Vec::new(),
             has_several_liars: false,
+            single_faults: 0,
         }
     }
 
@@ -144,6 +147,7 @@ impl Swarm {
             fault_ms: spread(random, 1_000, 30_000),
             harms,
             has_several_liars: random.random_bool(0.2),
+            single_faults: 2,
         };
         // The identity is as random as a further draw would be.
         match swarm.config.identity.0[0] % 3 {

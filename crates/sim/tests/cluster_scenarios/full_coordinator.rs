@@ -1,0 +1,20 @@
+//! The coordinator answers reads and takes no writes. That must be no worse than its death.
+
+use crate::{SECOND, assert_delivers_within, assert_mail_flows, scenario};
+
+#[test]
+fn a_passive_that_was_away_counts_again_while_the_coordinator_is_full() {
+    scenario(|cluster, [active, away, dying]| {
+        cluster.fill_coordinator();
+        cluster.pause(away);
+        assert_mail_flows(cluster, active, 5 * SECOND);
+        cluster.resume(away);
+        cluster.run_for(2 * SECOND);
+        cluster.kill(dying);
+        assert_mail_flows(cluster, active, 5 * SECOND);
+
+        cluster.reconnect_coordinator();
+        assert!(cluster.run_until(2 * SECOND, |it| it.assignment().ackers == [away]));
+        assert_delivers_within(cluster, active, SECOND);
+    });
+}

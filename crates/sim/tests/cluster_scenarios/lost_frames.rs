@@ -1,0 +1,67 @@
+//! A link stays up and loses a frame, as it does when its queue is full.
+
+use candor_disk::{Fault, FaultRates, FileKind, Rule};
+use candor_replica::NodeId;
+use candor_sim::cluster::Cluster;
+
+use crate::{SECOND, assert_delivers_within, scenario};
+
+/// The active's copy closes, and its word of that does not reach the `deaf` passives.
+fn close_unheard(cluster: &mut Cluster, active: NodeId, deaf: &[NodeId]) {
+    for &node in deaf {
+        cluster.block(active, node);
+    }
+    assert!(cluster.run_until(SECOND / 2, |it| it.active().is_none()));
+    cluster.heal_network();
+    cluster.set_load(false);
+    let is_back = cluster.run_until(2 * SECOND, |it| it.active().is_some());
+    assert!(is_back, "no copy has taken over");
+}
+
+#[test]
+fn passives_that_miss_closed_still_leave_their_dead_leader() {
+    for deaf in 1..=2 {
+        scenario(|cluster, [active, passives @ ..]| {
+            let rates = FaultRates::default().with(Fault::SyncError, 1.0);
+            cluster.disk(active).set_rates(rates).unwrap();
+            close_unheard(cluster, active, &passives[..deaf]);
+        });
+    }
+}
+
+#[test]
+fn passives_leave_a_leader_that_has_reopened_and_cannot_reach_the_coordinator() {
+    scenario(|cluster, [active, passives @ ..]| {
+        cluster.cut_off_coordinator(active);
+        let rule = Rule::new(Fault::SyncError, cluster.file(FileKind::Log));
+        cluster.disk(active).script(rule);
+        close_unheard(cluster, active, &passives);
+    });
+}
+
+#[test]
+fn an_active_with_a_hung_disk_learns_that_a_passives_disk_works_again() {
+    scenario(|cluster, [active, passives @ ..]| {
+        for node in passives {
+            cluster.hang_file(node, FileKind::Pages);
+        }
+        let has_trouble = |it: &Cluster, node| it.status(node).unwrap().disk_trouble.is_some();
+        let all_hang = |it: &Cluster| passives.iter().all(|&node| has_trouble(it, node));
+        assert!(cluster.run_until(30 * SECOND, all_hang));
+        cluster.hang_disk(active);
+        cluster.run_for(SECOND);
+        cluster.set_load(false);
+        cluster.run_for(15 * SECOND);
+        assert_eq!(cluster.active(), Some(active));
+
+        for node in passives {
+            cluster.block(node, active);
+            cluster.free_disk(node);
+        }
+        cluster.run_for(SECOND / 2);
+        cluster.heal_network();
+        let has_moved = |it: &Cluster| it.active().is_some_and(|node| node != active);
+        assert!(cluster.run_until(4 * SECOND, has_moved));
+        assert_delivers_within(cluster, passives[0], SECOND);
+    });
+}
