@@ -31,3 +31,10 @@ lists them at all. The product no longer takes the word of any other.
 That lets a fault aim at files inside a loop device's image. Without extents a request stays whole and goes by its file's
 name, so each rule is drawn as often as before. `Disks`, `MountedCase` and `test_sabotage`'s `begin` take another kind of
 disk, and default to the old one. No existing scenario, limit or seed changed.
+## The simulator: lost frames, a full coordinator, and a verdict on single faults
+
+- **What.** The storm draws two more faults, so each seed is now a different run. Every replica checks its
+  invariants after every step. After the storm has healed, `single_faults.rs` adds two lasting faults a run,
+  with single frames lost, and demands that mail flows meanwhile.
+- **Why.** The verdict came only after every fault had ended, which freed any copy that was stuck.
+- **As strict.** No verdict, limit or count of seeds was removed or loosened.
