@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod crowd;
+mod destination;
 mod layout;
 mod links;
 mod storage_secret;

@@ -149,6 +149,7 @@ impl Host {
             tokio::spawn(lifecycle::keep_running(host.clone(), copy.clone()));
             tokio::spawn(lifecycle::ring_alarms(host.clone(), copy.clone()));
         }
+        tokio::spawn(host.0.coordinator.clone().keep_up());
         tokio::spawn(background::recheck_coordinator(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));

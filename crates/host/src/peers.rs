@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::Host;
 use crate::copy::Work;
-use crate::push::Interest;
+use crate::push::{Debt, Interest};
 use crate::relays::Relays;
 use crate::wire::{Frame, Question, Response};
 
@@ -38,6 +38,13 @@ impl OpenQuestions {
             // A peer may still owe responses to this node's last run. They must match nothing.
             next: AtomicU64::new(crate::random()),
             relays: Relays::new(),
+        }
+    }
+
+    /// Ends the wait for every response from `node`.
+    pub fn give_up_on(&self, node: NodeId) {
+        if let Some(open) = self.by_node.get(&node) {
+            open.lock().clear();
         }
     }
 }
@@ -70,7 +77,8 @@ impl Host {
         Question::Call(database, call, interest, witness)
     }
 
-    /// Ends when the node responds or its link goes down. The caller bounds the wait.
+    /// Ends when the node responds, says that it could not, or its link goes down.
+    /// The caller bounds the wait.
     pub(crate) async fn ask(&self, node: NodeId, question: Question) -> Response {
         let (sender, receiver) = oneshot::channel();
         if node == self.me() {
@@ -94,8 +102,11 @@ impl Host {
         match asker {
             Asker::Here(sender) => drop(sender.send(response)),
             Asker::Peer(node, id) => {
-                if !self.send(node, Frame::Respond(id, response)) {
-                    self.send(node, Frame::Respond(id, Response::Nothing));
+                let is_sent = self.send(node, Frame::Respond(id, response))
+                    || self.send(node, Frame::Respond(id, Response::Nothing));
+                // If the link is down instead, the other end finds that out by itself.
+                if !is_sent && self.is_up(node) {
+                    self.0.debts.owe(node, Debt::Responses);
                 }
             }
         }
@@ -174,9 +185,7 @@ impl LinkHandler for Host {
 
     fn down(&self, node: NodeId) {
         self.tell_copies(|| Input::PeerDown(node));
-        if let Some(open) = self.0.questions.by_node.get(&node) {
-            open.lock().clear();
-        }
+        self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);
     }
 
@@ -198,6 +207,10 @@ impl LinkHandler for Host {
                     if let Some(sender) = open.and_then(|open| open.lock().remove(&id)) {
                         drop(sender.send(response));
                     }
+                    None
+                }
+                Ok(Frame::ResponsesLost) => {
+                    self.0.questions.give_up_on(node);
                     None
                 }
                 Ok(Frame::Word(to, word)) => {

@@ -28,6 +28,8 @@ pub(crate) enum Frame {
     Respond(u64, Response),
     /// For that node, which may be one that the sender cannot reach.
     Word(NodeId, Word),
+    /// The link had no room for a response. Waiting for any may be in vain.
+    ResponsesLost,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod dev;
 mod drill;
 mod files;
 mod login;
+mod output;
 mod process;
 #[cfg(feature = "sabotage")]
 mod sabotage;
@@ -28,7 +29,7 @@ fn run() -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     process::abort_on_panic();
-    match run() {
+    let code = match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             process::complain(format_args!("candor: {error:#}"));
@@ -37,5 +38,7 @@ fn main() -> ExitCode {
                 false => ExitCode::FAILURE,
             }
         }
-    }
+    };
+    process::drain_output();
+    code
 }

@@ -3,21 +3,22 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
 use candor_replica::{Assignment, CoordinatorReply, CoordinatorRequest, NodeId, NotedCommit};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::backend::{Backend, Entry, HEARTBEAT, Swap, Transaction, Values};
+use super::health::{Access, Health};
 use super::records::{Commits, Keys, Record};
 use super::{CoordinatorAddress, CoordinatorError};
 use crate::Layout;
 
 /// For a whole call, however many round trips it takes.
-const PATIENCE: Duration = Duration::from_millis(1500);
+pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
 const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const WATCH_QUEUE: usize = 256;
 
@@ -30,7 +31,7 @@ struct Shared {
     backend: Backend,
     layout: Layout,
     keys: Keys,
-    reachable: AtomicBool,
+    health: Mutex<Health>,
     watch_began: watch::Sender<()>,
 }
 
@@ -41,7 +42,7 @@ impl Coordinator {
             backend: Backend::new(address)?,
             keys: Keys::new(&layout),
             layout,
-            reachable: AtomicBool::new(false),
+            health: Mutex::default(),
             watch_began: watch::Sender::new(()),
         })))
     }
@@ -219,9 +220,18 @@ impl Coordinator {
         self.0.watch_began.subscribe()
     }
 
-    /// As of the last request, or the last event or heartbeat of a watch. False before the first.
+    /// As of the last read, or the last event or heartbeat of a watch. False before the first.
     pub fn is_reachable(&self) -> bool {
-        self.0.reachable.load(Ordering::Relaxed)
+        *self.0.health.lock() != Health::Down
+    }
+
+    /// If it answers reads but takes no writes: why, and what to do.
+    pub fn write_problem(&self) -> Option<String> {
+        self.0.health.lock().write_problem()
+    }
+
+    pub(super) fn backend(&self) -> &Backend {
+        &self.0.backend
     }
 
     async fn follow(
@@ -230,11 +240,13 @@ impl Coordinator {
     ) -> Result<Infallible, CoordinatorError> {
         let prefix = self.0.keys.databases();
         let opening = self.0.backend.list_and_watch(&prefix);
-        let mut watch = self.call(Instant::now() + PATIENCE, opening).await?;
+        let mut watch = self
+            .call(Access::Read, Instant::now() + PATIENCE, opening)
+            .await?;
         self.0.watch_began.send_replace(());
         loop {
             let deadline = Instant::now() + HEARTBEAT + PATIENCE;
-            for Entry { key, value } in self.call(deadline, watch.next()).await? {
+            for Entry { key, value } in self.call(Access::Read, deadline, watch.next()).await? {
                 let database = self.0.keys.database_of(&key);
                 let Some(database) = database.filter(|id| self.check_database(*id).is_ok()) else {
                     continue;
@@ -256,17 +268,22 @@ impl Coordinator {
         Ok(())
     }
 
-    async fn transact(
+    pub(super) async fn transact(
         &self,
         transaction: &Transaction,
         deadline: Instant,
     ) -> Result<Values, CoordinatorError> {
-        self.call(deadline, self.0.backend.transact(transaction))
+        let access = match transaction.swap {
+            Some(_) => Access::Write,
+            None => Access::Read,
+        };
+        self.call(access, deadline, self.0.backend.transact(transaction))
             .await
     }
 
     async fn call<T>(
         &self,
+        access: Access,
         deadline: Instant,
         call: impl Future<Output = Result<T, CoordinatorError>>,
     ) -> Result<T, CoordinatorError> {
@@ -274,12 +291,7 @@ impl Coordinator {
             self.0.backend.forget_connections();
             Err(CoordinatorError::unavailable("it did not answer in time"))
         });
-        let was_reachable = self.0.reachable.swap(result.is_ok(), Ordering::Relaxed);
-        match &result {
-            Ok(_) if !was_reachable => tracing::info!("the coordinator is reachable"),
-            Err(error) if was_reachable => tracing::warn!(%error, "failovers must wait"),
-            _ => {}
-        }
+        self.0.health.lock().note(access, result.as_ref().err());
         result
     }
 }

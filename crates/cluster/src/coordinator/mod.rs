@@ -8,7 +8,9 @@ mod built_in;
 mod client;
 mod error;
 mod etcd;
+mod health;
 pub(crate) mod records;
+mod upkeep;
 
 pub use backend::CoordinatorAddress;
 pub use built_in::BuiltInCoordinator;

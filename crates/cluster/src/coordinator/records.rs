@@ -19,6 +19,8 @@ use super::CoordinatorError;
 use crate::Layout;
 
 const FORMAT: u32 = 1;
+/// Every key of every cluster starts with this.
+pub const ROOT: &str = "/candor/";
 
 pub type Commits = BTreeMap<DatabaseId, NotedCommit>;
 
@@ -28,7 +30,7 @@ pub struct Keys {
 
 impl Keys {
     pub fn new(layout: &Layout) -> Self {
-        let prefix = format!("/candor/{:032x}", u128::from_be_bytes(layout.cluster_id));
+        let prefix = format!("{ROOT}{:032x}", u128::from_be_bytes(layout.cluster_id));
         Self { prefix }
     }
 

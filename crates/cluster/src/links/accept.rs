@@ -91,7 +91,7 @@ pub async fn in_time<T>(
     outcome.map_err(|_| {
         io::Error::new(
             io::ErrorKind::TimedOut,
-            "no handshake in time; if the node answers ping, check the path's MTU",
+            "no handshake in time; if the node answers ping, check the name servers and the path's MTU",
         )
     })?
 }

@@ -24,6 +24,7 @@ use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
+use crate::destination::Destination;
 pub use framing::{MAX_FRAME_BYTES, Parts};
 pub use handshake::Secret;
 use handshake::{Identity, RunId};
@@ -39,7 +40,7 @@ const WAITING_CONNECTIONS: usize = 16;
 #[derive(Clone, Debug)]
 pub struct LinkSettings {
     pub me: NodeId,
-    /// Each peer's `host:port`, resolved at each dial. An entry for `me` is ignored.
+    /// Each peer's `host:port`. An entry for `me` is ignored.
     pub peers: BTreeMap<NodeId, String>,
     pub secret: Secret,
     /// A hash of the cluster's id and layout. Nodes that disagree on it refuse each other.
@@ -73,7 +74,7 @@ pub struct Links {
 
 struct Peer {
     node: NodeId,
-    address: String,
+    address: Destination,
     /// The current link's queues, by lane. Each link has its own, so no frame outlives its link.
     queues: RwLock<Option<[FrameSender; 3]>>,
 }
@@ -85,7 +86,7 @@ impl Links {
             .into_iter()
             .filter(|(node, _)| *node != settings.me);
         let peers = others.map(|(node, address)| {
-            let queues = RwLock::new(None);
+            let (address, queues) = (Destination::new(address), RwLock::new(None));
             (
                 node,
                 Arc::new(Peer {

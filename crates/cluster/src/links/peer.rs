@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -102,10 +101,7 @@ impl PeerTask {
 
     async fn dial(&self, purpose: Purpose) -> Result<(RunId, Wire), HandshakeError> {
         in_time(async {
-            let (stream, node) = (
-                TcpStream::connect(&self.peer.address).await?,
-                self.peer.node,
-            );
+            let (stream, node) = (self.peer.address.connect().await?, self.peer.node);
             let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
             let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
             trial::dial(wire.stream()).await?;
@@ -128,7 +124,7 @@ impl PeerTask {
 
     fn report(&self, failures: &mut FailureLog, error: &HandshakeError) {
         let Peer { node, address, .. } = &*self.peer;
-        failures.report(format_args!("node {node} at {address}"), error);
+        failures.report(format_args!("node {node} at {}", address.name()), error);
     }
 
     async fn keep_accepting(&self, arrivals: Receiver<Arrival>) {

@@ -213,3 +213,27 @@ async fn a_member_without_a_quorum_answers_no_read() {
     assert_unavailable(try_read(&client, FIRST)).await;
     until(|| !watcher.is_reachable()).await;
 }
+
+#[tokio::test]
+async fn old_values_are_dropped_unless_others_use_etcd_too() {
+    const COMPACTED_TO: &str = "etcd_debugging_mvcc_compact_revision";
+    for foreign_key in ["/a", "/candor0", "z"] {
+        let server = Server::start(Kind::Etcd).await;
+        let client = server.client();
+        let mut record = advance(&client).await;
+        assert!(client.compact(5).await.unwrap());
+        for _ in 0..20 {
+            record = advance(&client).await;
+        }
+        for _ in 0..2 {
+            assert!(client.compact(5).await.unwrap());
+        }
+        let compacted_to = metric(&server, COMPACTED_TO).await;
+        assert!(compacted_to > 15, "{compacted_to}");
+        assert_eq!(next(&mut client.watch()).await, (FIRST, record));
+
+        put(&server, foreign_key, "").await;
+        assert!(!client.compact(0).await.unwrap());
+        assert_eq!(metric(&server, COMPACTED_TO).await, compacted_to);
+    }
+}

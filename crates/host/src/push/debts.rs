@@ -1,4 +1,4 @@
-//! The nodes that have to be told that they may have missed a hint.
+//! The nodes that have to be told that they have missed a frame.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,17 +6,24 @@ use candor_replica::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+/// What a node has missed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Debt {
+    Hints,
+    Responses,
+}
+
 #[derive(Default)]
 pub(crate) struct Debts {
-    owed: Mutex<BTreeSet<NodeId>>,
+    owed: Mutex<BTreeSet<(NodeId, Debt)>>,
     incurred: Notify,
     /// For each node, those whose interests this one has carried there.
     relayed: Mutex<BTreeMap<NodeId, BTreeSet<NodeId>>>,
 }
 
 impl Debts {
-    pub fn owe(&self, node: NodeId) {
-        self.owed.lock().insert(node);
+    pub fn owe(&self, node: NodeId, debt: Debt) {
+        self.owed.lock().insert((node, debt));
         self.incurred.notify_one();
     }
 
@@ -28,11 +35,14 @@ impl Debts {
     /// Hints from `node` may have been lost, and with them those that were for others.
     pub fn pass_on_doubt(&self, node: NodeId) {
         let askers = self.relayed.lock().remove(&node);
-        askers.into_iter().flatten().for_each(|it| self.owe(it));
+        askers
+            .into_iter()
+            .flatten()
+            .for_each(|it| self.owe(it, Debt::Hints));
     }
 
     /// Waits until there are any.
-    pub async fn take(&self) -> BTreeSet<NodeId> {
+    pub async fn take(&self) -> BTreeSet<(NodeId, Debt)> {
         self.incurred.notified().await;
         std::mem::take(&mut self.owed.lock())
     }

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::Host;
 use crate::router::SharedRoute;
 use crate::wire::Frame;
-pub(crate) use debts::Debts;
+pub(crate) use debts::{Debt, Debts};
 pub(crate) use interests::{Interest, Interests, Recipient};
 use lookouts::Bell;
 pub(crate) use lookouts::Lookouts;
@@ -91,7 +91,7 @@ impl Host {
             self.hear(hop, node, word);
         } else if !self.send(hop, Frame::Word(node, word)) && self.is_up(hop) {
             // If the link is down instead, the other end finds that out by itself.
-            self.0.debts.owe(hop);
+            self.0.debts.owe(hop, Debt::Hints);
         }
     }
 
@@ -141,9 +141,18 @@ impl Host {
 
 pub(crate) async fn settle_debts(host: Host) {
     loop {
-        for node in host.0.debts.take().await {
-            host.tell(Recipient::direct(node), Word::Missed);
-            host.tell_epochs(node);
+        for (node, debt) in host.0.debts.take().await {
+            match debt {
+                Debt::Hints => {
+                    host.tell(Recipient::direct(node), Word::Missed);
+                    host.tell_epochs(node);
+                }
+                Debt::Responses => {
+                    if !host.send(node, Frame::ResponsesLost) && host.is_up(node) {
+                        host.0.debts.owe(node, debt);
+                    }
+                }
+            }
         }
         tokio::time::sleep(SETTLE_DEBTS_EVERY).await;
     }

@@ -136,6 +136,13 @@ pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
         "Faults left out of the record",
         dropped,
     );
+    let dropped: Counter = Counter::default();
+    dropped.inc_by(crate::process::log_lines_dropped());
+    registry.register(
+        "log_lines_dropped",
+        "Log lines that standard error would not take",
+        dropped,
+    );
     if let Some(report) = admin.host().report(admin.host().me()).await {
         add_copies(&mut registry, &report);
         add_quarantine(&mut registry, &report);
@@ -178,6 +185,13 @@ fn add_links(registry: &mut Registry, admin: &Admin) {
         "coordinator_up",
         "Whether the coordinator answers",
         coordinator,
+    );
+    let read_only: Gauge = Gauge::default();
+    read_only.set(admin.coordinator.write_problem().is_some().into());
+    registry.register(
+        "coordinator_read_only",
+        "Whether the coordinator answers reads but takes no writes",
+        read_only,
     );
 }
 

@@ -102,6 +102,7 @@ impl Admin {
             page_bytes: candor_store::PAGE_BYTES,
             answered_by: host.me(),
             coordinator_reachable: self.coordinator.is_reachable(),
+            coordinator_problem: self.coordinator.write_problem(),
             nodes: layout.nodes.iter().map(|&id| survey.node(id)).collect(),
             databases: databases.collect(),
         }

@@ -20,6 +20,8 @@ use crate::dev::{DEFAULT_DIR, Manifest};
 /// How long a node may be silent before the next is tried as well.
 const HEAD_START: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Added for a node that is given by name. Each dead name server costs 5 s.
+const NAME_LOOKUP_TIME: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Verifying terabytes takes hours. The node itself gives up on a chore that is stuck.
@@ -197,7 +199,8 @@ impl Client {
             Box::pin(async move {
                 tokio::time::sleep(HEAD_START * rank).await;
                 let probe = self.http.get(with_path(node, &["healthz"]));
-                let answer = probe.timeout(PROBE_TIMEOUT).send().await?;
+                let lookup_time = node.domain().map_or(Duration::ZERO, |_| NAME_LOOKUP_TIME);
+                let answer = probe.timeout(PROBE_TIMEOUT + lookup_time).send().await?;
                 answer.error_for_status().map(|_| node)
             })
         });

@@ -26,6 +26,7 @@ pub fn render(status: &ClusterStatus) -> String {
         .map(|node| format!("{} {}", node.id, if node.up { "up" } else { "DOWN" }))
         .collect();
     let coordinator = match status.coordinator_reachable {
+        true if status.coordinator_problem.is_some() => "READ-ONLY",
         true => "up",
         false => "DOWN (online databases carry on, but nothing can fail over)",
     };
@@ -47,6 +48,7 @@ pub fn render(status: &ClusterStatus) -> String {
     let mut notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
     notes.extend(super::database::notes(status));
     notes.extend(disks::notes(status));
+    notes.extend((status.coordinator_problem.iter()).map(|problem| format!("Warning: {problem}")));
     if !notes.is_empty() {
         text += &format!("\n\n{}", notes.join("\n"));
     }

@@ -77,6 +77,8 @@ pub enum Ending {
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
+    // This process may be the coordinator.
+    process::queue_output()?;
     let stay = async |nodes: &mut Nodes, plan: &Plan, manifest: &Manifest| {
         announce(plan, manifest, &options);
         loop {

@@ -39,6 +39,7 @@ const EARLIER_WRITES_PATIENCE: Duration = Duration::from_secs(60);
 const EARLY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(file: &Path) -> anyhow::Result<()> {
+    process::queue_output()?;
     process::log_to_stderr("info");
     let config = Config::load(file)?;
     if std::fs::metadata(file).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {

@@ -9,11 +9,12 @@ use super::wire::{Connection, Request};
 use crate::Secret;
 use crate::coordinator::CoordinatorError;
 use crate::coordinator::backend::{Entry, Transaction, Values};
+use crate::destination::Destination;
 
 const MAX_CONNECTIONS: usize = 32;
 
 pub struct Client {
-    address: String,
+    address: Destination,
     secret: Secret,
     idle: Mutex<Vec<Connection>>,
     permits: Semaphore,
@@ -27,7 +28,7 @@ impl Client {
             return Err(CoordinatorError::BadAddress { address, reason });
         }
         Ok(Self {
-            address,
+            address: Destination::new(address),
             secret,
             idle: Mutex::default(),
             permits: Semaphore::new(MAX_CONNECTIONS),
@@ -75,7 +76,7 @@ impl Client {
     }
 
     fn unavailable(&self, error: io::Error) -> CoordinatorError {
-        CoordinatorError::Unavailable(format!("{}: {error}", self.address))
+        CoordinatorError::Unavailable(format!("{}: {error}", self.address.name()))
     }
 }
 

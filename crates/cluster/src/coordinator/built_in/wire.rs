@@ -10,6 +10,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::coordinator::backend::Transaction;
+use crate::destination::Destination;
 use crate::links::framing::{FrameReader, write_frames};
 use crate::links::handshake::{self, HandshakeError, Identity, Purpose, RunId};
 use crate::{MAX_FRAME_BYTES, Secret};
@@ -40,8 +41,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn connect(address: &str, secret: &Secret) -> io::Result<Self> {
-        let mut stream = TcpStream::connect(address).await?;
+    pub async fn connect(address: &Destination, secret: &Secret) -> io::Result<Self> {
+        let mut stream = address.connect().await?;
         let dialled = handshake::dial(&mut stream, &identity(secret), ANYONE, PURPOSE).await;
         dialled.map_err(refusal)?;
         Self::new(stream)

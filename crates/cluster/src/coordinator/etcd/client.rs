@@ -10,14 +10,15 @@ use tokio::time::sleep;
 use tonic::Status;
 use tonic::transport::Endpoint;
 
-use super::Watch;
 use super::messages::{
     COMPARE_CREATE_REVISION, COMPARE_VALUE, Compare, PutRequest, RangeRequest, RequestOp,
     TxnRequest,
 };
 use super::rpc::{Connection, explain};
+use super::{Watch, compaction};
 use crate::coordinator::CoordinatorError;
 use crate::coordinator::backend::{Swap, Transaction, Values};
+use crate::destination::Destination;
 
 /// However many members hang, all have been asked by then.
 const ASK_ALL_WITHIN: Duration = Duration::from_millis(750);
@@ -31,6 +32,7 @@ pub struct Client {
 
 struct Member {
     endpoint: Endpoint,
+    address: Destination,
     tls: Option<Connector>,
     connection: Mutex<Option<Connection>>,
 }
@@ -46,7 +48,10 @@ impl Member {
             address: url,
             reason: format!("an etcd URL looks like {scheme}://host:2379"),
         })?;
+        let (host, port) =
+            (endpoint.uri().host().zip(endpoint.uri().port_u16())).expect("it has a port");
         Ok(Self {
+            address: Destination::new(format!("{host}:{port}")),
             endpoint: endpoint.connect_timeout(CONNECT_TIMEOUT),
             tls,
             connection: Mutex::new(None),
@@ -59,7 +64,7 @@ impl Member {
     }
 
     fn connect(&self) -> Connection {
-        Connection::new(&self.endpoint, self.tls.clone())
+        Connection::new(&self.endpoint, self.address.clone(), self.tls.clone())
     }
 }
 
@@ -92,6 +97,16 @@ impl Client {
 
     pub async fn list_and_watch(&self, prefix: &str) -> Result<Watch, CoordinatorError> {
         self.first_answer(|member| Watch::open(member.connect(), prefix.into()))
+            .await
+    }
+
+    /// See [`compaction::compact`].
+    pub async fn compact(
+        &self,
+        prefix: &'static str,
+        kept_revisions: i64,
+    ) -> Result<bool, CoordinatorError> {
+        self.first_answer(|member| compaction::compact(member.connection(), prefix, kept_revisions))
             .await
     }
 

@@ -35,6 +35,8 @@ pub struct RangeRequest {
     pub limit: i64,
     #[prost(int64, tag = "4")]
     pub revision: i64,
+    #[prost(bool, tag = "8")]
+    pub keys_only: bool,
 }
 
 #[derive(Clone, Message)]
@@ -131,3 +133,13 @@ pub struct Event {
     #[prost(message, required, tag = "2")]
     pub kv: KeyValue,
 }
+
+/// Drops the values that were replaced before that revision.
+#[derive(Clone, Message)]
+pub struct CompactionRequest {
+    #[prost(int64, tag = "1")]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct CompactionResponse {}

@@ -1,6 +1,7 @@
 //! The backend for real clusters: etcd's v3 API, over gRPC.
 
 mod client;
+mod compaction;
 mod messages;
 mod rpc;
 mod watch;

@@ -1,4 +1,4 @@
-//! The three calls that we make to one member of etcd.
+//! The calls that we make to one member of etcd.
 
 use std::error::Error;
 use std::io;
@@ -16,22 +16,27 @@ use tonic::{Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::messages::{
-    RangeRequest, RangeResponse, TxnRequest, TxnResponse, WatchRequest, WatchResponse,
+    CompactionRequest, CompactionResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse,
+    WatchRequest, WatchResponse,
 };
 use crate::coordinator::backend::MAX_MESSAGE_BYTES;
+use crate::destination::Destination;
 
 #[derive(Clone)]
 pub struct Connection(Grpc<Channel>);
 
 impl Connection {
     /// It connects on first use.
-    pub fn new(endpoint: &Endpoint, tls: Option<Connector>) -> Self {
+    pub fn new(endpoint: &Endpoint, address: Destination, tls: Option<Connector>) -> Self {
         let channel = match tls {
             // tonic's own TLS would neither reload certificates nor leave the wall clock out.
             Some(tls) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
-                connect(tls.clone(), uri)
+                connect_with_tls(address.clone(), tls.clone(), uri)
             })),
-            None => endpoint.connect_lazy(),
+            None => endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
+                let address = address.clone();
+                async move { connect(address).await.map(TokioIo::new) }
+            })),
         };
         Self(Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
@@ -42,6 +47,11 @@ impl Connection {
 
     pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Status> {
         self.unary("/etcdserverpb.KV/Txn", txn).await
+    }
+
+    pub async fn compact(&mut self, revision: i64) -> Result<CompactionResponse, Status> {
+        let request = CompactionRequest { revision };
+        self.unary("/etcdserverpb.KV/Compact", request).await
     }
 
     pub async fn watch(
@@ -72,12 +82,22 @@ impl Connection {
     }
 }
 
-async fn connect(tls: Connector, uri: Uri) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
-    let (host, port) = (uri.host().zip(uri.port_u16())).ok_or(io::ErrorKind::InvalidInput)?;
-    let host = host.trim_matches(['[', ']']);
-    let stream = TcpStream::connect((host, port)).await?;
+async fn connect(address: Destination) -> io::Result<TcpStream> {
+    let stream = address.connect().await?;
     stream.set_nodelay(true)?;
-    tls.connect(host, stream).await.map(TokioIo::new)
+    Ok(stream)
+}
+
+async fn connect_with_tls(
+    address: Destination,
+    tls: Connector,
+    uri: Uri,
+) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
+    let host = uri.host().ok_or(io::ErrorKind::InvalidInput)?;
+    let host = host.trim_matches(['[', ']']);
+    tls.connect(host, connect(address).await?)
+        .await
+        .map(TokioIo::new)
 }
 
 /// A member that is cut off from its leader then refuses at once, where it would have hung.

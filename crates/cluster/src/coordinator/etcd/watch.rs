@@ -49,6 +49,7 @@ impl Watch {
                 range_end,
                 limit: PAGE_ENTRIES as i64,
                 revision,
+                keys_only: false,
             }),
             prefix,
             revision,

@@ -8,11 +8,13 @@ use bytes::Bytes;
 use candor_cluster::{BuiltInCoordinator, Coordinator, CoordinatorAddress, Lane, Layout, Secret};
 use candor_disk::{DatabaseId, MemoryDisk};
 use candor_mail::{Account, Address, Answer, Change, Operation, Query, Request};
-use candor_replica::{NodeId, RepairSettings};
+use candor_replica::{Chore, NodeId, RepairSettings};
+use candor_store::Position;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
+use crate::peers::Asker;
 use crate::push::interests::SPARE_INTERESTS;
 use crate::push::{Recipient, Word};
 use crate::wire::{Frame, Response};
@@ -194,4 +196,37 @@ async fn a_session_whose_interest_is_dropped_among_leftovers_reads_again() {
     }
     assert!(rig.active.interests() < SPARE_INTERESTS);
     assert_stirred(&mut lookout).await;
+}
+
+#[tokio::test]
+async fn a_response_that_finds_a_queue_full_ends_the_wait_for_it() {
+    let rig = Rig::start().await;
+    let endless = Chore {
+        through: Position(u64::MAX),
+        verify: false,
+    };
+    let (near, active) = (rig.near.clone(), rig.active.me());
+    let waiting = tokio::spawn(async move { near.chore(active, DATABASE, endless).await });
+    sleep(30 * POLL).await;
+    assert!(!waiting.is_finished());
+    fill_queue(&rig.active, rig.near.me());
+    let asker = Asker::Peer(rig.near.me(), 0);
+    rig.active.respond(asker, Response::Nothing);
+    // The chore itself gives up only after 30 s.
+    let ended = timeout(Duration::from_secs(20), waiting).await;
+    assert!(ended.unwrap().unwrap().is_none());
+}
+
+#[tokio::test]
+async fn idle_passives_replace_an_active_that_closed_without_a_word() {
+    let rig = Rig::start().await;
+    sleep(Duration::from_secs(2)).await;
+    rig.active.0.copies[&DATABASE].close("a test closed it".into());
+    let serving = || rig.near.assignment(DATABASE).and_then(|it| it.serving());
+    let replaced = async {
+        while serving().is_none_or(|node| node == rig.active.me()) {
+            sleep(POLL).await;
+        }
+    };
+    timeout(PATIENCE, replaced).await.unwrap();
 }

@@ -19,6 +19,8 @@ pub struct ClusterStatus {
     /// What is up or reachable is as this node sees it.
     pub answered_by: NodeId,
     pub coordinator_reachable: bool,
+    /// If it answers reads but takes no writes: why, and what to do.
+    pub coordinator_problem: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub databases: Vec<DatabaseStatus>,
 }
