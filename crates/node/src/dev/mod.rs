@@ -30,6 +30,7 @@ pub const DEFAULT_DIR: &str = "./candor-dev";
 const DEMO_USERS: [&str; 3] = ["alice", "bob", "carol"];
 const USERS_PER_REQUEST: usize = 100_000;
 const POLL: Duration = Duration::from_millis(25);
+const LEVEL_TIMEOUT: Duration = Duration::from_secs(2);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -145,6 +146,7 @@ async fn start(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Res
         await_health(&client).await;
         ensure_users(&client, options).await?;
         await_health(&client).await;
+        await_level_copies(&client).await;
         anyhow::Ok(())
     };
     tokio::select! {
@@ -175,6 +177,19 @@ async fn await_health(client: &Client) {
             complain(format_args!("Still starting.\n{why}\n"));
             explained = Instant::now();
         }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+/// A healthy standby may still lack its last batch, which holds the accounts that were just made.
+/// If clients are already writing, the copies may never be level.
+async fn await_level_copies(client: &Client) {
+    let is_level = |status: ClusterStatus| {
+        let mut copies = status.databases.iter().flat_map(|it| &it.copies);
+        copies.all(|copy| copy.lag_bytes == 0)
+    };
+    let deadline = Instant::now() + LEVEL_TIMEOUT;
+    while Instant::now() < deadline && !(client.read(&["status"], &()).await).is_ok_and(is_level) {
         tokio::time::sleep(POLL).await;
     }
 }
