@@ -1,5 +1,6 @@
 //! Links between nodes, and the coordinator.
 
+mod admission;
 mod coordinator;
 mod crowd;
 mod destination;
@@ -7,6 +8,7 @@ mod layout;
 mod links;
 mod storage_secret;
 
+pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
 pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
 pub use crowd::{Crowd, Origin};
 pub use layout::{Layout, LayoutError};

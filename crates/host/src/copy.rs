@@ -313,8 +313,7 @@ impl HostedCopy {
                 let (copy, to) = handles();
                 let number = self.requests.fetch_add(1, Ordering::Relaxed) + 1;
                 host.0.runtime.spawn(async move {
-                    let input =
-                        Input::Coordinator(to.0.coordinator.ask(copy.id, request).await.ok());
+                    let input = Input::Coordinator(to.ask_coordinator(copy.id, request).await);
                     copy.post(to, Work::Answer(generation, number, input));
                 });
             }

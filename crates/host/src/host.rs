@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant, SystemTime};
 
-use candor_cluster::{Coordinator, Layout, LinkSettings, Links, PeerTls, Secret, StorageSecret};
+use candor_cluster::{
+    Coordinator, Layout, LinkSettings, Links, PeerTls, Roster, Secret, StorageSecret,
+};
 use candor_disk::{DatabaseId, Disk, ReadPath};
 use candor_mail::{
     Address, Answer, Clock, Database, Operation, QuarantineReport, Query, Refusal, Reply, Request,
 };
 use candor_replica::{
-    Assignment, Chore, ChoreReport, CopyStatus, FolderId, Input, NodeId, Pacer, RepairSettings,
+    Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, CopyStatus, FolderId,
+    Input, NodeId, Pacer, RepairSettings,
 };
 use candor_router::Route;
 use candor_store::{PageCache, Position};
@@ -30,6 +33,7 @@ use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
 use crate::{background, forcing, lifecycle, push};
 
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const INCIDENTS_PATIENCE: Duration = Duration::from_secs(5);
 /// A copy gives up a chore that is stuck. This only bounds the wait for a response that got lost.
@@ -47,6 +51,8 @@ pub struct HostSettings {
     /// Where the record of faults is kept.
     pub data_folder: PathBuf,
     pub folder: FolderId,
+    /// Until it admits this process, the copies do not ask the coordinator, and so do nothing.
+    pub roster: Roster,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +90,7 @@ pub(crate) struct Shared {
     pub set_aside: SetAside,
     pub links: Links,
     pub coordinator: Coordinator,
+    pub roster: Roster,
     pub copies: BTreeMap<DatabaseId, Arc<HostedCopy>>,
     /// One for each database of the cluster, by number.
     pub routes: Vec<SharedRoute>,
@@ -129,9 +136,11 @@ impl Host {
                 peers,
                 secret: settings.secret,
                 tls: settings.tls,
+                roster: settings.roster.clone(),
                 fingerprint: layout.fingerprint(),
             }),
             coordinator,
+            roster: settings.roster,
             copies,
             routes: layout
                 .database_ids()
@@ -282,6 +291,18 @@ impl Host {
             .ok()
             .and_then(|reason| reason.clone())
             .unwrap_or_default()
+    }
+
+    pub(crate) async fn ask_coordinator(
+        &self,
+        database: DatabaseId,
+        request: CoordinatorRequest,
+    ) -> Option<CoordinatorReply> {
+        let admission = self.0.roster.await_admission();
+        tokio::time::timeout(ADMISSION_TIMEOUT, admission)
+            .await
+            .ok()?;
+        self.0.coordinator.ask(database, request).await.ok()
     }
 
     pub(crate) fn own_report(&self) -> NodeReport {

@@ -261,6 +261,10 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn keys(&self) -> &Keys {
+        &self.0.keys
+    }
+
     fn check_database(&self, database: DatabaseId) -> Result<(), CoordinatorError> {
         if database.0 >= self.0.layout.databases {
             return Err(CoordinatorError::UnknownDatabase(database));

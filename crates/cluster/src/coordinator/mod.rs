@@ -9,6 +9,7 @@ mod client;
 mod error;
 mod etcd;
 mod health;
+mod nodes;
 pub(crate) mod records;
 mod upkeep;
 

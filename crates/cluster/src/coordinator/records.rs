@@ -4,6 +4,7 @@
 //! /candor/<cluster id>/layout              {"format":1,"layout":{..}}
 //! /candor/<cluster id>/databases/<number>  {"format":1,"assignment":{"version":7,"epoch":2,..}}
 //! /candor/<cluster id>/commits/<node>      {"format":1,"commits":{"<database>":{"position":..},..}}
+//! /candor/<cluster id>/nodes/<node>        {"format":1,"node":{"address":"10.0.0.1:11003",..}}
 //! ```
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::CoordinatorError;
-use crate::Layout;
+use crate::{Layout, NodeRecord};
 
 const FORMAT: u32 = 1;
 /// Every key of every cluster starts with this.
@@ -40,6 +41,14 @@ impl Keys {
 
     pub fn commits(&self, node: NodeId) -> String {
         format!("{}/commits/{node}", self.prefix)
+    }
+
+    pub fn nodes(&self) -> String {
+        format!("{}/nodes/", self.prefix)
+    }
+
+    pub fn node(&self, node: NodeId) -> String {
+        format!("{}{node}", self.nodes())
     }
 
     pub fn databases(&self) -> String {
@@ -92,6 +101,10 @@ fn parse<R: Record>(value: &[u8]) -> Result<R, Box<dyn std::error::Error>> {
 
 impl Record for Layout {
     const NAME: &str = "layout";
+}
+
+impl Record for NodeRecord {
+    const NAME: &str = "node";
 }
 
 impl Record for Commits {

@@ -11,10 +11,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use super::Peer;
 use super::handshake::{self, Caller, HandshakeError, Identity};
 use super::throttle::FailureLog;
 use super::wire::{PeerTls, Wire};
 use crate::Crowd;
+use crate::admission::Credential;
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// Handshakes that may be pending, beyond those of every peer dialling at once.
@@ -24,10 +26,11 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub struct Arrival {
     pub caller: Caller,
+    pub credential: Credential,
     pub stream: Wire,
 }
 
-type Inboxes = BTreeMap<NodeId, mpsc::Sender<Arrival>>;
+type Inboxes = BTreeMap<NodeId, (Arc<Peer>, mpsc::Sender<Arrival>)>;
 
 struct Port {
     identity: Arc<Identity>,
@@ -36,7 +39,7 @@ struct Port {
     failures: Mutex<FailureLog>,
 }
 
-pub async fn serve(
+pub(super) async fn serve(
     listener: TcpListener,
     identity: Arc<Identity>,
     tls: Option<PeerTls>,
@@ -75,10 +78,18 @@ impl Port {
         if !stream.may_be(caller.node, self.tls.as_ref()) {
             return Err(HandshakeError::Certificate(caller.node));
         }
+        let (peer, inbox) = &self.inboxes[&caller.node];
+        let credential = peer
+            .exchange_credentials(stream.stream(), caller.run)
+            .await?;
         super::trial::accept(stream.stream()).await?;
         // This fails only as the runtime shuts down.
-        let _ = self.inboxes[&caller.node]
-            .send(Arrival { caller, stream })
+        let _ = inbox
+            .send(Arrival {
+                caller,
+                credential,
+                stream,
+            })
             .await;
         Ok(())
     }

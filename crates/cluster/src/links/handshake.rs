@@ -18,7 +18,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 const MAGIC: [u8; 8] = *b"candorlk";
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 
 /// The key that every node of a cluster holds.
 #[derive(Clone)]
@@ -87,6 +87,11 @@ pub enum HandshakeError {
     Fingerprint(NodeId),
     #[error("wrong secret: node {0} holds another cluster secret; give all nodes the same")]
     Secret(NodeId),
+    #[error(
+        "the other end is not the process that is registered as node {0}, and is shut out; \
+         check whether that node's config runs twice"
+    )]
+    NotAdmitted(NodeId),
 }
 
 impl From<io::Error> for HandshakeError {

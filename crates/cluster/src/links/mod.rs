@@ -4,6 +4,7 @@
 //! the node with the lower id dials. One task for each peer (`peer.rs`) owns that link's state.
 
 mod accept;
+mod credentials;
 pub(crate) mod framing;
 pub(crate) mod handshake;
 mod lane;
@@ -20,10 +21,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_replica::NodeId;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
+use crate::admission::{Credential, Roster};
 use crate::destination::Destination;
 pub use framing::{MAX_FRAME_BYTES, Parts};
 pub use handshake::Secret;
@@ -47,6 +49,7 @@ pub struct LinkSettings {
     pub fingerprint: [u8; 32],
     /// All nodes use it, or none does.
     pub tls: Option<PeerTls>,
+    pub roster: Roster,
 }
 
 /// Hears what happens on the links. Calls come from tokio tasks, and must not block for long.
@@ -77,6 +80,9 @@ struct Peer {
     address: Destination,
     /// The current link's queues, by lane. Each link has its own, so no frame outlives its link.
     queues: RwLock<Option<[FrameSender; 3]>>,
+    /// The process at the other end of the current link.
+    linked: Mutex<Option<(RunId, Credential)>>,
+    roster: Roster,
 }
 
 impl Links {
@@ -93,6 +99,8 @@ impl Links {
                     node,
                     address,
                     queues,
+                    linked: Mutex::default(),
+                    roster: settings.roster.clone(),
                 }),
             )
         });
@@ -114,7 +122,7 @@ impl Links {
         let mut inboxes = BTreeMap::new();
         for (&node, peer) in self.peers.iter() {
             let (inbox, arrivals) = mpsc::channel(WAITING_CONNECTIONS);
-            inboxes.insert(node, inbox);
+            inboxes.insert(node, (peer.clone(), inbox));
             let task = PeerTask {
                 identity: self.identity.clone(),
                 tls: self.tls.clone(),

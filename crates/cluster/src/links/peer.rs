@@ -19,6 +19,7 @@ use super::queue::frame_queue;
 use super::throttle::FailureLog;
 use super::wire::{PeerTls, Wire};
 use super::{Lane, LinkHandler, Peer, trial};
+use crate::admission::Credential;
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
@@ -29,8 +30,13 @@ const KNOCK: Purpose = Purpose {
     attempt: 0,
 };
 
-/// One connection for each lane, in the order of [`Lane::ALL`].
-type Streams = [Wire; 3];
+/// The makings of a link to one process.
+struct Streams {
+    run: RunId,
+    credential: Credential,
+    /// One connection for each lane, in the order of [`Lane::ALL`].
+    lanes: [Wire; 3],
+}
 
 pub struct PeerTask {
     pub identity: Arc<Identity>,
@@ -63,7 +69,8 @@ impl PeerTask {
                 } => continue,
             };
             match dialled {
-                Ok((run, streams)) => {
+                Ok(streams) => {
+                    let run = streams.run;
                     retry = FIRST_RETRY;
                     knocked = self
                         .carry(streams, next_knock(&mut knocks, Some(run)))
@@ -84,28 +91,34 @@ impl PeerTask {
         }
     }
 
-    async fn dial_lanes(&self, attempt: u64) -> Result<(RunId, Streams), HandshakeError> {
+    async fn dial_lanes(&self, attempt: u64) -> Result<Streams, HandshakeError> {
         let dial = |lane: Lane| {
             self.dial(Purpose {
                 channel: lane as u8,
                 attempt,
             })
         };
-        let ((run, log), (calls_run, calls), (bulk_run, bulk)) =
+        let ((run, credential, log), (calls_run, _, calls), (bulk_run, _, bulk)) =
             tokio::try_join!(dial(Lane::Log), dial(Lane::Calls), dial(Lane::Bulk))?;
         if run != calls_run || run != bulk_run {
             return Err(io::Error::other("it restarted during the handshake").into());
         }
-        Ok((run, [log, calls, bulk]))
+        let lanes = [log, calls, bulk];
+        Ok(Streams {
+            run,
+            credential,
+            lanes,
+        })
     }
 
-    async fn dial(&self, purpose: Purpose) -> Result<(RunId, Wire), HandshakeError> {
+    async fn dial(&self, purpose: Purpose) -> Result<(RunId, Credential, Wire), HandshakeError> {
         in_time(async {
             let (stream, node) = (self.peer.address.connect().await?, self.peer.node);
             let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
             let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
+            let credential = self.peer.exchange_credentials(wire.stream(), run).await?;
             trial::dial(wire.stream()).await?;
-            Ok((run, wire))
+            Ok((run, credential, wire))
         })
         .await
     }
@@ -141,18 +154,20 @@ impl PeerTask {
         }
     }
 
-    /// Runs one link from `up` to `down`: until a lane fails, or `replaced` gives a value.
+    /// Runs one link from `up` to `down`: until a lane fails, the process is shut out, or `replaced`
+    /// gives a value.
     async fn carry<T>(&self, streams: Streams, replaced: impl Future<Output = T>) -> Option<T> {
         let node = self.peer.node;
         let [log, calls, bulk] = Lane::ALL.map(|_| frame_queue());
         *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
+        *self.peer.linked.lock() = Some((streams.run, streams.credential));
         tracing::info!("the link to node {node} is up");
         self.handler.up(node);
 
         let mut tasks = JoinSet::new();
         let lanes = Lane::ALL
             .into_iter()
-            .zip(streams)
+            .zip(streams.lanes)
             .zip([log.1, calls.1, bulk.1]);
         for ((lane, stream), queue) in lanes {
             let (reader, writer) = stream.split();
@@ -168,10 +183,14 @@ impl PeerTask {
                 Err(error) => (error.to_string(), None),
             },
             replacement = replaced => ("the peer has started anew".to_owned(), Some(replacement)),
+            () = self.peer.roster.await_replacement(node, streams.credential) => {
+                ("that process is no longer the registered one".to_owned(), None)
+            }
         };
 
         let queues = self.peer.queues.write().take();
         drop(queues);
+        *self.peer.linked.lock() = None;
         // This waits for readers that are inside the handler, so no frame follows `down`.
         tasks.shutdown().await;
         tracing::warn!("the link to node {node} is down: {reason}");
@@ -204,7 +223,11 @@ impl Gathering {
     /// Cancelling loses nothing.
     async fn next_link(&mut self) -> Streams {
         loop {
-            let Arrival { caller, stream } = next_arrival(&mut self.arrivals).await;
+            let Arrival {
+                caller,
+                credential,
+                stream,
+            } = next_arrival(&mut self.arrivals).await;
             let Purpose { channel, attempt } = caller.purpose;
             let overtaken = |(run, newest)| run == caller.run && attempt < newest;
             if usize::from(channel) >= self.lanes.len() || self.newest.is_some_and(overtaken) {
@@ -215,7 +238,14 @@ impl Gathering {
             }
             self.lanes[usize::from(channel)] = Some(stream);
             match std::mem::take(&mut self.lanes) {
-                [Some(log), Some(calls), Some(bulk)] => return [log, calls, bulk],
+                [Some(log), Some(calls), Some(bulk)] => {
+                    let (run, lanes) = (caller.run, [log, calls, bulk]);
+                    return Streams {
+                        run,
+                        credential,
+                        lanes,
+                    };
+                }
                 partial => self.lanes = partial,
             }
         }

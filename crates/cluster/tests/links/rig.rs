@@ -119,6 +119,7 @@ pub fn settings(me: NodeId, peer_address: SocketAddr) -> LinkSettings {
     LinkSettings {
         me,
         tls: None,
+        roster: Default::default(),
         peers,
         secret: Secret([1; 32]),
         fingerprint: [2; 32],

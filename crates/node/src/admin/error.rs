@@ -4,6 +4,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use candor_cluster::CoordinatorError;
 use candor_disk::DatabaseId;
 use candor_mail::{Address, BadAddress, Refusal};
 use candor_replica::NodeId;
@@ -24,6 +25,10 @@ pub enum ApiError {
     BadPassword(#[from] BadPassword),
     #[error("there is no database {0}")]
     NoSuchDatabase(u32),
+    #[error("there is no node {0}")]
+    NoSuchNode(NodeId),
+    #[error(transparent)]
+    Coordinator(#[from] CoordinatorError),
     #[error("{0} exists already")]
     UserExists(Address),
     #[error(transparent)]
@@ -53,14 +58,16 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = match &self {
             Self::BadToken => StatusCode::UNAUTHORIZED,
-            Self::NoSuchDatabase(_) | Self::Refused(Refusal::NoSuchAccount) => {
-                StatusCode::NOT_FOUND
-            }
+            Self::NoSuchDatabase(_)
+            | Self::NoSuchNode(_)
+            | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,
             Self::UserExists(_)
             | Self::NoSuccessor(_)
             | Self::CannotForce(_)
             | Self::HonestDisk(_) => StatusCode::CONFLICT,
-            Self::Fault(FaultError::Disk(_)) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Self::Fault(_) => StatusCode::BAD_REQUEST,
             Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
             Self::BadRequest(_) | Self::BadAddress(_) | Self::BadPassword(_) | Self::Refused(_) => {

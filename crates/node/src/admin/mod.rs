@@ -7,6 +7,7 @@ pub mod force;
 pub mod import;
 pub mod incidents;
 mod metrics;
+pub mod nodes;
 pub mod quarantine;
 mod repair;
 pub mod status;
@@ -65,6 +66,7 @@ impl Admin {
             .route("/v1/databases/{id}/force-activate", post(force::run))
             .route("/v1/faults", get(faults::show).post(faults::act))
             .route("/v1/incidents", get(incidents::list))
+            .route("/v1/nodes/{id}/moved", post(nodes::moved))
             .route("/v1/passwd-file", post(import::run))
             .route("/v1/quarantine", get(quarantine::show))
             .route("/v1/repair", get(repair::show).put(repair::change))

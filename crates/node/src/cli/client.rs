@@ -68,6 +68,10 @@ pub struct Rejection {
 }
 
 impl Target {
+    pub fn config(&self) -> Option<&Path> {
+        self.config.as_deref()
+    }
+
     pub fn client(&self) -> anyhow::Result<Client> {
         if let Some(file) = &self.config {
             let Config {

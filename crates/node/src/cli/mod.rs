@@ -8,6 +8,7 @@ mod fault;
 mod import;
 mod incidents;
 mod init;
+mod node;
 mod quarantine;
 pub mod status;
 mod user;
@@ -53,11 +54,14 @@ enum Command {
     Init(init::Options),
     /// Issue or renew a node's certificate
     Certify(certify::Options),
-    /// Run one node
+    /// Run one node, or say that one has moved
+    #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
     Node {
         /// A file that `candor init` wrote
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
+        #[arg(long, value_name = "FILE", required = true)]
+        config: Option<PathBuf>,
+        #[command(subcommand)]
+        command: Option<node::Command>,
     },
     /// Show how every node, database and copy is
     Status {
@@ -123,7 +127,10 @@ enum Command {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let mut builder = match self.command {
-            Command::Node { config } => return server::run(&config),
+            Command::Node {
+                config: Some(config),
+                command: None,
+            } => return server::run(&config),
             Command::Drill(_) => tokio::runtime::Builder::new_multi_thread(),
             _ => tokio::runtime::Builder::new_current_thread(),
         };
@@ -142,6 +149,10 @@ impl Command {
             Self::Drill(options) => drill::run(options).await,
             Self::Init(options) => init::run(options),
             Self::Certify(options) => certify::run(options),
+            Self::Node {
+                command: Some(command),
+                ..
+            } => command.run().await,
             Self::Node { .. } => unreachable!("a node makes its own runtime"),
             Self::Status { json, target } => status::run(&target.client()?, json).await,
             Self::Incidents {

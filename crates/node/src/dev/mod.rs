@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use candor_cluster::BuiltInCoordinator;
+use candor_cluster::{BuiltInCoordinator, Coordinator};
 use candor_mail::Address;
 use reqwest::Method;
 use tokio::net::TcpListener;
@@ -139,6 +139,18 @@ async fn coordinate(listener: Option<TcpListener>, plan: &Plan) -> anyhow::Resul
 }
 
 async fn start(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Result<Manifest> {
+    // The built-in coordinator lies in the folder that this process has locked, so no other cluster
+    // uses it. The folder may have been copied, or last run on other ports.
+    if plan.built_in_coordinator.is_some() {
+        let address = plan.cluster.coordinator_address(None);
+        let coordinator = Coordinator::new(address, plan.cluster.layout())?;
+        for config in &plan.nodes {
+            while let Err(error) = coordinator.move_node(config.node, config.listen.peer).await {
+                complain(format_args!("{error}; trying again"));
+                tokio::time::sleep(POLL).await;
+            }
+        }
+    }
     let manifest = nodes.start(plan)?;
     manifest.save(&plan.dir)?;
     let client = manifest.client()?;

@@ -25,6 +25,8 @@ const READ_RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub struct DataFolder {
     pub path: PathBuf,
     pub id: FolderId,
+    /// Names the lock that this process holds on it.
+    pub lock_key: u64,
     /// It had no intact owner file, so `id` has just been drawn.
     pub is_new: bool,
     /// It has held mail under the config's layout, which is therefore the right one.
@@ -122,6 +124,7 @@ impl DataFolder {
         let claimed = Self {
             path: folder,
             id: owner.folder,
+            lock_key: super::applicant::key(path, ""),
             is_new,
             knows_layout,
         };

@@ -1,5 +1,6 @@
 //! `candor node`: joins the disk, the host, the protocols and the admin API into one process.
 
+mod applicant;
 mod data_folder;
 mod doors;
 mod entrance;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use candor_cluster::Coordinator;
+use candor_cluster::{Coordinator, Roster};
 use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
 use candor_host::{Host, HostSettings};
 
@@ -83,9 +84,18 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
     let layout = config.cluster.layout();
     let address = config.cluster.coordinator_address(tls.etcd.clone());
     let coordinator = Coordinator::new(address, layout.clone())?;
-    // A wrong layout is best caught before any copy opens, but a coordinator that is down must not
-    // keep a node from passing requests on.
-    let early = layout::check(&coordinator, folder.knows_layout);
+    let roster = Roster::default();
+    let admission = applicant::describe(&config, &folder).run(coordinator.clone(), roster.clone());
+    let mut refusal = Box::pin(admission);
+    // A wrong layout or a twin is best caught before any copy opens, but a coordinator that is down
+    // must not keep a node from passing requests on.
+    let early = async {
+        layout::check(&coordinator, folder.knows_layout).await?;
+        tokio::select! {
+            refusal = &mut refusal => bail!(refusal),
+            () = roster.await_admission() => Ok(()),
+        }
+    };
     if let Ok(outcome) = tokio::time::timeout(EARLY_CHECK_TIMEOUT, early).await {
         outcome?;
     }
@@ -109,6 +119,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
         repair: config.repair,
         data_folder: config.data_dir.clone(),
         folder: folder.id,
+        roster: roster.clone(),
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
     doors.open(
@@ -132,6 +143,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
     );
     tokio::select! {
         reason = host.fatal() => bail!(reason),
+        refusal = refusal => bail!(refusal),
         mismatch = layout::keep(&host, &coordinator, &folder) => Err(mismatch.into()),
     }
 }

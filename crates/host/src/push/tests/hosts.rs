@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_cluster::{BuiltInCoordinator, Coordinator, CoordinatorAddress, Lane, Layout, Secret};
+use candor_cluster::{
+    Applicant, BuiltInCoordinator, Coordinator, CoordinatorAddress, Lane, Layout, Process, Roster,
+    Secret,
+};
 use candor_disk::{DatabaseId, MemoryDisk};
 use candor_mail::{Account, Address, Answer, Change, Operation, Query, Request};
 use candor_replica::{Chore, NodeId, RepairSettings};
@@ -61,7 +64,9 @@ impl Rig {
             if me == NODES[1] {
                 peers.remove(&NODES[2]);
             }
+            let roster = Roster::default();
             let settings = HostSettings {
+                roster: roster.clone(),
                 folder: candor_replica::FolderId(0),
                 me,
                 layout: layout.clone(),
@@ -76,6 +81,20 @@ impl Rig {
             let (address, secret) = (address.clone(), SECRET);
             let address = CoordinatorAddress::BuiltIn { address, secret };
             let coordinator = Coordinator::new(address, layout.clone()).unwrap();
+            let applicant = Applicant {
+                node: me,
+                process: Process {
+                    host: String::new(),
+                    pid: 0,
+                    data_dir: String::new(),
+                    folder: settings.folder,
+                    port_key: 0,
+                    folder_key: 0,
+                },
+                address: tokio::sync::watch::channel(listener.local_addr().ok()).1,
+                listens_at: Box::new(|_| true),
+            };
+            tokio::spawn(applicant.run(coordinator.clone(), roster));
             Host::start(settings, Arc::new(MemoryDisk::new()), listener, coordinator).unwrap()
         });
         // A first activation must hear from every copy, so it falls to the node in the middle.

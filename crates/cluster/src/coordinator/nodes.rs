@@ -1,0 +1,105 @@
+//! The nodes' records. What they mean is in `admission`.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_replica::NodeId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::backend::{Entry, HEARTBEAT, Swap, Transaction};
+use super::client::PATIENCE;
+use super::records::Record;
+use super::{Coordinator, CoordinatorError};
+use crate::NodeRecord;
+
+const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+/// A record with the bytes that a swap must expect.
+pub(crate) struct StoredNode {
+    pub record: Option<NodeRecord>,
+    bytes: Option<Bytes>,
+}
+
+impl Coordinator {
+    /// From now on only a process at `address` may be `node`. Doing it twice is harmless.
+    pub async fn move_node(
+        &self,
+        node: NodeId,
+        address: SocketAddr,
+    ) -> Result<(), CoordinatorError> {
+        let mut stored = self.read_node(node).await?;
+        loop {
+            let moved = NodeRecord::moved(stored.record.as_ref(), address);
+            if stored.record.as_ref() == Some(&moved) {
+                return Ok(());
+            }
+            stored = self.swap_node(node, stored, &moved).await?;
+        }
+    }
+
+    pub(crate) async fn read_node(&self, node: NodeId) -> Result<StoredNode, CoordinatorError> {
+        self.transact_node(node, None).await
+    }
+
+    /// Returns the record after the swap, whether that took effect or not.
+    pub(crate) async fn swap_node(
+        &self,
+        node: NodeId,
+        expected: StoredNode,
+        new: &NodeRecord,
+    ) -> Result<StoredNode, CoordinatorError> {
+        let swap = Swap {
+            key: self.keys().node(node),
+            expected: expected.bytes,
+            new: new.encode(),
+        };
+        self.transact_node(node, Some(swap)).await
+    }
+
+    /// Shows every record, and then each change. After any break it starts again with every record.
+    pub(crate) async fn follow_nodes(&self, show: impl Fn(NodeId, NodeRecord)) -> Infallible {
+        loop {
+            let Err(error) = self.watch_nodes(&show).await;
+            tracing::debug!(%error, "the watch on the nodes' records broke");
+            sleep(WATCH_AGAIN_AFTER).await;
+        }
+    }
+
+    async fn watch_nodes(
+        &self,
+        show: &impl Fn(NodeId, NodeRecord),
+    ) -> Result<Infallible, CoordinatorError> {
+        let prefix = self.keys().nodes();
+        let opening = timeout(PATIENCE, self.backend().list_and_watch(&prefix));
+        let mut watch = opening.await.map_err(CoordinatorError::unavailable)??;
+        loop {
+            let entries = timeout(HEARTBEAT + PATIENCE, watch.next()).await;
+            for Entry { key, value } in entries.map_err(CoordinatorError::unavailable)?? {
+                let node = key.strip_prefix(&prefix).and_then(|it| it.parse().ok());
+                match (node, NodeRecord::decode(&key, &value)) {
+                    (Some(node), Ok(record)) => show(NodeId(node), record),
+                    (Some(_), Err(error)) => tracing::error!(%error),
+                    (None, _) => {}
+                }
+            }
+        }
+    }
+
+    async fn transact_node(
+        &self,
+        node: NodeId,
+        swap: Option<Swap>,
+    ) -> Result<StoredNode, CoordinatorError> {
+        let key = self.keys().node(node);
+        let gets = vec![key.clone()];
+        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + PATIENCE);
+        let bytes = self.transact(&transaction, deadline).await?.remove(0);
+        let record = bytes.as_ref().map(|it| NodeRecord::decode(&key, it));
+        Ok(StoredNode {
+            record: record.transpose()?,
+            bytes,
+        })
+    }
+}

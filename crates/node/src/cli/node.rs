@@ -1,0 +1,60 @@
+//! What an operator can say about a node.
+
+use std::net::SocketAddr;
+
+use candor_cluster::Coordinator;
+use candor_replica::NodeId;
+use candor_tls::Connector;
+use reqwest::Method;
+
+use super::client::{Rejection, Target};
+use crate::admin::nodes::Move;
+use crate::config::{Config, CoordinatorChoice};
+use crate::process::say;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Let a node run at a new address, and shut out any process of it at the old one
+    Moved {
+        /// The node's number
+        node: u32,
+        /// Where it now listens for peers. A refused node prints this
+        #[arg(long, value_name = "IP:PORT")]
+        to: SocketAddr,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let Self::Moved { node, to, target } = self;
+        let (path, request) = (["nodes", &node.to_string(), "moved"], Move { to });
+        let answer = target.client()?.change(Method::POST, &path, &request).await;
+        match (answer, target.config()) {
+            (Ok(_), _) => {}
+            // When all nodes have moved, none is admitted to take the request.
+            (Err(error), Some(file)) if !error.is::<Rejection>() => {
+                record_directly(&Config::load(file)?, NodeId(node), request).await?;
+            }
+            (Err(error), _) => return Err(error),
+        }
+        say(format_args!(
+            "node {node} may now run only at {to}. Start it there. If its name does not follow \
+             it, correct its entry in every config, and run `candor certify` for it"
+        ));
+        Ok(())
+    }
+}
+
+async fn record_directly(config: &Config, node: NodeId, request: Move) -> anyhow::Result<()> {
+    let files = match &config.cluster.coordinator {
+        CoordinatorChoice::Etcd(etcd) => etcd.tls.clone(),
+        CoordinatorChoice::BuiltIn(_) => None,
+    };
+    let tls = files.map(|files| Connector::load(files.ca, files.own));
+    let address = config.cluster.coordinator_address(tls.transpose()?);
+    let layout = config.cluster.layout();
+    let coordinator = Coordinator::new(address, layout.clone())?;
+    Ok(request.record(node, &layout, &coordinator).await?)
+}
