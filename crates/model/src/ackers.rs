@@ -98,6 +98,22 @@ impl World {
         Some((joining.iter()).fold(next, |next, node| next.enrolling(node, follower(node))))
     }
 
+    /// What is proposed in the end. Before a removal the active writes its record unchanged. If that
+    /// succeeds the removal follows at once, so the two are one step here. If not, it is still out.
+    pub fn after_trial_write(
+        &self,
+        scenario: &Scenario,
+        me: Node,
+        change: Change,
+        new: Record,
+    ) -> Record {
+        let is_stuck = matches!(change, Change::DropAcker(_))
+            && self.is_coordinator_full
+            && !scenario.has(Mutation::DropAckerAfterRead);
+        let trial = self[me].leading().map(Record::successor);
+        trial.filter(|_| is_stuck).unwrap_or(new)
+    }
+
     pub fn propose(&mut self, me: Node, new: Record) {
         if let Some(active) = self[me].active_mut() {
             active.synced = active.synced.max(active.opened);

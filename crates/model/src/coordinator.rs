@@ -9,6 +9,8 @@ use crate::{Mutation, Scenario};
 impl World {
     /// Sends the copy's proposal, or else a read.
     pub fn ask(&mut self, scenario: &Scenario, me: Node, fate: Fate) {
+        let is_refused = self.is_coordinator_full && self[me].proposal.is_some();
+        let fate = if is_refused { Fate::AnswerLost } else { fate };
         self.exchange(scenario, me, me, Message::Ask(self[me].proposal), fate);
         // An active must learn how its swap ended. A claim can simply be made again.
         let insists = self[me].active().is_some() && !scenario.has(Mutation::ForgetUnansweredSwap);
@@ -17,8 +19,17 @@ impl World {
         }
     }
 
+    /// Not between a trial write and the answer to the removal that follows it. A coordinator that
+    /// fails in that round trip, in any way, leaves the leaving acker uncounted until it is back.
+    /// The swap that fills it may take effect and fail: that is a lost answer, just before this.
+    pub fn may_fill_coordinator(&self) -> bool {
+        let removes = |swap: Swap| swap.new.ackers.count() < swap.expected.ackers.count();
+        (self.copies.iter()).all(|copy| !copy.proposal.is_some_and(removes))
+    }
+
     pub fn serve(&mut self, asked: Option<Swap>) -> Message {
-        if let Some(swap) = asked.filter(|swap| swap.expected == self.record) {
+        let is_due = |swap: &Swap| swap.expected == self.record && !self.is_coordinator_full;
+        if let Some(swap) = asked.filter(is_due) {
             self.replace_record(swap.new);
         }
         Message::Reply(Reply {

@@ -13,6 +13,7 @@ mod failover;
 mod faults;
 mod identity;
 mod log;
+mod lost_frames;
 mod moving;
 mod network;
 mod product;

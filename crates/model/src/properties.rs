@@ -5,6 +5,7 @@ use stateright::Property;
 use crate::copy::Replica;
 use crate::moving::{JOINING, LEAVING};
 use crate::record::Node;
+use crate::record::Swap;
 use crate::search::Search;
 use crate::world::World;
 
@@ -19,15 +20,18 @@ pub enum Promise {
     ThreeWholeCopies,
     /// Not promised once disks have lied together: then the database may rightly wait.
     ServiceResumes,
+    /// While the coordinator takes no writes, the active saves mail with any one of its ackers.
+    MailNeedsNoWrites,
 }
 
 impl Promise {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::OneHistory,
         Self::NoStaleRead,
         Self::OneLeaderAnEpoch,
         Self::ThreeWholeCopies,
         Self::ServiceResumes,
+        Self::MailNeedsNoWrites,
     ];
 
     pub(crate) fn property(self) -> Property<Search> {
@@ -46,6 +50,12 @@ impl Promise {
             Self::ThreeWholeCopies => Property::always("three whole copies", |_, world: &World| {
                 world.copies.iter().filter(|copy| copy.has_pages).count() >= 3
             }),
+            Self::MailNeedsNoWrites => Property::always(
+                "mail needs no writes",
+                |Search { scenario, .. }, world: &World| {
+                    !world.is_coordinator_full || world.saves_mail_with_each_acker(scenario)
+                },
+            ),
             Self::ServiceResumes => Property::always(
                 "service resumes",
                 |Search { scenario, .. }, world: &World| {
@@ -62,6 +72,7 @@ pub enum Sight {
     TwoActivesServe,
     StaleReadWaits,
     SwapOutcomeUnknown,
+    TrialWriteIsStuck,
     MessageOutlivesItsSession,
     ActivePutsRecordBack,
     DoubtedClaimOpens,
@@ -97,6 +108,10 @@ impl Sight {
                 any(world, |copy| {
                     copy.proposal.is_some_and(|swap| swap.new == world.record)
                 })
+            }),
+            Self::TrialWriteIsStuck => sometimes("a trial write is stuck", |_, world| {
+                let is_trial = |swap: Swap| swap.new == swap.expected.successor();
+                world.is_coordinator_full && any(world, |copy| copy.proposal.is_some_and(is_trial))
             }),
             Self::MessageOutlivesItsSession => {
                 sometimes("a message outlives its session", |_, world| {

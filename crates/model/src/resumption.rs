@@ -3,13 +3,14 @@
 //! This is one fair schedule, outside the budget. It shows that no state is a trap. That the
 //! product's timers find such a schedule is for the cluster simulation to show.
 
-use crate::Scenario;
 use crate::ackers::Change;
 use crate::copy::Role;
+use crate::lost_frames::{Frame, LostFrames};
 use crate::moving::Stage;
 use crate::network::Fate::Answered;
-use crate::record::{Node, Nodes};
+use crate::record::{Node, Nodes, Record};
 use crate::world::World;
+use crate::{Mutation, Scenario};
 
 const ROUNDS: usize = 4;
 
@@ -21,13 +22,10 @@ impl World {
             is_coarse: true,
             ..scenario.clone()
         };
-        let resumes_with = |alive| {
-            Calm {
-                world: self.clone(),
-                scenario,
-                alive,
-            }
-            .run()
+        let resumes_with = |alive: Nodes| {
+            let calm = || Calm::new(self, scenario, alive);
+            let mut lossy = Frame::ALL.into_iter().filter(|_| scenario.loses_frames);
+            calm().run() && lossy.all(|kind| calm().losing(kind).run())
         };
         if scenario.moves_a_copy {
             return resumes_with(Stage::Moving.peers());
@@ -43,22 +41,84 @@ impl World {
             pairs.filter(|pair| scenario.budget.restores == 0 && pair.iter().all(is_trusted));
         resumes_with(Nodes::ORIGINAL) && enough.all(resumes_with)
     }
+
+    /// Whether the active, if one serves the latest epoch, can save mail with any one acker and no
+    /// swap. An acker that has restarted is excused, since only a swap lets it count again.
+    pub fn saves_mail_with_each_acker(&self, scenario: &Scenario) -> bool {
+        let scenario = &Scenario {
+            is_coarse: true,
+            ..scenario.clone()
+        };
+        let me = self.record.active;
+        let serves = |record: &Record| self[me].is_serving() && record.epoch == self.record.epoch;
+        let Some(record) = self[me].leading().filter(serves) else {
+            return true;
+        };
+        let mut ackers = (record.ackers.iter()).filter(|&it| record.names(it, self[it].identity));
+        ackers.all(|acker| {
+            let mut calm = Calm::new(self, scenario, Nodes::from_iter([me, acker]));
+            calm.world.deliver(scenario, me, 0);
+            calm.feed(me);
+            calm.world[me].committed == calm.world[me].log().end()
+        })
+    }
 }
 
 struct Calm<'a> {
     world: World,
     scenario: &'a Scenario,
     alive: Nodes,
+    lost_frames: LostFrames,
+    /// Copies that wait for a leader that has closed, and so take no part in a canvass.
+    deserted: Nodes,
 }
 
-impl Calm<'_> {
+impl<'a> Calm<'a> {
+    fn new(world: &World, scenario: &'a Scenario, alive: Nodes) -> Self {
+        let mut world = world.clone();
+        world.held.clear();
+        Self {
+            world,
+            scenario,
+            alive,
+            lost_frames: LostFrames::default(),
+            deserted: Nodes::default(),
+        }
+    }
+
+    /// A copy that is away has closed, with its links up. Only its word frees its passives.
+    fn losing(mut self, kind: Frame) -> Self {
+        self.lost_frames = LostFrames::of_kind(kind);
+        self.deserted = (self.alive.iter())
+            .filter(|&node| self.closed_leader(node).is_some())
+            .collect();
+        self
+    }
+
+    fn closed_leader(&self, node: Node) -> Option<Node> {
+        let leader = self.world[node].promised.1.map(|(leader, _)| leader);
+        leader.filter(|&leader| !self.alive.has(leader))
+    }
+
+    fn announce_closed(&mut self) {
+        for node in self.deserted.iter() {
+            let leader = self.closed_leader(node);
+            if leader.is_none_or(|leader| self.lost_frames.arrives(Frame::Closed, leader, node)) {
+                self.deserted = self.deserted.without(node);
+            }
+        }
+    }
+
     /// Whether some copy comes to save mail and answer a read, with the others caught up.
     fn run(mut self) -> bool {
-        self.world.held.clear();
+        self.world.is_coordinator_full = false;
         if self.alive == Nodes::ORIGINAL {
             self.world.put_right(self.scenario);
         }
-        for _ in 0..ROUNDS {
+        for round in 0..ROUNDS {
+            if round == 0 || !self.scenario.has(Mutation::ClosedSentOnce) {
+                self.announce_closed();
+            }
             self.alive.iter().for_each(|node| self.ask(node));
             for me in self.alive.iter() {
                 if self
@@ -77,6 +137,11 @@ impl Calm<'_> {
         false
     }
 
+    /// A leader repeats a request that is not answered, before it gives up its epoch.
+    fn tries(&self) -> usize {
+        1 + usize::from(self.scenario.loses_frames)
+    }
+
     fn ask(&mut self, me: Node) {
         self.world.ask(self.scenario, me, Answered);
     }
@@ -87,15 +152,26 @@ impl Calm<'_> {
 
     /// Claims an epoch only if the rule would be met, as the product does.
     fn canvass(&mut self, me: Node) {
+        if self.deserted.has(me) {
+            return;
+        }
+        let leaderless = self
+            .alive
+            .without(me)
+            .iter()
+            .filter(|&it| !self.deserted.has(it));
+        let audible: Nodes = leaderless
+            .filter(|&it| self.lost_frames.arrives(Frame::Leaderless, it, me))
+            .collect();
         let (world, scenario) = (&self.world, self.scenario);
-        let peers = self.peers(me, world.record.stage);
+        let peers = self.peers(me, world.record.stage).among(audible);
         let claim = scenario.claim(
             me,
             world[me].identity,
             world.record,
             &world.standings(peers.with(me)),
         );
-        let heard = world.standings(self.peers(me, claim.stage).with(me));
+        let heard = world.standings(self.peers(me, claim.stage).among(audible).with(me));
         if scenario
             .judge(claim, world.noted_commit, &heard, &[])
             .is_some()
@@ -111,7 +187,12 @@ impl Calm<'_> {
         let peers = self.peers(me, record.stage);
         if self.world[me].active().is_none() {
             for peer in peers.iter() {
-                self.world.fence(self.scenario, me, peer, Answered);
+                for _ in 0..self.tries() {
+                    let frames = [Frame::Fence, Frame::Fenced];
+                    if let Some(fate) = self.lost_frames.fate(frames, me, peer) {
+                        self.world.fence(self.scenario, me, peer, fate);
+                    }
+                }
             }
             self.world.adopt(self.scenario, me);
         }
@@ -154,13 +235,21 @@ impl Calm<'_> {
         };
         for peer in self.peers(me, stage).iter() {
             // A passive that finds its log diverged starts again from what is committed.
-            for _ in 0..2 {
+            for _ in 0..1 + self.tries() {
                 let world = &mut self.world;
-                if !world.is_in_session(me, peer) && !world.greet(self.scenario, me, peer) {
-                    return world[me].change_role(Role::Idle);
+                if !world.is_in_session(me, peer) {
+                    if !self.lost_frames.arrives(Frame::Lead, me, peer) {
+                        continue;
+                    }
+                    if !world.greet(self.scenario, me, peer) {
+                        return world[me].change_role(Role::Idle);
+                    }
                 }
-                world.ship(self.scenario, me, peer, Answered);
-                if world.is_in_session(me, peer) {
+                let fate = self.lost_frames.fate([Frame::Append, Frame::Ack], me, peer);
+                if let Some(fate) = fate {
+                    world.ship(self.scenario, me, peer, fate);
+                }
+                if fate == Some(Answered) && world.is_in_session(me, peer) {
                     break;
                 }
             }

@@ -62,6 +62,10 @@ pub struct Scenario {
     pub moves_a_copy: bool,
     /// A swap that was sent before a restore may be applied after it.
     pub swaps_outlive_restores: bool,
+    /// While service resumes, frames are lost, and the copy that stays away has closed, not died.
+    pub loses_frames: bool,
+    /// At any moment the coordinator may stop taking writes, and go on answering reads.
+    pub coordinator_fills: bool,
     pub mutation: Option<Mutation>,
     /// What the search must come across, or it has shown nothing.
     pub sights: &'static [Sight],
@@ -81,6 +85,10 @@ pub enum Mutation {
     CountLeavingAcker,
     /// An acker is dropped although the other lacks some commits.
     DropAckerEarly,
+    /// An acker's removal is begun without a trial write.
+    DropAckerAfterRead,
+    /// A copy that closes says so once.
+    ClosedSentOnce,
     /// A swap that is not answered is taken to have failed.
     ForgetUnansweredSwap,
     /// Nobody compares the coordinator's record with what the copies have seen.
@@ -122,6 +130,8 @@ impl Scenario {
         notes_commits: false,
         moves_a_copy: false,
         swaps_outlive_restores: false,
+        loses_frames: false,
+        coordinator_fills: false,
         mutation: None,
         sights: &[],
     };

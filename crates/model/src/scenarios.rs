@@ -247,3 +247,32 @@ pub const TWO_NEW_FOLDERS: Scenario = Scenario {
     sights: &[MailOutlivesItsActive, NewFolderServes],
     ..Scenario::PLAIN
 };
+
+pub const LOST_FRAMES_AND_RESTART: Scenario = Scenario {
+    name: "lost frames and a restart",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        acker_changes: 1,
+        restarts: 1,
+        ..Budget::NONE
+    },
+    loses_frames: true,
+    sights: &[MailOutlivesItsActive, SwapOutcomeUnknown],
+    ..Scenario::PLAIN
+};
+
+pub const FULL_COORDINATOR_AND_LIAR: Scenario = Scenario {
+    name: "a full coordinator and a liar",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        acker_changes: 2,
+        lies: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    coordinator_fills: true,
+    sights: &[MailOutlivesItsActive, TrialWriteIsStuck],
+    ..Scenario::PLAIN
+};

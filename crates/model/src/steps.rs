@@ -30,6 +30,7 @@ pub enum Step {
     Restart(Node, Disk),
     Lie(Node, Disk),
     Restore(Record),
+    FillCoordinator,
     /// True if its folder is a copy of the first one's.
     StartTwin(Node, bool),
     SwitchTwins(Node),
@@ -62,6 +63,9 @@ impl World {
             if self.left.lies > 0 && (scenario.liars_overlap || !is_overlap) {
                 steps.extend(self.lying_disks(me).map(|disk| Step::Lie(me, disk)));
             }
+        }
+        if scenario.coordinator_fills && self.may_fill_coordinator() {
+            steps.push(Step::FillCoordinator);
         }
         steps.extend((0..self.held.len()).map(Step::Release));
         if scenario.liars_overlap || self.copies.iter().all(|copy| !copy.is_harmed) {
@@ -168,7 +172,7 @@ impl World {
                     || (matches!(change, Change::ReplaceAcker(_)) && self.has_twins());
                 self.left.acker_changes -= u8::from(is_of_ackers);
                 if let Some(new) = self.revised(scenario, me, change) {
-                    self.propose(me, new);
+                    self.propose(me, self.after_trial_write(scenario, me, change, new));
                 }
             }
             Step::Ask(me, fate) => self.ask(scenario, me, fate),
@@ -207,6 +211,7 @@ impl World {
                 self.left.remounts -= 1;
                 self.change_folder(scenario, me);
             }
+            Step::FillCoordinator => self.is_coordinator_full = true,
             Step::Restore(backup) => {
                 self.left.restores -= 1;
                 self.restore(scenario, backup);

@@ -23,6 +23,8 @@ pub struct World {
     pub backups: Vec<Record>,
     /// It has been restored, and the database has not been healthy since.
     pub is_coordinator_harmed: bool,
+    /// It answers reads, and fails every swap.
+    pub is_coordinator_full: bool,
     pub held: Vec<Parcel>,
     pub left: Budget,
     /// The committed log, as clients have been told of it.
@@ -87,6 +89,7 @@ impl World {
             noted_commit: 0,
             backups: Vec::from_iter((scenario.budget.restores > 0).then_some(created)),
             is_coordinator_harmed: false,
+            is_coordinator_full: false,
             held: Vec::new(),
             left: scenario.budget,
             owed: log,

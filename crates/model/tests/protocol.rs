@@ -140,6 +140,32 @@ fn taking_the_answers_of_two_new_folders_loses_mail() {
 }
 
 #[test]
+fn promises_hold_through_lost_frames_and_a_restart() {
+    assert_holds(LOST_FRAMES_AND_RESTART);
+}
+
+#[test]
+fn promises_hold_through_a_full_coordinator_and_a_liar() {
+    assert_holds(FULL_COORDINATOR_AND_LIAR);
+}
+
+#[test]
+fn saying_closed_only_once_leaves_passives_waiting_for_good() {
+    assert_breaks(
+        ServiceResumes,
+        LOST_FRAMES_AND_RESTART.mutated(ClosedSentOnce),
+    );
+}
+
+#[test]
+fn dropping_an_acker_while_the_coordinator_is_full_stops_mail() {
+    assert_breaks(
+        MailNeedsNoWrites,
+        FULL_COORDINATOR_AND_LIAR.mutated(DropAckerAfterRead),
+    );
+}
+
+#[test]
 fn acknowledging_before_a_passive_loses_mail() {
     assert_breaks(
         OneHistory,
