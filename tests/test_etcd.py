@@ -36,6 +36,23 @@ class OutOfReach(NetworkCase):
     def test_active_dies_while_etcd_is_full(self):
         self.lose_an_active_without_etcd(self.etcd.fill_up, self.etcd.make_room)
 
+    def test_passive_that_was_away_counts_again_while_etcd_is_full(self):
+        active, away, dying = self.nodes
+        self.gather_on(active)
+        self.wait_for_all_ackers()
+        self.load.excuse(away, dying)
+        self.do(self.etcd.fill_up)
+        self.do(away.pause)
+        self.assert_keeps_serving([active, dying])
+        self.do(away.resume)
+        self.assert_served(self.nodes)
+        self.do(dying.kill)
+        self.assert_keeps_serving([active, away])
+        self.do(self.etcd.make_room)
+        self.wait_until_left_out(dying)
+        self.do(dying.start)
+        self.finish()
+
     def test_active_dies_while_the_replies_of_etcd_are_lost(self):
         self.lose_an_active_without_etcd(
             lambda: self.cut_one_way([self.etcd], self.nodes), self.network.heal
