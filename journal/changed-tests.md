@@ -38,3 +38,18 @@ disk, and default to the old one. No existing scenario, limit or seed changed.
   with single frames lost, and demands that mail flows meanwhile.
 - **Why.** The verdict came only after every fault had ended, which freed any copy that was stuck.
 - **As strict.** No verdict, limit or count of seeds was removed or loosened.
+
+## `AlarmRang` is asserted again
+
+- **What.** d65dbcd dropped `count(AlarmRang) > 0` from `the_standby_steps_in_...` without saying so. That test is
+  left as it is. A new one, `an_alarm_sends_the_standby_what_was_held_back_from_it`, has the assertion.
+- **Why it had failed.** The active's 50 ms tick also sends what was held back. In one seed of eight it came
+  before the 5 ms alarm. The new test does its harm just after a tick.
+- **As strict.** Same seeds, harms and time limit. The alarm must now ring for the very delivery that follows
+  the harm, where any alarm since the start used to do.
+
+## `test_admin`'s whole-status test is unchanged
+
+It failed now and then on a lag of 1 to 2 kB. Polling after `ready` showed that lag in two starts of eight, for at
+most 31 ms: the standby's last batch of new accounts. The status was true, but `candor dev` said `ready` before its own
+writes had reached every copy. It now waits for that.

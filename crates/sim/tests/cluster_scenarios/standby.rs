@@ -9,6 +9,7 @@ use crate::{SECOND, assert_delivers_within, scenario};
 
 /// Two slowest round trips through a disk, and the wait between them. A tick is far longer.
 const WITH_A_DETOUR: Duration = Duration::from_millis(22);
+const HARMS: [fn(&mut Cluster, NodeId); 3] = [Cluster::hang_disk, Cluster::pause, Cluster::isolate];
 
 /// Delivers until one passive is being left behind. Returns the other.
 fn find_the_first(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) -> NodeId {
@@ -24,9 +25,7 @@ fn find_the_first(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) -> N
 
 #[test]
 fn the_standby_steps_in_for_a_passive_that_hangs_or_is_cut_off() {
-    let harms: [fn(&mut Cluster, NodeId); 3] =
-        [Cluster::hang_disk, Cluster::pause, Cluster::isolate];
-    for harm in harms {
+    for harm in HARMS {
         scenario(|cluster, nodes| {
             cluster.set_load(false);
             cluster.run_for(SECOND);
@@ -35,6 +34,26 @@ fn the_standby_steps_in_for_a_passive_that_hangs_or_is_cut_off() {
             for _ in 0..20 {
                 assert_delivers_within(cluster, nodes[0], WITH_A_DETOUR);
             }
+        });
+    }
+}
+
+#[test]
+fn an_alarm_sends_the_standby_what_was_held_back_from_it() {
+    for harm in HARMS {
+        scenario(|cluster, nodes| {
+            cluster.set_load(false);
+            cluster.run_for(SECOND);
+            // A tick sends everything too, so the harm must come just after one. It shows in that
+            // the passives learn of the last commit.
+            cluster.deliver(nodes[0]).unwrap();
+            let applied = |it: &Cluster| nodes.map(|node| it.status(node).unwrap().applied);
+            assert!(cluster.run_until(SECOND, |it| applied(it) == [applied(it)[0]; 3]));
+            let first = find_the_first(cluster, nodes);
+            let alarms = cluster.count(Path::AlarmRang);
+            harm(cluster, first);
+            assert_delivers_within(cluster, nodes[0], WITH_A_DETOUR);
+            assert!(cluster.count(Path::AlarmRang) > alarms);
         });
     }
 }
