@@ -42,8 +42,8 @@ and from 112 to 180 CPU-seconds (one run each).
 
 **Limits.**
 
-- Run etcd with `--auto-compaction-retention=1h`. Commit notes change every few seconds, and by default etcd
-  keeps every old value until its quota is full. We don't compact, since others may share it.
+- Commit notes change every few seconds, and by default etcd keeps every old value until its quota is full.
+  We compact it unless others share it: see `a-full-coordinator.md`.
 - A node's notes are one value, of about 22 bytes a database, and each read or swap fetches three. That is
   wasteful beyond a few thousand databases a node, and at 65,536 it is close to etcd's 1.5 MiB limit.
 - The built-in coordinator rewrites its whole file for each batch of swaps.

@@ -14,7 +14,9 @@ at any time, and lost messages, pauses and partitions cost nothing. In every sta
 - no read misses mail that was saved before it arrived;
 - three copies have every page;
 - if the faults stop, some copy comes to save mail and answer a read, and the others catch up. Without a
-  restore or a move, that also holds for any two trusted copies while the third stays dead.
+  restore or a move, that also holds for any two trusted copies while the third stays dead. In one scenario the
+  third has only closed, and each kind of frame in turn loses its first on every link;
+- while the coordinator takes no writes, the active can save mail with any one of its ackers.
 
 **It found two bugs**, each then repeated in the cluster simulation:
 `bugs/forgotten-opener-cut-saved-mail.md`, which lost mail with honest disks, and
@@ -45,6 +47,8 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a restore and an acker change (c) | 1.1 M |
 | a restore and a late swap (c) | 1.3 M |
 | a restore and a liar in turn | 115,000 |
+| lost frames and a restart | 153,000 |
+| a full coordinator and a liar (c) | 226,000 |
 | a move and a liar (c) | 624,000 |
 | a move, mail and a liar (c) | 625,000 |
 | a move and a restore (c) | 3.6 M |
@@ -70,7 +74,7 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | two restores, two failovers and a restart (c) | 30.6 M |
 | a restore and three failovers (c) | 9.6 M |
 
-**The search can fail.** Each of the 18 rules in `Mutation` is broken in a test, and must give a
+**The search can fail.** Each of the rules in `Mutation` is broken in a test, and must give a
 counterexample. One says less than expected: with honest disks, ignoring a restore lost no mail within
 these bounds, since two of three still meet. It only left the coordinator's record wrong for good.
 
