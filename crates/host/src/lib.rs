@@ -8,7 +8,6 @@ mod forcing;
 mod host;
 mod incidents;
 mod lifecycle;
-mod opening;
 mod peers;
 mod push;
 mod relays;

@@ -7,19 +7,18 @@ use std::time::Duration;
 use candor_mail::Database;
 use candor_replica::{Input, Replica, TICK};
 use candor_store::sabotage::Sabotage;
-use candor_store::{Config, Damage, OpenMode, Store, StoreError};
+use candor_store::{Config, Damage, OpenMode, OpeningRetries, Store, StoreError};
 
 use crate::Host;
 use crate::copy::{HostedCopy, Need, Work};
-use crate::opening::{self, Doubt};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(8);
 
 pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
-    let (mut retry, mut doubt) = (FIRST_RETRY, Doubt::default());
+    let (mut retry, mut openings) = (FIRST_RETRY, OpeningRetries::default());
     loop {
-        match open(&host, &copy, &mut doubt).await {
+        match open(&host, &copy, &mut openings).await {
             Ok(store) => {
                 let (folder, pacer) = (host.0.folder, host.0.pacer.clone());
                 let replica = Replica::new(host.me(), folder, store, pacer, crate::random());
@@ -44,7 +43,11 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     }
 }
 
-async fn open(host: &Host, copy: &HostedCopy, doubt: &mut Doubt) -> Result<Store, StoreError> {
+async fn open(
+    host: &Host,
+    copy: &HostedCopy,
+    openings: &mut OpeningRetries,
+) -> Result<Store, StoreError> {
     let config = Config {
         log_bytes: host.layout().log_bytes,
         reads_back: !Sabotage::NoReadBack.is_on(),
@@ -55,9 +58,9 @@ async fn open(host: &Host, copy: &HostedCopy, doubt: &mut Doubt) -> Result<Store
     };
     let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
-    let opening = move || opening::finish(Store::open(config, cache, OpenMode::Salvage), &*disk);
+    let opening = move || Store::open(config, cache, OpenMode::Salvage).finish(&*disk);
     match tokio::task::spawn_blocking(opening).await {
-        Ok(opened) => doubt.judge(opened, host.now().monotonic),
+        Ok(opened) => openings.judge(opened, host.now().monotonic),
         // The process is shutting down.
         Err(_) => std::future::pending().await,
     }

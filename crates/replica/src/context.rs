@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_store::sabotage::Sabotage;
-use candor_store::{Epoch, Finding, IoId, JobId, LogError, Position, ReadId, Record, Store};
+use candor_store::{
+    Epoch, Finding, IoId, JobId, LogError, Position, ReadErrorTimer, ReadId, Record, Store,
+};
 
 use crate::coordinator::Coordinator;
 use crate::failover::PendingForce;
@@ -59,6 +61,8 @@ pub(crate) struct Context {
     pub hides_divergence: bool,
     pub io_started: BTreeMap<IoId, Duration>,
     pub log_reads: BTreeMap<ReadId, (Reader, Position)>,
+    /// Of reads of the log whose failure would be taken to mean that the records are gone.
+    pub log_read_errors: ReadErrorTimer,
     next_id: u64,
     /// Random for each instance.
     pub nonce: u64,
@@ -91,6 +95,7 @@ impl Context {
             hides_divergence: false,
             io_started: BTreeMap::new(),
             log_reads: BTreeMap::new(),
+            log_read_errors: ReadErrorTimer::default(),
             next_id: 0,
             nonce,
         }
@@ -213,6 +218,7 @@ impl Context {
             trusted: self.trusted,
             disk_works: self.disk_works(),
             disk_lies: self.disk_lies,
+            has_unread: store.unread().is_some(),
             willing: self.now >= self.unwilling_until && !store.is_seeding(),
             has_pending_pages: !store.pending().is_empty(),
             runs,

@@ -57,6 +57,8 @@ struct Stream {
     next: Position,
     commit: Position,
     trusted_at: Option<Position>,
+    /// The leader has sent something in this session.
+    has_heard: bool,
     ack: Ack,
     sent: Option<Ack>,
 }
@@ -157,6 +159,7 @@ impl Passive {
             next: at,
             commit: Position::START,
             trusted_at: None,
+            has_heard: false,
             ack: Ack {
                 session,
                 durable: Position::START,
@@ -193,6 +196,7 @@ impl Passive {
         }
         cx.store.keep_in_memory_from(append.everywhere);
         stream.commit = stream.commit.max(append.commit);
+        stream.has_heard = true;
         stream.trusted_at = stream.trusted_at.or(append.published_end);
         stream.ack.probe = stream.ack.probe.max(append.probe);
     }
@@ -305,6 +309,10 @@ impl Passive {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        // A leader greets only once it holds all that was committed.
+        if matches!(self.stage, Stage::ToOffer) {
+            cx.store.resume_checkpoints();
+        }
         if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
             Canvass::take_over(cx);
         }
@@ -336,6 +344,9 @@ impl Passive {
                 }
                 // Since `resume`, this log is a prefix of the leader's, so its commits hold here.
                 cx.store.commit(stream.commit);
+                if stream.has_all_commits(cx, self.epoch) {
+                    cx.store.confirm_log_end();
+                }
                 stream.acknowledge(cx, self.leader);
             }
             _ => {}
@@ -344,6 +355,16 @@ impl Passive {
 }
 
 impl Stream {
+    /// Whether the log in memory has all that was committed before this session.
+    fn has_all_commits(&self, cx: &Context, epoch: Epoch) -> bool {
+        let end = cx.store.end();
+        match self.trusted_at {
+            Some(leaders_end) => end.position >= leaders_end,
+            // Until its leader is published, an epoch has no commits of its own.
+            None => self.has_heard && end.last.epoch == epoch,
+        }
+    }
+
     fn acknowledge(&mut self, cx: &mut Context, leader: NodeId) {
         self.ack.durable = cx.store.durable();
         self.ack.disk_works = cx.disk_works();

@@ -319,10 +319,17 @@ impl Role {
         };
         // A peer may ask for log that this copy never had, or has rightly recycled.
         let should_have = (cx.store.log_start()..cx.store.durable()).contains(&from);
+        let is_read_error = read.as_ref().is_err_and(Finding::is_read_error);
+        if read.is_ok() && matches!(reader, Reader::Peer(_) | Reader::Itself) {
+            cx.log_read_errors = Default::default();
+        }
         let records = read
             .map_err(|finding| should_have.then(|| cx.report(finding)))
             .ok();
         match (reader, self) {
+            // An empty answer lets a log be cut there. Silence makes the asker try again.
+            (Reader::Peer(_) | Reader::Itself, _)
+                if is_read_error && !cx.log_read_errors.has_lasted(cx.now) => {}
             (Reader::Peer(node) | Reader::MendingPeer(node), _) => {
                 let records = records
                     .iter()

@@ -15,6 +15,8 @@ pub struct Standing {
     pub trusted: bool,
     pub disk_works: bool,
     pub disk_lies: bool,
+    /// Its disk may hold committed records that it could not read at start.
+    pub has_unread: bool,
     /// False for a while after it has failed to activate, so that another copy tries.
     pub willing: bool,
     pub has_pending_pages: bool,

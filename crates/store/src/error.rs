@@ -48,6 +48,13 @@ pub struct Finding {
     pub damage: Damage,
 }
 
+impl Finding {
+    /// Unlike other damage, this says nothing about what the disk holds.
+    pub fn is_read_error(&self) -> bool {
+        matches!(self.damage, Damage::Unreadable(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("page {page} of {file} should have version {expected}, but {damage}")]
 pub struct PageFault {
@@ -69,6 +76,8 @@ pub enum StoreError {
          run the Candor that wrote it"
     )]
     Format { file: FileId, found: u32 },
+    #[error("{0}. Nothing there was changed, and it will be read again; check the disk")]
+    Unread(Finding),
     #[error("there is no copy of database {0} on this disk")]
     Absent(DatabaseId),
     #[error("{file} has pages of {found} bytes, which this program cannot use")]

@@ -38,4 +38,4 @@ pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage, claimed_version
 pub use pager::Patched;
 pub use recovery::{OpenMode, Opening};
 pub use routine::{Routine, Step};
-pub use store::{CheckReport, Store};
+pub use store::{CheckReport, OpeningRetries, ReadErrorTimer, Store};

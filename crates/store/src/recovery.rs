@@ -10,6 +10,7 @@ use crate::log::{self, Scan};
 use crate::map::{self, MapBuilder, MapImage};
 use crate::root::{self, Root};
 use crate::routine::{Io, Routine, Step};
+use crate::sabotage::Sabotage;
 use crate::{
     Config, Damage, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError, envelope,
 };
@@ -36,6 +37,10 @@ pub(crate) struct Recovered {
     /// The map on disk is not the one in memory, so deltas cannot be added to it.
     pub needs_snapshot: bool,
     pub findings: Vec<Finding>,
+    /// Something that could not be read, and was worked around.
+    pub read_error: Option<Finding>,
+    /// The same, if it may hide committed records.
+    pub unread: Option<Finding>,
 }
 
 impl Store {
@@ -85,6 +90,10 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     if named.is_none() && io.length(config.file(FileKind::Pages)).await? > 0 {
         known_commit = known_commit.max(Position::START + 1);
     }
+    let in_root_or_map = findings.iter().find(|finding| finding.is_read_error());
+    let read_error = in_root_or_map.or(scan.unreadable.as_ref()).cloned();
+    let unread = in_root_or_map.or(scan.unread()).cloned();
+    let unread = unread.filter(|_| !Sabotage::ReadErrorMeansGone.is_on());
     findings.extend(scan.before_checkpoint.clone());
     // After a log's end lie old message bodies, which can look like anything that has no tag of
     // ours. No body has been at the place of the first record, unless the log is damaged anyway.
@@ -105,6 +114,8 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         known_commit,
         needs_snapshot,
         findings,
+        read_error,
+        unread,
     })
 }
 
@@ -160,8 +171,11 @@ async fn find_root(
         return Ok(Some(root));
     }
     if let Some(foreign) = with(|damage| *damage == Damage::Foreign)
-        && !(mode == OpenMode::Salvage && has_own_file(io, config).await)
+        && !(mode == OpenMode::Salvage && has_own_file(io, config).await?)
     {
+        if let Some(unread) = bad.into_iter().find(Finding::is_read_error) {
+            return Err(StoreError::Unread(unread));
+        }
         return Err(refusal_of(io, foreign).await);
     }
     match (has_files || written.is_some(), mode) {
@@ -180,19 +194,20 @@ async fn find_root(
 }
 
 /// Tells a stray root, which a misdirected write has left here, from another's whole copy.
-async fn has_own_file(io: &Io, config: &Config) -> bool {
+async fn has_own_file(io: &Io, config: &Config) -> Result<bool, StoreError> {
     let starts = FileKind::ALL.map(|kind| (kind, 0));
+    let mut verdict = Ok(false);
     for (kind, offset) in starts
         .into_iter()
         .chain([(FileKind::Log, Position::START.0)])
     {
-        if let Ok((bytes, _)) = io.read(config.file(kind), offset, BLOCK_BYTES).await
-            && envelope::is_ours(&bytes, config.identity)
-        {
-            return true;
+        match io.read(config.file(kind), offset, BLOCK_BYTES).await {
+            Ok((bytes, _)) if envelope::is_ours(&bytes, config.identity) => return Ok(true),
+            Ok(_) => {}
+            Err(finding) => verdict = Err(StoreError::Unread(finding)),
         }
     }
-    false
+    verdict
 }
 
 /// The files of an old format have no tag of ours either. Then the format is the reason to give.

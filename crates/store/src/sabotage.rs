@@ -45,6 +45,10 @@ pub enum Sabotage {
     IgnoreNewFolders,
     /// A copy promises an epoch to each leader that asks for it.
     PromiseTwice,
+    /// The first log write after a start reads its first block, and takes a failed read for zeros.
+    ZeroUnreadableBlock,
+    /// What cannot be read at start, or for a peer, is at once taken to be gone.
+    ReadErrorMeansGone,
 }
 
 #[cfg(not(feature = "sabotage"))]
@@ -67,7 +71,7 @@ mod switches {
     static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 12] = [
+        pub const NAMES: [(&str, Self); 14] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("ack-before-passive", Self::AckBeforePassive),
@@ -80,6 +84,8 @@ mod switches {
             ("no-page-check", Self::NoPageCheck),
             ("no-read-back", Self::NoReadBack),
             ("no-secret", Self::NoSecret),
+            ("zero-unreadable-block", Self::ZeroUnreadableBlock),
+            ("read-error-means-gone", Self::ReadErrorMeansGone),
         ];
 
         /// Applies to the calling thread alone, so other tests in the process are not affected.

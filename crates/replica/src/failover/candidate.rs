@@ -172,6 +172,7 @@ impl Candidate {
             _ => return Outcome::Working,
         };
 
+        cx.store.resume_checkpoints();
         let next = common_end(&chain, &self.heard[&cx.me].runs);
         let is_described = chain.first().is_none_or(|first| first.start <= next);
         if !is_described || cx.cut(next).is_err() {

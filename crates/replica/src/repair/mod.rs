@@ -41,6 +41,8 @@ pub(crate) struct Repair {
     /// It was idle when last advanced. Calls, appends and acknowledgements, which are most of what
     /// a copy does, give it nothing to do that can't wait for the next I/O or tick.
     is_asleep: bool,
+    /// The log is being walked to get its unreadable last block from a peer.
+    seeks_last_block: bool,
 }
 
 impl Repair {
@@ -57,7 +59,7 @@ impl Repair {
 
     /// Returns whether it asked a peer for pages.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
-        if self.is_asleep {
+        if self.is_asleep && !cx.store.needs_last_block() {
             return false;
         }
         self.source.advance(cx);
@@ -66,9 +68,24 @@ impl Repair {
         }
         self.patrol.advance(cx, &mut self.log_patrol, &self.fetcher);
         self.log_patrol.advance(cx);
+        self.seek_last_block(cx);
         let has_asked = self.fetcher.advance(cx, self.patrol.holding_up_the_log());
         self.is_asleep = self.is_idle(cx);
         has_asked
+    }
+
+    /// The block's old records are given up only after a walk in which every peer was asked.
+    fn seek_last_block(&mut self, cx: &mut Context) {
+        if !cx.store.needs_last_block() {
+            return;
+        }
+        if !std::mem::replace(&mut self.seeks_last_block, true) {
+            self.log_patrol.walk_from(Position(0));
+            self.log_patrol.advance(cx);
+        }
+        if self.log_patrol.is_done() {
+            cx.store.give_up_last_block();
+        }
     }
 
     pub fn fault_found(&mut self, cx: &mut Context, fault: PageFault) {

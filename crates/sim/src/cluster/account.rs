@@ -262,14 +262,14 @@ fn batch(place: Place, mails: &[Mail], marks: Marks) -> Change {
 
 fn date_of(mail: Mail) -> InternalDate {
     InternalDate {
-        unix_seconds: mail.number as i64,
+        unix_seconds: i64::from(mail.number as u32),
         zone_minutes: 0,
     }
 }
 
 fn recognise(message: &Message) -> (u32, Mail, Marks) {
     let mail = Mail::from_head(&message.content.bytes).filter(|mail| {
-        (mail.bytes, mail.number as i64) == (message.bytes, message.date.unix_seconds)
+        (mail.bytes, i64::from(mail.number as u32)) == (message.bytes, message.date.unix_seconds)
             && Packed::plain(mail.content(0, LISTED_BYTES)) == message.content
             && mail.structure() == message.structure
     });

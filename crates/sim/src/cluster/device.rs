@@ -10,6 +10,7 @@ use rand::RngExt;
 
 use super::Path;
 use super::process::Local;
+use super::read_errors::Burst;
 use super::swarm::micros;
 use super::world::{Cluster, Event, Run};
 use crate::chance::Random;
@@ -24,6 +25,7 @@ pub(super) struct Device {
     /// The files that hang, and the requests that it sits on.
     hung_files: BTreeSet<FileKind>,
     hung: Vec<Event>,
+    pub burst: Option<Burst>,
 }
 
 impl Device {
@@ -35,6 +37,7 @@ impl Device {
             slowness: Duration::ZERO,
             hung_files: BTreeSet::new(),
             hung: Vec::new(),
+            burst: None,
         }
     }
 
@@ -61,6 +64,10 @@ impl Cluster {
         if device.hung_files.contains(&request.file().kind) {
             return device.hung.push(Event::Disk(run, id, request));
         }
+        if let Request::Read { file, .. } = &request {
+            self.strike_read(run.node, file.kind);
+        }
+        let device = &mut self.nodes[run.node].device;
         if let Request::Write { file, data, .. } = &request
             && file.kind == FileKind::Pages
         {

@@ -54,11 +54,14 @@ pub(super) enum Harm {
     LogHoles,
     SameWritesLost,
     SamePageRots,
+    ReadErrors,
+    RestartWithReadErrors,
+    HostileBodies,
 }
 
 impl Harm {
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 38] = [
+    pub const ALL: [Self; 41] = [
         Self::Kill,
         Self::PowerCut,
         Self::PowerCutOfAll,
@@ -97,12 +100,18 @@ impl Harm {
         Self::RestoreBehindPausedActive,
         Self::ActiveKeepsRotting,
         Self::RotAheadOfLaggard,
+        Self::ReadErrors,
+        Self::RestartWithReadErrors,
+        Self::HostileBodies,
     ];
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Relief {
     Start(NodeId),
+    /// If it is running.
+    Restart(NodeId),
+    HarmlessBodies,
     Resume(NodeId),
     Load,
     Network,
@@ -254,11 +263,14 @@ impl Cluster {
             Harm::DiskErrors if self.liars.is_lying(node) => return,
             Harm::DiskErrors => {
                 let mut rates = rates(&mut self.random, false, true);
-                // A log that cannot be read is as good as lost, so only a liar's may be.
+                // These may last, which is as bad as a lie. `read_errors.rs` has those that pass.
                 rates.probabilities.remove(&candor_disk::Fault::ReadError);
                 self.nodes[node].device.set_rates(rates);
                 Relief::EndErrors(node)
             }
+            Harm::ReadErrors => return self.start_read_errors(node),
+            Harm::RestartWithReadErrors => return self.restart_with_read_errors(node),
+            Harm::HostileBodies => return self.send_hostile_bodies(node),
             Harm::FailedSync => return self.fail_next_sync(node),
             Harm::FullDisk => {
                 self.fill_disk(node);
@@ -303,6 +315,12 @@ impl Cluster {
         }
         match relief {
             Relief::Start(node) => self.start(node),
+            Relief::Restart(node) if self.run_of(node).is_none() => {}
+            Relief::Restart(node) => {
+                self.kill(node);
+                self.relieve_later(Relief::Start(node));
+            }
+            Relief::HarmlessBodies => self.workload.is_hostile = false,
             Relief::Resume(node) => self.resume(node),
             Relief::Load => self.set_load(true),
             Relief::Network => self.heal_network(),

@@ -5,6 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use candor_mail::{Flags, PIECE_BYTES, Packed};
 
+use super::forgery::{self, SLOT_BYTES};
+
 /// A message starts with its own description.
 pub(super) const HEAD_BYTES: u64 = 16;
 /// Of every other message, these bytes are zeros. So one block is packed, among some that are not.
@@ -16,6 +18,7 @@ const KEYWORDS: [&str; 3] = ["work", "later", "junk"];
 /// Decides every byte of one message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Mail {
+    /// A serial number, and in the upper half the place in the ring that a hostile body aims at.
     pub number: u64,
     pub bytes: u64,
 }
@@ -41,6 +44,16 @@ impl Mail {
             false => ((self.number << 32) + index).wrapping_mul(0x9e37_79b9_7f4a_7c15),
         };
         let mut words: Vec<_> = indexes.clone().map(word).map(u64::to_le_bytes).collect();
+        if let aim @ 1.. = self.number >> 32 {
+            let (from, bytes) = (indexes.start * 8, words.as_flattened_mut());
+            let slots =
+                (from / SLOT_BYTES..).flat_map(|slot| forgery::slot(aim + slot * SLOT_BYTES));
+            let forged = slots.skip((from % SLOT_BYTES) as usize);
+            bytes
+                .iter_mut()
+                .zip(forged)
+                .for_each(|(byte, forged)| *byte = forged);
+        }
         let head = [self.number, self.bytes]
             .into_iter()
             .skip(indexes.start as usize);
@@ -75,7 +88,7 @@ impl Mail {
     }
 
     fn is_packed(self) -> bool {
-        self.number % 2 == 1 && self.bytes > ZEROS.end
+        self.number >> 32 == 0 && self.number % 2 == 1 && self.bytes > ZEROS.end
     }
 
     pub fn structure(self) -> Bytes {

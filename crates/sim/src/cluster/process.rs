@@ -9,7 +9,9 @@ use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
 use candor_store::sabotage::Sabotage;
-use candor_store::{IoId, OpenMode, Opening, PageCache, Routine, Step, Store, StoreError};
+use candor_store::{
+    IoId, OpenMode, Opening, OpeningRetries, PageCache, Routine, Step, Store, StoreError,
+};
 use rand::RngExt;
 
 use super::Path;
@@ -60,6 +62,7 @@ pub(super) struct Process {
     pub requests: u64,
     pub pacer: Pacer,
     copy: Copy,
+    opening_retries: OpeningRetries,
     cache: Arc<PageCache>,
     io_in_flight: usize,
     is_tick_due: bool,
@@ -80,6 +83,7 @@ impl Process {
             verification: Verification::NotAsked,
             requests: 0,
             copy: Copy::Closed,
+            opening_retries: OpeningRetries::default(),
             cache: PageCache::new(swarm.cache_bytes),
             io_in_flight: 0,
             is_tick_due: false,
@@ -185,7 +189,14 @@ impl Cluster {
     }
 
     fn continue_opening(&mut self, run: Run, opening: Opening) {
-        let node = run.node;
+        let (node, now) = (
+            run.node,
+            self.nodes[run.node].clock.read(self.now).monotonic,
+        );
+        let opening = match opening {
+            Step::Done(opened) => Step::Done(self.process(node).opening_retries.judge(opened, now)),
+            unfinished => unfinished,
+        };
         match opening {
             Step::Io(request, routine) => {
                 self.process(node).copy = Copy::Opening(routine);
@@ -310,7 +321,7 @@ impl Cluster {
             Action::Coordinator(request) => self.ask_coordinator(run, request),
             Action::ChoreDone(_, report) => process.verification = Verification::Done(report),
             Action::Notice(notice) => self.notice(node, &notice),
-            Action::Failed(error @ StoreError::Disk(_)) => {
+            Action::Failed(error @ (StoreError::Disk(_) | StoreError::Unread(_))) => {
                 self.story(format_args!("{node}: stopped: {error}"));
             }
             Action::Failed(error) => panic!("false alarm: node {node} stopped: {error}"),

@@ -59,6 +59,9 @@ impl Cluster {
         if self.restart_on_lost_disk(pair[0]) {
             self.totals.hit(Path::Ambush);
             self.kill(pair[1]);
+            if self.random.random() {
+                self.start_read_errors(pair[1]);
+            }
             self.relieve_later(Relief::Start(pair[1]));
         }
         self.heal_network();

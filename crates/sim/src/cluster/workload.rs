@@ -43,6 +43,8 @@ pub(super) struct Workload {
     pub accounts: Vec<Account>,
     pub is_on: bool,
     pub has_accounts: bool,
+    /// New mail is full of forgeries.
+    pub is_hostile: bool,
     messages: u64,
     /// How the scripted errand ended, once it has.
     scripted: Option<Option<Told>>,
@@ -54,6 +56,7 @@ impl Workload {
             accounts: (0..ACCOUNTS).map(Account::new).collect(),
             is_on: true,
             has_accounts: false,
+            is_hostile: false,
             messages: 0,
             scripted: None,
         }
@@ -152,7 +155,7 @@ impl Cluster {
     fn new_mail(&mut self, bytes: u64) -> Mail {
         self.workload.messages += 1;
         Mail {
-            number: self.workload.messages,
+            number: self.workload.messages | self.hostile_aim().unwrap_or(0) << 32,
             bytes,
         }
     }

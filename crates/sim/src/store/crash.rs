@@ -1,6 +1,6 @@
 //! Crashes, and starting again.
 
-use candor_disk::{CutWrite, Disk, FileKind, SECTOR_BYTES};
+use candor_disk::{BLOCK_BYTES, CutWrite, Disk, FileKind, SECTOR_BYTES};
 use candor_store::{Event, OpenMode, PAGE_BYTES, PageCache, Position, Step, Store, StoreError};
 use rand::RngExt;
 
@@ -115,6 +115,7 @@ impl World {
         self.history.model_at(self.subject.end());
         self.evidence.check_survival(end, &self.device);
         self.note_lost_tail(self.common_point().position);
+        self.stand_in_for_peers();
         let mut map_is_damaged = false;
         // Findings come first, before the store does anything.
         while let Some(event) = self.subject.poll() {
@@ -133,6 +134,24 @@ impl World {
             Leader::Subject | Leader::Vacant => self.elect(),
         }
         self.poll();
+    }
+
+    /// The witness has every commit, so the subject need not keep what it could not read.
+    fn stand_in_for_peers(&mut self) {
+        let (config, block_bytes) = (self.swarm.config, BLOCK_BYTES as u64);
+        let block = self.subject.checkpoint().position.0 / block_bytes;
+        let damage = self
+            .device
+            .disk
+            .ledger()
+            .damaged(config.file(FileKind::Log));
+        let is_damaged =
+            (damage.iter()).any(|it| it.offset == block * block_bytes % config.log_bytes);
+        self.subject.resume_checkpoints();
+        if is_damaged || self.subject.needs_last_block() {
+            self.evidence.log_built_on.insert(block);
+        }
+        self.subject.give_up_last_block();
     }
 
     fn note_lost_tail(&mut self, end: Position) {

@@ -19,9 +19,9 @@ pub(super) struct Evidence {
     /// Undone pages that passed their check while the ledger listed them. A late write can then
     /// spoil one just as an honest disk would have, which takes it off the ledger.
     pub right_by_luck: BTreeSet<PageId>,
-    /// The blocks, counted from the log's start and not round the ring, that the log writer read
-    /// wrong in order to add to them, or said that it could not read. It writes back what it has,
-    /// which takes them off the ledger.
+    /// The blocks, counted from the log's start and not round the ring, that held a checkpoint and
+    /// were damaged or unreadable at a start. The store writes back what it has of the older records
+    /// in them, which takes them off the ledger.
     pub log_built_on: BTreeSet<u64>,
     /// The copy was once salvaged with bytes in its page file.
     pub salvaged_with_pages: bool,

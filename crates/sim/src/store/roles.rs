@@ -103,6 +103,7 @@ impl World {
             return self.seed();
         }
         if next == self.history.end().position {
+            self.subject.confirm_log_end();
             return self.lead_if_vacant();
         }
         if !self.subject.has_room_to_append() {

@@ -181,11 +181,6 @@ impl World {
                     .device
                     .explains_while_running(&finding, &self.swarm.config);
                 assert!(is_justified, "false alarm: {finding}");
-                if finding.file.kind == FileKind::Log
-                    && matches!(finding.damage, Damage::Unreadable(_))
-                {
-                    self.note_bad_log_edge(finding.offset);
-                }
             }
             Event::LogRead(ReadId(from), Ok(records)) => {
                 let truth = self.history.records(Position(from)..Position(u64::MAX));
@@ -275,12 +270,6 @@ impl World {
         if reads_pages {
             self.evidence.just_misread = misread.iter().copied().chain(reverted).collect();
         }
-        // A block that could not be read at all is excused only if the store reports it.
-        if let (FileKind::Log, &[offset], Ok(_)) = (request.file().kind, &bad_blocks[..], &result)
-            && bytes_of(&request).end - bytes_of(&request).start == BLOCK_BYTES as u64
-        {
-            self.note_bad_log_edge(offset);
-        }
         let succeeded = result.is_ok();
         self.subject.complete(id, result);
         self.poll();
@@ -299,15 +288,6 @@ impl World {
                 self.totals.hit(Path::TornPageRedone);
             }
         }
-    }
-
-    /// Only a block that the log writer has yet to write can be an edge of its next write.
-    fn note_bad_log_edge(&mut self, offset: u64) {
-        let (block, ring) = (BLOCK_BYTES as u64, self.swarm.config.log_bytes);
-        let mut unwritten =
-            self.subject.durable().0 / block..=self.subject.end().position.0 / block;
-        (self.evidence.log_built_on)
-            .extend(unwritten.find(|number| number * block % ring == offset));
     }
 
     fn read_log(&mut self) {

@@ -12,28 +12,28 @@ mod scan;
 mod writer;
 
 use std::collections::VecDeque;
-use std::ops::Range;
-
-use candor_disk::Buffer;
 
 pub use epochs::Run;
 pub(crate) use epochs::{EpochStart, Epochs};
 pub(crate) use history::History;
-pub(crate) use mend::mend;
+pub(crate) use mend::{Stretch, mend};
 pub(crate) use reader::read;
 pub use record::Record;
 pub(crate) use record::RecordBuilder;
 pub(crate) use scan::{Scan, scan};
 use writer::Writer;
 
-use crate::outbox::Outbox;
-use crate::{Config, Epoch, LogPoint, Position};
+use crate::{Epoch, LogPoint, Position};
 
 pub(crate) struct Log {
     /// Holds at least every record that is not applied yet.
     tail: VecDeque<Record>,
     tail_start: LogPoint,
+    /// The bytes of the tail's first block that lie before the tail, unless they could not be read.
+    before_tail: Option<Vec<u8>>,
     end: LogPoint,
+    /// Recovery could not read everything, so committed records may lie beyond the end.
+    pub has_unread_end: bool,
     /// The last record boundary that is synced.
     durable: Position,
     pub epochs: Epochs,
@@ -44,12 +44,20 @@ pub(crate) struct Log {
 
 impl Log {
     /// A log whose `records` are already on disk.
-    pub fn new(start: LogPoint, epochs: Epochs, records: Vec<Record>, islands: Vec<Run>) -> Self {
+    pub fn new(
+        start: LogPoint,
+        before_start: Option<Vec<u8>>,
+        epochs: Epochs,
+        records: Vec<Record>,
+        islands: Vec<Run>,
+    ) -> Self {
         let end = records.last().map_or(start, Record::end);
         let mut log = Self {
             tail: VecDeque::new(),
             tail_start: start,
+            before_tail: before_start,
             end: start,
+            has_unread_end: false,
             durable: end.position,
             epochs,
             islands: Vec::new(),
@@ -137,36 +145,65 @@ impl Log {
     pub fn release(&mut self, position: Position) {
         while let Some(record) = (self.tail).pop_front_if(|first| first.end_position() <= position)
         {
+            let block = record.end_position().block_start();
+            if block >= record.position() {
+                self.before_tail.get_or_insert_default().clear();
+            }
+            if let Some(known) = &mut self.before_tail {
+                known.extend_from_slice(&record.bytes()[(block - record.position()) as usize..]);
+            }
             self.tail_start = record.end();
         }
     }
 
-    pub fn write(&mut self, config: &Config, out: &mut Outbox) {
-        if self.writer.flushed < self.end.position {
-            let (records, reach) = (
-                self.tail.range(self.index(self.writer.flushed)..),
-                self.reach(),
-            );
-            self.writer
-                .write(records, self.end.position, reach, config, out);
+    /// Memory has every byte of the log from here on.
+    fn memory_start(&self) -> Position {
+        match self.before_tail {
+            Some(_) => self.tail_start().block_start(),
+            None => self.tail_start(),
         }
     }
 
-    pub fn is_writing(&self) -> bool {
-        self.writer.busy
+    /// Fills `into` with the log from `from` on, all of which is in memory.
+    fn copy_from_memory(&self, from: Position, into: &mut [u8]) {
+        let to = from + into.len() as u64;
+        assert!(self.memory_start() <= from && to <= self.end.position);
+        let before_tail = (self.before_tail.iter()).map(|bytes| (self.memory_start(), &bytes[..]));
+        let records = (self.records_from(from)).map(|it| (it.position(), &it.bytes()[..]));
+        for (start, bytes) in before_tail.chain(records).take_while(|&(at, _)| at < to) {
+            let (first, last) = (start.max(from), to.min(start + bytes.len() as u64));
+            if first < last {
+                into[(first - from) as usize..(last - from) as usize]
+                    .copy_from_slice(&bytes[(first - start) as usize..(last - start) as usize]);
+            }
+        }
     }
 
-    /// Writes nothing, while someone else rewrites that stretch, until [`Self::written`].
-    pub fn stand_aside(&mut self, stretch: Range<Position>) {
-        self.writer.stand_aside(stretch);
+    /// What a log that starts over at `start` must keep of its first block: this log's part of it.
+    pub fn block_before(&self, start: Position) -> Vec<u8> {
+        let block = start.block_start();
+        let mut bytes = vec![0; (start - block) as usize];
+        let (from, to) = (block.max(self.memory_start()), start.min(self.end.position));
+        if from < to {
+            self.copy_from_memory(
+                from,
+                &mut bytes[(from - block) as usize..(to - block) as usize],
+            );
+        }
+        bytes
     }
 
-    pub fn block_read(&mut self, block: Position, bytes: Buffer) {
-        self.writer.block_read(block, bytes);
+    /// Whether the ring's bytes after `position` may be worth more than zeros.
+    fn may_hold_records_after(&self, position: Position) -> bool {
+        self.has_unread_end || self.islands.iter().any(|island| position < island.end)
     }
 
-    pub fn written(&mut self) {
-        self.writer.written();
-        self.durable = self.boundary(self.writer.flushed).position;
+    pub fn lacks_start_of_block(&self) -> bool {
+        self.writer.flushed.block_start() < self.memory_start()
+    }
+
+    pub fn give_up_start_of_block(&mut self) {
+        let bytes = self.tail_start() - self.tail_start().block_start();
+        (self.before_tail).get_or_insert_with(|| vec![0; bytes as usize]);
     }
 }

@@ -81,6 +81,13 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
+    /// The bytes of the block that lie before the cursor. Call it before any other read.
+    pub async fn block_before(&mut self) -> Result<Vec<u8>, Finding> {
+        self.fill(1).await?;
+        let (start, bytes) = &self.latest;
+        Ok(bytes[..(self.at - *start) as usize].to_vec())
+    }
+
     pub fn skip(&mut self, bytes: u64) {
         self.window.advance(self.window.len().min(bytes as usize));
         self.at = self.at + bytes;

@@ -15,6 +15,8 @@ const HORIZON_BYTES: u64 = 64 << 20;
 const MAX_ISLANDS: usize = 4096;
 
 pub(crate) struct Scan {
+    /// The bytes before the checkpoint in its block, unless the block cannot be read.
+    pub block_before: Option<Vec<u8>>,
     /// The unbroken chain from the checkpoint on.
     pub records: Vec<Record>,
     pub end: LogPoint,
@@ -27,11 +29,20 @@ pub(crate) struct Scan {
     pub known_commit: Position,
     /// The timeline of `end`.
     pub timeline: Epoch,
+    /// The first block from the checkpoint on that could not be read.
+    pub unreadable: Option<Finding>,
     /// The record before the checkpoint should be there, and is not.
     pub before_checkpoint: Option<Finding>,
 }
 
 impl Scan {
+    /// A read error that may hide committed records. One that lies far beyond a clean end does not,
+    /// unless the disk has lied about that end.
+    pub fn unread(&self) -> Option<&Finding> {
+        let is_broken = self.stopped_by.is_read_error() || !self.islands.is_empty();
+        self.unreadable.as_ref().filter(|_| is_broken)
+    }
+
     /// The hole where the chain ends. That its records were committed does not show that they were
     /// synced here. Records beyond the reach of one write do, as writes go one at a time.
     ///
@@ -67,7 +78,11 @@ pub(crate) async fn scan(
     let lap_end = from.position + config.log_bytes;
     let mut cursor = Cursor::new(io, config, from.position, lap_end);
     let (mut records, mut end, mut known_commit) = (Vec::new(), from, from.position);
+    let block_before = cursor.block_before().await;
     let stopped_by = loop {
+        if let Err(finding) = &block_before {
+            break finding.clone();
+        }
         match cursor.record().await {
             Ok(record) if record.follows(&end) => {
                 cursor.skip(record.bytes().len() as u64);
@@ -82,6 +97,7 @@ pub(crate) async fn scan(
     let chain_commit = known_commit;
     let opening = records.iter().rfind(|record| record.starts_timeline());
     let timeline = opening.map_or(timeline, |record| record.lsn().epoch);
+    let mut unreadable = Some(stopped_by.clone()).filter(Finding::is_read_error);
     let (mut islands, mut last_found) = (Vec::new(), cursor.at);
     while cursor.at < lap_end.min(last_found + HORIZON_BYTES) {
         match cursor.record().await {
@@ -94,10 +110,15 @@ pub(crate) async fn scan(
                     add_to_islands(&mut islands, &record);
                 }
             }
-            Err(debris) => cursor.skip_debris(&debris),
+            Err(debris) => {
+                cursor.skip_debris(&debris);
+                unreadable = unreadable.or(Some(debris).filter(Finding::is_read_error));
+            }
         }
     }
     Scan {
+        block_before: block_before.ok(),
+        unreadable,
         records,
         end,
         stopped_by,

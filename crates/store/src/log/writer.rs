@@ -1,14 +1,19 @@
 //! Group commit: one write and sync at a time, of everything that has been appended meanwhile.
 //!
-//! The log is an unpadded stream, so a write usually starts inside the block that the last one
-//! ended in. That block's old bytes are written again unchanged, and no tear can harm them.
+//! The log is an unpadded stream, so a write covers its first and last block only in part. The rest
+//! of those blocks may be committed records, and is only ever replaced by the same bytes:
+//!
+//! | bytes | come from | if they are unknown |
+//! |---|---|---|
+//! | before the write | memory | nothing is written until a peer has supplied them |
+//! | after it, normally | zeros, since nothing there is needed | |
+//! | after it, if records may lie beyond a hole | the disk | the block waits for a good read, or for the records that fill it |
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, Buffer, FileKind, Request};
 
-use super::Record;
+use super::Log;
 use crate::outbox::{Outbox, Then};
 use crate::sabotage::Sabotage;
 use crate::{Config, Position};
@@ -21,8 +26,10 @@ pub(super) struct Writer {
     pub busy: bool,
     /// Where the write in flight ends.
     target: Position,
-    /// The disk's present content of the blocks that the next write covers only in part.
-    edges: Vec<(Position, Buffer)>,
+    /// The last block that was read to keep its end, and its content unless the read failed.
+    last_read: Option<(Position, Option<Buffer>)>,
+    /// Where the log ended at start. Only [`Sabotage::ZeroUnreadableBlock`] needs it.
+    started_at: Position,
 }
 
 impl Writer {
@@ -31,59 +38,62 @@ impl Writer {
             flushed: end,
             busy: false,
             target: end,
-            edges: Vec::new(),
+            last_read: None,
+            started_at: end,
         }
     }
 
-    /// `records` start at or before `flushed`. The ring's bytes up to `islands_end` are worth
-    /// keeping, so a write that fills a hole must not pad its last block with zeros.
-    pub fn write<'a>(
-        &mut self,
-        records: impl Iterator<Item = &'a Record>,
-        end: Position,
-        islands_end: Position,
-        config: &Config,
-        out: &mut Outbox,
-    ) {
-        if self.busy || self.flushed >= end {
+    pub fn cut(&mut self, end: Position) {
+        self.flushed = self.flushed.min(end);
+        self.target = self.target.min(end);
+    }
+
+    /// `None` if the block has yet to be read, and `Some(None)` if that failed.
+    fn content_of(&self, block: Position) -> Option<Option<&Buffer>> {
+        let (read, content) = self.last_read.as_ref()?;
+        (*read == block).then_some(content.as_ref())
+    }
+}
+
+impl Log {
+    pub fn write(&mut self, config: &Config, out: &mut Outbox) {
+        let (flushed, end) = (self.writer.flushed, self.end.position);
+        let (start, ring) = (flushed.block_start(), config.log_bytes);
+        if self.writer.busy || flushed >= end || start < self.memory_start() {
             return;
         }
-        self.busy = true;
-        let (file, ring) = (config.file(FileKind::Log), config.log_bytes);
-        let start = self.flushed.block_start();
-        let stop = end.min(start + MAX_WRITE_BYTES.min(ring - start.0 % ring));
-        let head = (start < self.flushed).then_some(start);
-        let tail = (stop.block_start() < stop && stop < islands_end).then(|| stop.block_start());
-        let needed = [head, tail];
-        self.edges
-            .retain(|(block, _)| needed.contains(&Some(*block)));
-        let is_known = |block: &Position| self.edges.iter().any(|(known, _)| known == block);
-        if let Some(block) = needed.into_iter().flatten().find(|block| !is_known(block)) {
-            let request = Request::Read {
-                file,
-                offset: block.0 % ring,
-                pieces: 1,
-                piece_bytes: BLOCK_BYTES,
-            };
-            return out.submit(request, Then::LogBlockRead(block));
+        let mut stop = end.min(start + MAX_WRITE_BYTES.min(ring - start.0 % ring));
+        let (last, mut from) = (stop.block_start(), start);
+        if Sabotage::ZeroUnreadableBlock.is_on() && start == self.writer.started_at.block_start() {
+            match self.writer.content_of(start) {
+                None if !self.may_hold_records_after(stop) => {
+                    return self.read_block(start, config, out);
+                }
+                Some(None) => from = self.writer.started_at.min(flushed),
+                _ => {}
+            }
+        }
+        let mut kept = None;
+        if last < stop && self.may_hold_records_after(stop) {
+            match self.writer.content_of(last) {
+                None => return self.read_block(last, config, out),
+                Some(None) if last <= flushed => return,
+                Some(None) => stop = last,
+                Some(content) => kept = content,
+            }
         }
 
         let mut buffer = Buffer::zeroed((stop - start) as usize);
-        for (block, bytes) in self.edges.drain(..) {
-            buffer[(block - start) as usize..][..BLOCK_BYTES].copy_from_slice(&bytes);
+        if let Some(kept) = kept {
+            buffer[(last - start) as usize..].copy_from_slice(kept);
         }
-        for record in records.take_while(|record| record.position() < stop) {
-            let from = record.position().max(self.flushed);
-            let length = (record.end().position.min(stop) - from) as usize;
-            let bytes = &record.bytes()[(from - record.position()) as usize..][..length];
-            buffer[(from - start) as usize..][..length].copy_from_slice(bytes);
-        }
-        let last = buffer.len() - BLOCK_BYTES;
-        self.edges
-            .push((start + last as u64, Buffer::padded(&buffer[last..])));
-        self.target = stop;
+        self.copy_from_memory(
+            from,
+            &mut buffer[(from - start) as usize..(stop - start) as usize],
+        );
+        (self.writer.busy, self.writer.target) = (true, stop);
         let request = Request::Write {
-            file,
+            file: config.file(FileKind::Log),
             offset: start.0 % ring,
             data: vec![Arc::new(buffer)],
             sync: !Sabotage::AckBeforeSync.is_on(),
@@ -91,24 +101,49 @@ impl Writer {
         out.submit(request, Then::LogWritten);
     }
 
-    pub fn stand_aside(&mut self, stretch: Range<Position>) {
-        (self.busy, self.target) = (true, self.flushed);
-        let touched = stretch.start.block_start()..stretch.end;
-        self.edges.retain(|(block, _)| !touched.contains(block));
+    fn read_block(&mut self, block: Position, config: &Config, out: &mut Outbox) {
+        self.writer.busy = true;
+        let request = Request::Read {
+            file: config.file(FileKind::Log),
+            offset: block.0 % config.log_bytes,
+            pieces: 1,
+            piece_bytes: BLOCK_BYTES,
+        };
+        out.submit(request, Then::LogBlockRead(block));
     }
 
-    pub fn block_read(&mut self, block: Position, bytes: Buffer) {
-        self.busy = false;
-        self.edges.push((block, bytes));
+    pub fn block_read(&mut self, block: Position, content: Option<Buffer>) {
+        self.writer.busy = false;
+        self.writer.last_read = Some((block, content));
+    }
+
+    /// All that is unwritten lies in one block, which could not be read.
+    pub fn is_held_up_by_read_error(&self) -> bool {
+        let (flushed, end) = (self.writer.flushed, self.end.position);
+        let last = end.block_start();
+        (last..end).contains(&flushed)
+            && self.may_hold_records_after(end)
+            && matches!(self.writer.content_of(last), Some(None))
+    }
+
+    pub fn retry_failed_read(&mut self) {
+        if self.is_held_up_by_read_error() {
+            self.writer.last_read = None;
+        }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writer.busy
+    }
+
+    /// Writes nothing, while a hole is being mended, until [`Self::written`].
+    pub fn stand_aside(&mut self) {
+        (self.writer.busy, self.writer.target) = (true, self.writer.flushed);
     }
 
     pub fn written(&mut self) {
-        self.busy = false;
-        self.flushed = self.target;
-    }
-
-    pub fn cut(&mut self, end: Position) {
-        self.flushed = self.flushed.min(end);
-        self.target = self.target.min(end);
+        self.writer.busy = false;
+        self.writer.flushed = self.writer.target;
+        self.durable = self.boundary(self.writer.flushed).position;
     }
 }

@@ -106,7 +106,7 @@ impl Store {
     /// that is known, so this checkpoint lists the whole backlog as pending instead.
     pub(super) fn make_room_in_ring(&mut self) {
         let next_end = self.end().position + self.config.max_record_bytes();
-        let is_idle = matches!(self.checkpoints.stage, Stage::Idle);
+        let is_idle = matches!(self.checkpoints.stage, Stage::Idle) && !self.holds_checkpoints();
         if is_idle && self.unsaved_bytes() > 0 && !self.ring_reaches(next_end) {
             (self.checkpoints.only_makes_room, self.checkpoints.requested) = (true, true);
             self.checkpoints.stage = Stage::WritingPages {
@@ -118,6 +118,9 @@ impl Store {
     }
 
     pub(super) fn advance_checkpoint(&mut self) {
+        if self.holds_checkpoints() {
+            return;
+        }
         let unsaved = self.unsaved_bytes();
         let checkpoints = &mut self.checkpoints;
         if matches!(checkpoints.stage, Stage::Idle)

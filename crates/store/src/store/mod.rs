@@ -14,26 +14,30 @@ mod read_back;
 mod repair;
 mod replicate;
 mod transact;
+mod unread;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_disk::{BLOCK_BYTES, Buffer, Disk, DiskError, Operation, Outcome};
+use candor_disk::{Buffer, Disk, DiskError, Operation, Outcome};
 
 use check::Check;
 pub use check::CheckReport;
 use checkpoints::Checkpoints;
 use read_back::ReadBack;
 use transact::Leader;
+use unread::Unread;
+pub use unread::{OpeningRetries, ReadErrorTimer};
 
 use crate::cache::Tenant;
-use crate::log::Log;
+use crate::log::{Log, Stretch};
 use crate::outbox::{Event, Outbox, Then};
 use crate::pager::{Pager, Purpose};
 use crate::recovery::Recovered;
 use crate::root::Root;
 use crate::routine::Step;
+use crate::sabotage::Sabotage;
 use crate::waiting::Waiting;
 use crate::{Config, Finding, IoId, LogPoint, Lsn, MapImage, PageCache, PageFault, PageId};
 use crate::{Damage, Position, ReadId, Record, StoreError};
@@ -58,6 +62,11 @@ pub struct Store {
     inspections: BTreeMap<ReadId, usize>,
     /// Records to write back into the ring, once its writer is free.
     mend: Option<Vec<Record>>,
+    /// What the last mend could not write, for want of the rest of its block.
+    unmended: Option<Stretch>,
+    /// Something that recovery could not read, whether or not it matters.
+    recovery_read_error: Option<Finding>,
+    unread: Option<Unread>,
     /// May lie beyond the log's end, if the disk lost records.
     known_commit: Position,
     committed: Position,
@@ -82,7 +91,7 @@ pub(crate) enum Finished {
     FilesChecked(check::FileFindings),
     MetadataChecked(check::FileFindings),
     Rebuilt(ReadId, Vec<(PageId, Buffer)>),
-    LogMended(Result<(), DiskError>),
+    LogMended(Result<Option<Stretch>, DiskError>),
 }
 
 impl Store {
@@ -99,8 +108,12 @@ impl Store {
             bookmark: recovered.root.bookmark,
             inspections: BTreeMap::new(),
             mend: None,
+            unmended: None,
+            recovery_read_error: recovered.read_error,
+            unread: recovered.unread.map(Unread::new),
             log: Log::new(
                 image.point,
+                scan.block_before,
                 image.map.epochs.clone(),
                 scan.records,
                 scan.islands,
@@ -122,6 +135,10 @@ impl Store {
             flush_now: false,
             failure: None,
         };
+        store.log.has_unread_end = store.unread.is_some();
+        if Sabotage::ReadErrorMeansGone.is_on() {
+            store.give_up_last_block();
+        }
         for finding in recovered.findings {
             store.out.push(Event::Finding(finding));
         }
@@ -205,9 +222,8 @@ impl Store {
             }
             Then::PagesWritten { first, count } => self.pager.written(first, count),
             Then::LogBlockRead(block) => {
-                // What an unreadable block held is lost already. Writing it makes it usable again.
                 let bytes = match result {
-                    Ok(Outcome::Read { mut pieces, .. }) => pieces.swap_remove(0),
+                    Ok(Outcome::Read { mut pieces, .. }) => Some(pieces.swap_remove(0)),
                     Ok(other) => unreachable!("a read ended in {other:?}"),
                     Err(error) => {
                         self.out.push(Event::Finding(Finding {
@@ -215,7 +231,7 @@ impl Store {
                             offset: block.0 % self.config.log_bytes,
                             damage: Damage::Unreadable(error.cause),
                         }));
-                        Buffer::zeroed(BLOCK_BYTES)
+                        None
                     }
                 };
                 self.log.block_read(block, bytes);
@@ -244,7 +260,8 @@ impl Store {
             Step::Done(Finished::Checkpoint(Err(error)) | Finished::LogMended(Err(error))) => {
                 self.fail(error.into());
             }
-            Step::Done(Finished::LogMended(Ok(()))) => {
+            Step::Done(Finished::LogMended(Ok(unmended))) => {
+                self.unmended = unmended;
                 self.log.written();
                 self.out.push(Event::LogMended);
             }
@@ -295,12 +312,16 @@ impl Store {
             self.out.retry_refused();
             self.flush_now = true;
             self.checkpoint_if_old(now);
+            self.log.retry_failed_read();
+            self.reopen_if_due(now);
         }
     }
 
     pub fn wants_ticks(&self) -> bool {
         let unsaved = self.applied().position > self.checkpoint().position;
-        self.failure.is_none() && (unsaved || !self.out.is_drained() || self.pager.has_due_pages())
+        let must_read_again = self.holds_checkpoints() || self.log.is_held_up_by_read_error();
+        self.failure.is_none()
+            && (unsaved || must_read_again || !self.out.is_drained() || self.pager.has_due_pages())
     }
 
     /// Runs the store's I/O on this thread until it has none, and returns its other events.

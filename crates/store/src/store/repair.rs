@@ -165,15 +165,16 @@ impl Store {
             return;
         }
         let records = self.mend.take().expect("checked above");
-        let stretch = records[0].position()..records[records.len() - 1].end().position;
         // The ring may have come round since, and then the place is another record's.
-        if stretch.start < self.log_start() {
+        if records[0].position() < self.log_start() {
             return self.out.push(Event::LogMended);
         }
-        self.log.stand_aside(stretch);
+        let mut stretch = log::Stretch::new(self.unmended.take(), &records);
+        self.log.complete(&mut stretch);
+        self.log.stand_aside();
         let config = self.config;
         self.proceed(Routine::start(move |io| async move {
-            Finished::LogMended(log::mend(&io, &config, &records).await)
+            Finished::LogMended(log::mend(&io, &config, stretch).await)
         }));
     }
 }

@@ -57,7 +57,8 @@ impl Store {
     /// Whether [`Store::append`] would take a record now.
     pub fn has_room_to_append(&self) -> bool {
         // A recovering copy cannot make room, and may need more log to learn what is committed.
-        self.end().position - self.durable() < self.config.max_record_bytes()
+        let unsynced = self.end().position - self.durable();
+        (unsynced < self.config.max_record_bytes() || self.log.is_held_up_by_read_error())
             && (self.is_recovering() || self.has_room_to_apply())
             && self.seed.is_none()
             && !self.checkpoints.is_saving_seed()
@@ -214,6 +215,7 @@ impl Store {
         // Applying the shared log gets it into the pages, of which the seed's sender may have no
         // copy. A log that cannot be aligned is replaced all the same.
         _ = self.align_with(&image);
+        self.resume_checkpoints();
         self.seed = Some(image);
         self.waiting.wake_all(&mut self.out);
         Ok(())
@@ -247,7 +249,14 @@ impl Store {
             self.known_commit = Position::START;
         }
         image.pending = self.pager.behind(&image.map);
-        self.log = Log::new(point, image.map.epochs.clone(), Vec::new(), Vec::new());
+        let block = self.log.block_before(point.position);
+        self.log = Log::new(
+            point,
+            Some(block),
+            image.map.epochs.clone(),
+            Vec::new(),
+            Vec::new(),
+        );
         self.pager = Pager::new(self.config, Tenant::new(self.cache.clone()), image);
         (self.committed, self.recovered_end) = (point.position, point.position);
         self.known_commit = self.known_commit.max(point.position);

@@ -55,6 +55,7 @@ impl Store {
             let (end, committed) = (end.position, self.known_commit);
             return Err(LogError::LostTail { end, committed });
         }
+        self.confirm_log_end();
         self.push_empty(end, epoch, Position::START)?;
         self.leader = Some(Leader {
             epoch,

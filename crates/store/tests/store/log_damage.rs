@@ -123,38 +123,6 @@ fn a_hole_is_never_shipped_to_a_peer_and_a_check_finds_it() {
     assert_eq!(node.full_check().findings, [hole]);
 }
 
-/// Restarts, and adds to the log while reads of it fail. Returns the block that is added to.
-fn append_with_read_errors(errors: u64) -> (Node, u64) {
-    let mut node = Node::leader();
-    node.restart();
-    let end = node.end().position.0;
-    assert_ne!(end % BLOCK, 0);
-    (node.faulty()).script(Rule::new(Fault::ReadError, file(FileKind::Log)).times(errors));
-    node.open_epoch(2);
-    assert_eq!(node.strikes(Fault::ReadError), errors);
-    assert_eq!(node.durable(), node.end().position);
-    (node, end - end % BLOCK)
-}
-
-#[test]
-fn a_passing_read_error_at_the_end_of_the_log_costs_no_record() {
-    let (mut node, _) = append_with_read_errors(2);
-    assert_eq!(node.findings(), []);
-    node.assert_sound();
-}
-
-#[test]
-fn an_unreadable_block_at_the_end_of_the_log_is_reported_when_it_is_replaced() {
-    let (mut node, block) = append_with_read_errors(3);
-    let [found] = &node.findings()[..] else {
-        panic!("{:?}", node.findings());
-    };
-    assert_eq!((found.file, found.offset), (file(FileKind::Log), block));
-    assert!(matches!(found.damage, Damage::Unreadable(_)));
-    assert_eq!(node.full_check().findings.len(), 1);
-    node.assert_serves_all_but(&[]);
-}
-
 /// Records of this size divide the ring, so each lies exactly on a whole one of the lap before.
 const EVEN_RECORD_BYTES: u64 = 8192;
 const RECORDS_PER_LAP: u64 = MIN_LOG_BYTES / EVEN_RECORD_BYTES;
