@@ -29,7 +29,7 @@ pub use file::{DatabaseId, FileId, FileKind, SegmentName};
 pub use file_disk::FileDisk;
 pub use memory::MemoryDisk;
 pub use page_cache::ReadPath;
-pub use request::{Outcome, Request};
+pub use request::{Outcome, READ_ATTEMPTS, Request};
 pub use shortcut::Shortcut;
 pub use space::DiskSpace;
 

@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use crate::{BLOCK_BYTES, Buffer, Disk, DiskError, FileId, SegmentName};
 
+/// Most read errors pass at once, so a read fails only after this many in a row.
+pub const READ_ATTEMPTS: u32 = 3;
+
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Reads `pieces` adjacent buffers of `piece_bytes` each.
@@ -81,8 +84,8 @@ impl Request {
                 piece_bytes,
             } => {
                 let read = || disk.read_new(file, offset, pieces, piece_bytes);
-                // Most read errors pass. One that comes three times in a row is taken as damage.
-                let (pieces, present) = read().or_else(|_| read()).or_else(|_| read())?;
+                let (pieces, present) =
+                    (1..READ_ATTEMPTS).fold(read(), |last, _| last.or_else(|_| read()))?;
                 Ok(Outcome::Read { pieces, present })
             }
             Self::Write {

@@ -8,6 +8,8 @@ use crate::record::{Identity, Leader, NODES, Node, Record, Swap};
 pub struct Replica {
     pub identity: Identity,
     pub disk: Disk,
+    /// What its disk really held at start, while it may have read less.
+    pub unread: Option<Disk>,
     pub committed: u8,
     pub known_commit: u8,
     pub promised: (u8, Option<Leader>),
@@ -58,6 +60,7 @@ pub struct Standing {
     pub version: u8,
     pub known_commit: u8,
     pub trusted: bool,
+    pub has_unread: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -133,6 +136,7 @@ impl Replica {
             version: self.highest_version.max(self.log().mark().0),
             known_commit: self.known_commit,
             trusted: self.trusted,
+            has_unread: self.unread.is_some(),
         }
     }
 

@@ -115,6 +115,7 @@ impl World {
 
     fn open(&mut self, me: Node, record: Record, synced: u8) {
         let copy = &mut self[me];
+        copy.unread = None;
         copy.write(record.epoch, Content::Opening);
         copy.role = Role::Active(Active {
             record,

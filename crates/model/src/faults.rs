@@ -11,7 +11,7 @@ use crate::{Mutation, Scenario};
 impl World {
     /// What an honest disk may hold after a power cut.
     pub fn honest_disks(&self, me: Node) -> impl Iterator<Item = Disk> + use<> {
-        let (copy, disk) = (&self[me], self[me].disk);
+        let (copy, disk) = (&self[me], self[me].real_disk());
         let synced = copy.active().map_or(disk.log.end(), |active| active.synced);
         let shorter = (synced..disk.log.end()).map(move |end| Disk::holding(disk.log.until(end)));
         shorter.chain([disk])

@@ -96,7 +96,7 @@ impl World {
     /// Restarts the node in its other folder, which is empty the first time. The one that it leaves
     /// is intact, so nothing is excused.
     pub fn change_folder(&mut self, scenario: &Scenario, me: Node) {
-        let left = Spare::Folder(self[me].disk, self[me].identity.folder);
+        let left = Spare::Folder(self[me].real_disk(), self[me].identity.folder);
         let (disk, folder) = match self.spares[me.index()].replace(left) {
             Some(Spare::Folder(disk, folder)) => (disk, folder),
             _ => (Disk::default(), self[me].identity.folder + 1),

@@ -18,6 +18,7 @@ mod moving;
 mod network;
 mod product;
 mod properties;
+mod read_errors;
 mod record;
 mod reduction;
 mod replication;

@@ -133,6 +133,7 @@ impl Scenario {
             promised: Epoch(standing.promised.into()),
             version: standing.version.into(),
             trusted: standing.trusted,
+            has_unread: standing.has_unread && !self.has(Mutation::IgnoreReadErrors),
             runs: self.unbroken(standing.disk.log),
             islands: self.runs(standing.disk.islands()),
             known_commit: self.position(standing.known_commit),

@@ -105,6 +105,9 @@ impl World {
         passive.trusted_at = passive.trusted_at.or(append.published_end);
         let durable = copy.log().end();
         let caught_up = passive.trusted_at.is_some_and(|end| durable >= end);
+        if caught_up || (passive.trusted_at.is_none() && copy.log().epoch() == passive.epoch) {
+            copy.unread = None;
+        }
         if caught_up {
             passive.trusted_at = Some(0);
             copy.earn_trust();

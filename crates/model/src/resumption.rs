@@ -114,6 +114,7 @@ impl<'a> Calm<'a> {
         self.world.is_coordinator_full = false;
         if self.alive == Nodes::ORIGINAL {
             self.world.put_right(self.scenario);
+            self.world.end_read_errors(self.scenario);
         }
         for round in 0..ROUNDS {
             if round == 0 || !self.scenario.has(Mutation::ClosedSentOnce) {

@@ -27,6 +27,8 @@ pub struct Budget {
     pub new_folders: u8,
     /// Such a node restarts in its other folder.
     pub remounts: u8,
+    /// A restart that cannot read part of the log.
+    pub misreads: u8,
 }
 
 impl Budget {
@@ -42,6 +44,7 @@ impl Budget {
         twins: 0,
         new_folders: 0,
         remounts: 0,
+        misreads: 0,
     };
 }
 
@@ -118,6 +121,8 @@ pub enum Mutation {
     TrustByName,
     /// Two new folders are an answer like any other.
     IgnoreNewFolders,
+    /// A log ends where it cannot be read.
+    IgnoreReadErrors,
 }
 
 impl Scenario {

@@ -276,3 +276,30 @@ pub const FULL_COORDINATOR_AND_LIAR: Scenario = Scenario {
     sights: &[MailOutlivesItsActive, TrialWriteIsStuck],
     ..Scenario::PLAIN
 };
+
+pub const READ_ERRORS_AND_NEW_FOLDER: Scenario = Scenario {
+    name: "read errors at a start, and a new folder",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        misreads: 1,
+        new_folders: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    sights: &[MailOutlivesItsActive, NewFolderServes],
+    ..Scenario::PLAIN
+};
+
+pub const READ_ERRORS_TWICE: Scenario = Scenario {
+    name: "read errors at two starts",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        misreads: 2,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    sights: &[MailOutlivesItsActive],
+    ..Scenario::PLAIN
+};

@@ -29,6 +29,7 @@ pub enum Step {
     Release(usize),
     Restart(Node, Disk),
     Lie(Node, Disk),
+    Misread(Node, Disk),
     Restore(Record),
     FillCoordinator,
     /// True if its folder is a copy of the first one's.
@@ -58,6 +59,9 @@ impl World {
             }
             if self.left.restarts > 0 {
                 steps.extend(self.honest_disks(me).map(|disk| Step::Restart(me, disk)));
+            }
+            if self.left.misreads > 0 {
+                steps.extend(self.misread_disks(me).map(|disk| Step::Misread(me, disk)));
             }
             let is_overlap = self.is_coordinator_harmed || self.are_others_harmed(me);
             if self.left.lies > 0 && (scenario.liars_overlap || !is_overlap) {
@@ -189,6 +193,10 @@ impl World {
             Step::Restart(me, disk) => {
                 self.left.restarts -= 1;
                 self.restart(scenario, me, disk);
+            }
+            Step::Misread(me, disk) => {
+                self.left.misreads -= 1;
+                self.misread(scenario, me, disk);
             }
             Step::Lie(me, disk) => {
                 self.left.lies -= 1;

@@ -166,6 +166,19 @@ fn dropping_an_acker_while_the_coordinator_is_full_stops_mail() {
 }
 
 #[test]
+fn promises_hold_through_read_errors() {
+    assert_holds(READ_ERRORS_AND_NEW_FOLDER);
+    assert_holds(READ_ERRORS_TWICE);
+}
+
+#[test]
+fn ending_a_log_at_a_read_error_loses_mail() {
+    for scenario in [READ_ERRORS_AND_NEW_FOLDER, READ_ERRORS_TWICE] {
+        assert_breaks(OneHistory, scenario.mutated(IgnoreReadErrors));
+    }
+}
+
+#[test]
 fn acknowledging_before_a_passive_loses_mail() {
     assert_breaks(
         OneHistory,

@@ -154,3 +154,18 @@ fn dropping_an_acker_while_the_coordinator_is_full_stops_mail() {
 fn counting_a_dropped_acker_is_seen_by_the_replicas_own_check() {
     assert_caught(Sabotage::CountDroppedAcker, |_| {}, "broken invariant");
 }
+
+#[test]
+fn writing_zeros_over_an_unreadable_block_loses_committed_log() {
+    assert_caught(Sabotage::ZeroUnreadableBlock, |_| {}, "hang");
+}
+
+#[test]
+fn ending_a_log_at_a_passing_read_error_forks_it() {
+    assert_caught(Sabotage::ReadErrorMeansGone, |_| {}, "forked log");
+}
+
+#[test]
+fn without_the_secret_hostile_bodies_stop_the_database() {
+    assert_caught(Sabotage::NoSecret, |_| {}, "hang");
+}

@@ -2,6 +2,7 @@
 //!
 //! A disk that is not mounted looks like an empty one. Its copy answers truthfully that it has
 //! nothing, while the mail lies intact beneath. One such answer is survived like any lying disk.
+//! So is the answer of a copy that could not read its own folder, and two of either kind are not.
 
 use candor_store::Position;
 
@@ -28,18 +29,7 @@ pub(super) fn missing(
     heard: &Heard,
     pairs: &[[NodeId; 2]],
 ) -> Vec<NodeId> {
-    let has_history = heard.values().any(|its| its.known_commit > Position::START);
-    let folder = |node: &NodeId| match (heard.get(node), assignment.members.get(node)) {
-        // A restored coordinator does not know the folders. Only an empty log shows a new one then.
-        (Some(its), _) if assignment.doubted && has_history && is_empty(its) => Folder::New,
-        (Some(its), Some(member)) if !assignment.doubted && its.folder != member.folder => {
-            match member.former_folder == Some(its.folder) {
-                true => Folder::Former,
-                false => Folder::New,
-            }
-        }
-        _ => Folder::Current,
-    };
+    let folder = |node: &NodeId| folder_of(*node, assignment, heard);
     let new: Vec<_> = (heard.keys().copied())
         .filter(|node| folder(node) == Folder::New)
         .collect();
@@ -49,6 +39,43 @@ pub(super) fn missing(
     let is_replaced = |node: &NodeId| folder(node) != Folder::Current;
     let pair = pairs.iter().find(|pair| pair.iter().all(is_replaced));
     pair.map_or_else(Vec::new, |pair| pair.to_vec())
+}
+
+/// The same, where read errors are what may hide a commit from one copy of a pair, or from both.
+pub(super) fn unread(assignment: &Assignment, heard: &Heard, pairs: &[[NodeId; 2]]) -> Vec<NodeId> {
+    let has_unread = |node: &NodeId| heard.get(node).is_some_and(|its| its.has_unread);
+    // An active or acker had the record that opens the published epoch, so its disk is old or empty.
+    let is_old = |node: &NodeId| {
+        heard
+            .get(node)
+            .is_some_and(|its| its.log_end().0 < assignment.published_epoch)
+    };
+    let may_lack = |node: &NodeId| {
+        has_unread(node) || is_old(node) || folder_of(*node, assignment, heard) != Folder::Current
+    };
+    // A restored coordinator does not know the pairs.
+    let is_blind = match assignment.doubted {
+        true => heard.keys().filter(|node| may_lack(node)).count() >= 2,
+        false => pairs.iter().any(|pair| pair.iter().all(may_lack)),
+    };
+    (heard.keys().copied())
+        .filter(|node| is_blind && has_unread(node))
+        .collect()
+}
+
+fn folder_of(node: NodeId, assignment: &Assignment, heard: &Heard) -> Folder {
+    let has_history = heard.values().any(|its| its.known_commit > Position::START);
+    match (heard.get(&node), assignment.members.get(&node)) {
+        // A restored coordinator does not know the folders. Only an empty log shows a new one then.
+        (Some(its), _) if assignment.doubted && has_history && is_empty(its) => Folder::New,
+        (Some(its), Some(member)) if !assignment.doubted && its.folder != member.folder => {
+            match member.former_folder == Some(its.folder) {
+                true => Folder::Former,
+                false => Folder::New,
+            }
+        }
+        _ => Folder::Current,
+    }
 }
 
 fn is_empty(standing: &Standing) -> bool {

@@ -35,6 +35,11 @@ pub enum WaitReason {
          Nothing was discarded"
     )]
     NewFolders,
+    #[error(
+        "the newest mail may be in a log that gives read errors; check that disk. \
+         Nothing was discarded, and it is read again every few seconds"
+    )]
+    UnreadableLog,
 }
 
 pub struct Permit {
@@ -78,6 +83,10 @@ pub fn judge(
     let missing = folders::missing(assignment, heard, &untrusted);
     if !missing.is_empty() && !Sabotage::IgnoreNewFolders.is_on() {
         return wait(WaitReason::NewFolders, missing);
+    }
+    let unread = folders::unread(assignment, heard, &untrusted);
+    if !unread.is_empty() {
+        return wait(WaitReason::UnreadableLog, unread);
     }
     // A log that has opened a later epoch was adopted under this same rule, and nothing has been
     // committed since. So an interrupted activation can be resumed.

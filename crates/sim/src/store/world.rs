@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_disk::{BLOCK_BYTES, Disk, FileKind, MemoryDisk, Operation, Request};
-use candor_store::{CheckReport, Damage, Event, OpenMode, PageCache, Position};
+use candor_disk::{Disk, FileKind, MemoryDisk, Operation, Request};
+use candor_store::{CheckReport, Event, OpenMode, PageCache, Position};
 use candor_store::{ReadId, Store};
 use rand::{RngExt, SeedableRng};
 use twox_hash::XxHash3_64;

@@ -166,7 +166,7 @@ fn a_ring_full_of_headers_that_claim_long_records_is_scanned_quickly() {
     ring.truncate(end.0 as usize);
     while ring.len() + EMPTY <= MIN_LOG_BYTES as usize {
         let mut header = forged_record(ring.len() as u64, FORMAT);
-        put(&mut header, 24, &empty_record(node).bytes()[24..40]);
+        put(&mut header, 24, &empty_record(&node).bytes()[24..40]);
         put(
             &mut header,
             40,

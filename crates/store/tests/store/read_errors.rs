@@ -154,7 +154,7 @@ fn with_unreadable_checkpoint_block() -> (Node, usize) {
     let older = node
         .history
         .partition_point(|it| it.position() < checkpoint);
-    for record in node.history[older..].to_vec() {
+    for record in node.history.clone().split_off(older) {
         node.append(record).unwrap();
     }
     node.confirm_log_end();
