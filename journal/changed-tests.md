@@ -53,3 +53,21 @@ disk, and default to the old one. No existing scenario, limit or seed changed.
 It failed now and then on a lag of 1 to 2 kB. Polling after `ready` showed that lag in two starts of eight, for at
 most 31 ms: the standby's last batch of new accounts. The status was true, but `candor dev` said `ready` before its own
 writes had reached every copy. It now waits for that.
+
+## Read errors and hostile bodies
+
+- **Two tests of `log_damage.rs` are replaced.** They made the first log write after a restart meet read errors. One
+  demanded that a block with three errors be *replaced*, which is the fault itself. That write now needs no read, so
+  neither could strike. `adding_to_the_log_after_a_restart_needs_no_read_...` fails every read, and demands that every
+  record is still in the ring, and that nothing is reported.
+- **The two tests of `host/src/opening.rs` moved** to `store/tests/store/read_errors.rs` with the code. A gap between two
+  errors now counts for 8 s at most, so they open more often before a read error has lasted. Each old refusal is kept.
+- **The store simulation excuses less.** It excused any log block that the writer read wrong or could not read. It now
+  excuses only a checkpoint's own block that was damaged or unreadable at a start. It also plays the peers' part in
+  `resume_checkpoints`, `give_up_last_block` and `confirm_log_end`.
+- **The cluster simulation** draws three more faults, and half of its ambushes add read errors, so each seed is a different
+  run. It opens copies through the shipped `OpeningRetries`. A copy may now stop with `StoreError::Unread`, as with a
+  disk error, and must still come back. No other verdict, limit or count of seeds changed.
+- **Format 3.** "Newer" in `bad_files.rs` is format 4. The refusal of another format is `StoreError::Format`, with the same
+  file and number. The test of old files covers formats 1 and 2, in all three modes. Tests and fuzzers that tamper
+  renew the tag as well as the checksum.
