@@ -71,3 +71,10 @@ writes had reached every copy. It now waits for that.
 - **Format 3.** "Newer" in `bad_files.rs` is format 4. The refusal of another format is `StoreError::Format`, with the same
   file and number. The test of old files covers formats 1 and 2, in all three modes. Tests and fuzzers that tamper
   renew the tag as well as the checksum.
+## A long change that its last message refuses
+
+- **What.** In `mail::model::tests::long_changes`, the quota is set after the refused STORE instead of before it. The
+  folder has 5,000 messages instead of 10,000, and the quota is still one byte short of two copies of them.
+- **Why.** Keywords and entries now have a bound that follows the quota. It refused the STORE at an early message, and
+  20,000 messages of ten bytes, so neither change reached the refusal that the test is about.
+- **As strict.** Both changes still take several steps, which `begin` asserts, and are refused only by the last message.

@@ -122,14 +122,12 @@ fn nobody_sees_half_a_change_and_a_later_active_finishes_it() {
 #[test]
 fn a_long_change_that_its_last_message_refuses_changes_nothing() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
-    lone.fill(inbox, 10_000);
+    lone.fill(inbox, 5_000);
     let long = |letter: &str| flags(0, &[&letter.repeat(20_000)]);
     lone.must(
         ANN,
-        store(inbox, set(10_000..=10_000), FlagEdit::Add, long("a")),
+        store(inbox, set(5_000..=5_000), FlagEdit::Add, long("a")),
     );
-    let bytes = Some(199_999);
-    lone.must(ANN, Change::SetQuota { bytes });
     let before = lone.open(ANN, INBOX);
 
     let call = begin(
@@ -137,6 +135,8 @@ fn a_long_change_that_its_last_message_refuses_changes_nothing() {
         store(inbox, set(EVERY), FlagEdit::Add, long("b")),
     );
     assert!(is_over_limit(lone.call(&call)));
+    let bytes = Some(99_999);
+    lone.must(ANN, Change::SetQuota { bytes });
     let call = begin(&mut lone, copy(inbox, set(EVERY), INBOX, false));
     assert_eq!(lone.call(&call), Err(Refusal::OverQuota));
     assert_eq!(lone.open(ANN, INBOX), before);
