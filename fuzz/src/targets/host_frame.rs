@@ -28,7 +28,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     }
     frames.extend((0..4).map(|word| start_of(&[4, 1, word, 0, 1, 0])));
     // Two records of the log, the second of which travels as a load.
-    frames.push(vec![0, 0, 8, 9, 2, 1, 7, 0, 1, 1, 3, 7, 7, 7]);
+    frames.push(vec![0, 0, 9, 9, 2, 1, 7, 0, 1, 1, 3, 7, 7, 7]);
     assert!(frames.iter().all(|frame| recode_frame(frame).is_some()));
     frames.retain(|frame| frame.len() < 2000);
     frames.extend((1..5).map(|response| start_of(&[&[3, 0, response][..], &[0; 40]].concat())));
