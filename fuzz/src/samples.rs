@@ -145,6 +145,7 @@ pub fn upload() -> Change {
         upload: UPLOAD,
         offset: 0,
         piece: vec![b'u'; PIECE_BYTES].into(),
+        mail_bytes: 0,
     }
 }
 
@@ -221,7 +222,9 @@ pub fn every_request() -> Vec<Request> {
             upload: UPLOAD,
             offset: 0,
             piece: "short".into(),
+            mail_bytes: 0,
         },
+        Change::RenewUpload { upload: UPLOAD },
         Change::AbandonUpload { upload: UPLOAD },
         batch(),
         Change::Store {

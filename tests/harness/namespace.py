@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
+CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
 # `ip`, `tc` and `nft` are not on the path of an ordinary Debian user.
 TOOL_PATH = os.environ["PATH"] + ":/usr/sbin:/sbin"
@@ -20,11 +21,11 @@ def call(name, *arguments):
         raise OSError(f"{name}: {reason}. The network tests need root, or user namespaces.")
 
 
-def gain_privileges():
-    """Makes an ordinary user root over a network of their own, for the rest of the process."""
+def gain_privileges(over=CLONE_NEWNET):
+    """Makes an ordinary user root over a network or mounts of their own, for the rest of the process."""
     user, group = os.geteuid(), os.getegid()
     if user != 0:
-        call("unshare", CLONE_NEWUSER | CLONE_NEWNET)
+        call("unshare", CLONE_NEWUSER | over)
         Path("/proc/self/setgroups").write_text("deny")
         Path("/proc/self/uid_map").write_text(f"0 {user} 1")
         Path("/proc/self/gid_map").write_text(f"0 {group} 1")

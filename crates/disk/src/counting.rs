@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -105,5 +106,9 @@ impl<D: Disk> Disk for CountingDisk<D> {
 
     fn space(&self) -> Option<DiskSpace> {
         self.inner.space()
+    }
+
+    fn reserve(&self, file: FileId, bytes: Range<u64>) -> Result<(), DiskError> {
+        self.inner.reserve(file, bytes)
     }
 }

@@ -1,5 +1,6 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -249,6 +250,10 @@ impl Disk for FileDisk {
 
     fn read_path(&self) -> ReadPath {
         *self.read_path.lock()
+    }
+
+    fn reserve(&self, file: FileId, bytes: Range<u64>) -> Result<(), DiskError> {
+        self.run(file, Operation::Write, |open| open.handle.reserve(bytes))
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

@@ -100,6 +100,13 @@ impl Handle {
         (self.evictor.get()).map_or(self.read_path, |evictor| evictor.path)
     }
 
+    pub fn reserve(&self, bytes: Range<u64>) -> io::Result<()> {
+        let (flags, length) = (FallocateFlags::KEEP_SIZE, bytes.end - bytes.start);
+        Ok(retry_on_intr(|| {
+            rustix::fs::fallocate(&self.file, flags, bytes.start, length)
+        })?)
+    }
+
     /// Returns how many bytes lay inside the file. What follows them in the buffers is undefined.
     pub fn read(&self, offset: u64, into: &mut [Buffer]) -> io::Result<usize> {
         let end = offset + into.iter().map(|buffer| buffer.len() as u64).sum::<u64>();

@@ -15,6 +15,7 @@ mod request;
 mod shortcut;
 mod space;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 pub use block::SharedBlock;
@@ -96,6 +97,13 @@ pub trait Disk: Send + Sync {
         ReadPath::Direct
     }
 
+    /// Takes the space for later writes to these bytes. It creates the file, but changes neither
+    /// its length nor its content. It fails on a file system that cannot do this.
+    fn reserve(&self, file: FileId, _bytes: Range<u64>) -> Result<(), DiskError> {
+        let unsupported = std::io::Error::from(std::io::ErrorKind::Unsupported);
+        Err(DiskError::new(file, Operation::Write, unsupported))
+    }
+
     /// Offered if one read or write of the kernel's can do all that the request asks. Never blocks.
     fn shortcut(&self, _request: &Request) -> Option<Shortcut> {
         None
@@ -137,6 +145,10 @@ impl<D: Disk + ?Sized> Disk for Arc<D> {
 
     fn read_path(&self) -> ReadPath {
         D::read_path(self)
+    }
+
+    fn reserve(&self, file: FileId, bytes: Range<u64>) -> Result<(), DiskError> {
+        D::reserve(self, file, bytes)
     }
 
     fn shortcut(&self, request: &Request) -> Option<Shortcut> {

@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
@@ -37,6 +38,24 @@ impl MemoryDisk {
 
     pub fn used_bytes(&self) -> u64 {
         used_bytes(&self.files.read())
+    }
+
+    fn check_capacity(
+        &self,
+        files: &FxHashMap<FileId, Arc<Contents>>,
+        file: FileId,
+        blocks: impl Iterator<Item = u64>,
+    ) -> Result<(), DiskError> {
+        let Some(capacity) = *self.capacity_bytes.read() else {
+            return Ok(());
+        };
+        let stored = files.get(&file);
+        let is_new = |block: &u64| stored.is_none_or(|it| !it.blocks.contains_key(block));
+        let new_bytes = blocks.filter(is_new).count() as u64 * BLOCK_STRIDE;
+        match new_bytes <= capacity.saturating_sub(used_bytes(files)) {
+            true => Ok(()),
+            false => Err(DiskError::new(file, Operation::Write, Cause::NoSpace)),
+        }
     }
 
     /// Sets the file's length, which need not be whole blocks.
@@ -116,14 +135,7 @@ impl Disk for MemoryDisk {
         let span = Span::of_write(file, offset, from)?;
         if span.count > 0 {
             let mut files = self.files.write();
-            if let Some(capacity) = *self.capacity_bytes.read() {
-                let stored = files.get(&file);
-                let is_new = |block: &u64| stored.is_none_or(|it| !it.blocks.contains_key(block));
-                let new_bytes = span.blocks().filter(is_new).count() as u64 * BLOCK_STRIDE;
-                if new_bytes > capacity.saturating_sub(used_bytes(&files)) {
-                    return Err(DiskError::new(file, Operation::Write, Cause::NoSpace));
-                }
-            }
+            self.check_capacity(&files, file, span.blocks())?;
             let contents = Arc::make_mut(files.entry(file).or_default());
             contents
                 .blocks
@@ -155,6 +167,23 @@ impl Disk for MemoryDisk {
 
     fn remove(&self, file: FileId) -> Result<(), DiskError> {
         self.files.write().remove(&file);
+        Ok(())
+    }
+
+    fn reserve(&self, file: FileId, bytes: Range<u64>) -> Result<(), DiskError> {
+        let blocks = bytes.start / BLOCK_STRIDE..bytes.end.div_ceil(BLOCK_STRIDE);
+        let mut files = self.files.write();
+        self.check_capacity(&files, file, blocks.clone())?;
+        let (contents, zeros) = (
+            Arc::make_mut(files.entry(file).or_default()),
+            SharedBlock::zeros(),
+        );
+        for block in blocks {
+            contents
+                .blocks
+                .entry(block)
+                .or_insert_with(|| zeros.clone());
+        }
         Ok(())
     }
 

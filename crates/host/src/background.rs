@@ -66,14 +66,3 @@ pub(crate) async fn patrol(host: Host) {
         }
     }
 }
-
-/// On a thread of its own, since the call hangs if the disk does.
-pub(crate) async fn sample_space(host: Host) {
-    loop {
-        let disk = host.0.disk.disk.clone();
-        if let Ok(space) = tokio::task::spawn_blocking(move || disk.space()).await {
-            host.0.pacer.space().note_sample(space);
-        }
-        tokio::time::sleep(PATROL).await;
-    }
-}

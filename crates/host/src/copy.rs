@@ -321,6 +321,7 @@ impl HostedCopy {
                 tracing::error!("database {}: this copy has stopped: {error}", self.id);
                 self.stirred.notify_one();
             }
+            Action::SampleSpace => host.0.space_is_due.notify_one(),
             Action::Incident(incident) => host.0.recorder.incident(incident),
             Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}
         }

@@ -69,8 +69,12 @@ impl Host {
     pub(crate) async fn set_aside(&self, copy: &HostedCopy, why: &StoreError) {
         let database = copy.id;
         loop {
+            let gauge = self.0.pacer.space();
             match self
-                .on_disk(move |folder, disk| folder.move_copy(disk, database))
+                .on_disk(move |folder, disk| {
+                    gauge.withdraw(database);
+                    folder.move_copy(disk, database)
+                })
                 .await
             {
                 Ok(path) => {

@@ -14,14 +14,14 @@ use candor_mail::{
 };
 use candor_replica::{
     Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, CopyStatus, FolderId,
-    Input, NodeId, Pacer, RepairSettings,
+    Input, NodeId, Pacer, RepairSettings, SpaceReport,
 };
 use candor_router::Route;
 use candor_store::{PageCache, Position};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::copy::{HostedCopy, Work};
 use crate::disk::DiskQueue;
@@ -31,7 +31,7 @@ use crate::push::Debts;
 use crate::router::SharedRoute;
 use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
-use crate::{background, forcing, lifecycle, push};
+use crate::{background, forcing, lifecycle, push, space};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
@@ -63,6 +63,8 @@ pub struct NodeReport {
     /// The paths of the files that this node keeps for an operator to look at.
     pub set_aside: Vec<(DatabaseId, String)>,
     pub read_path: ReadPath,
+    /// Absent if the disk does not tell its size.
+    pub space: Option<SpaceReport>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ pub(crate) struct Shared {
     pub disk: Arc<DiskQueue>,
     pub cache: Arc<PageCache>,
     pub pacer: Pacer,
+    pub space_is_due: Notify,
     pub recorder: Recorder,
     pub set_aside: SetAside,
     pub links: Links,
@@ -129,6 +132,7 @@ impl Host {
             disk: DiskQueue::start(disk, copies.len())?,
             cache: PageCache::new(settings.cache_bytes),
             pacer: Pacer::default(),
+            space_is_due: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             set_aside: SetAside::new(&settings.data_folder),
             links: Links::new(LinkSettings {
@@ -162,7 +166,7 @@ impl Host {
         tokio::spawn(background::recheck_coordinator(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
-        tokio::spawn(background::sample_space(host.clone()));
+        tokio::spawn(space::watch(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
         tokio::spawn(forcing::watch_set_aside(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));
@@ -316,6 +320,7 @@ impl Host {
             copies: copies.collect(),
             set_aside: self.0.set_aside.entries(),
             read_path: self.0.disk.disk.read_path(),
+            space: self.0.pacer.space().report(),
         }
     }
 

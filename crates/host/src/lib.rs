@@ -13,6 +13,7 @@ mod push;
 mod relays;
 mod router;
 mod set_aside;
+mod space;
 mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, NodeReport};

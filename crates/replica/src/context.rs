@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use candor_disk::{Cause, DiskError};
 use candor_store::sabotage::Sabotage;
 use candor_store::{
     Epoch, Finding, IoId, JobId, LogError, Position, ReadErrorTimer, ReadId, Record, Store,
@@ -13,8 +14,9 @@ use crate::coordinator::Coordinator;
 use crate::failover::PendingForce;
 use crate::invariant::invariant;
 use crate::repair::{Cases, Pacer};
+use crate::space::Footprint;
 use crate::standing::Standing;
-use crate::{Action, FolderId, InstanceId, Message, NoRoom, NodeId, Notice, SpaceGauge};
+use crate::{Action, FolderId, InstanceId, Message, NoRoom, NodeId, Notice, Room, SpaceGauge};
 
 /// A disk that has sat on a request for this long counts as hung.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
@@ -43,6 +45,8 @@ pub(crate) struct Context {
     pub coordinator: Coordinator,
     pub pacer: Pacer,
     pub space: SpaceGauge,
+    /// As the gauge last heard it.
+    footprint: Footprint,
     pub cases: Cases,
     /// As of the last patrol.
     pub disk_lies: bool,
@@ -71,8 +75,10 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(me: NodeId, folder: FolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
         pacer.note_lag(store.config().database, Duration::ZERO, Duration::ZERO);
+        pacer.space().forget_files(store.config().database);
         Self {
             space: pacer.space(),
+            footprint: Footprint::default(),
             pacer,
             cases: Cases::default(),
             disk_lies: false,
@@ -200,9 +206,31 @@ impl Context {
             && oldest.is_none_or(|&started| self.since(started) < DISK_PATIENCE)
     }
 
-    /// Why this copy should be given no more data, if it should not.
+    /// Why this copy should be given no more data, whatever the gauge says.
     pub fn no_room(&self) -> Option<NoRoom> {
-        (self.space.spare_bytes() == Some(0)).then_some(NoRoom::DiskFull)
+        let is_refused = |error: &DiskError| error.cause == Cause::NoSpace;
+        (self.store.refused_write().is_some_and(is_refused)).then_some(NoRoom::DiskFull)
+    }
+
+    pub fn room(&self) -> Room {
+        self.no_room().map_or_else(|| self.space.room(), Err)
+    }
+
+    pub fn note_footprint(&mut self) {
+        let footprint = Footprint::of(&self.store);
+        if std::mem::replace(&mut self.footprint, footprint) != footprint
+            && (self.space).note_footprint(self.store.config().database, footprint)
+        {
+            self.actions.push_back(Action::SampleSpace);
+        }
+    }
+
+    /// A write that the disk keeps refusing, or that it hangs.
+    pub fn disk_trouble(&self) -> Option<String> {
+        (!self.disk_works()).then(|| {
+            (self.store.refused_write())
+                .map_or("the disk does not answer".into(), ToString::to_string)
+        })
     }
 
     pub fn standing(&self) -> Standing {

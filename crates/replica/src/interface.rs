@@ -55,6 +55,8 @@ pub enum Action {
     /// `None` if the copy could not do it.
     ChoreDone(ChoreId, Option<ChoreReport>),
     Notice(Notice),
+    /// Call [`crate::SpaceGauge::sample`] soon.
+    SampleSpace,
     /// For the lasting record of faults.
     Incident(Box<Incident>),
     /// The copy has stopped. Open it again, as a new replica, once its I/O has ended. After
@@ -90,7 +92,13 @@ pub enum Notice {
     Diverged(NodeId),
     #[error("the coordinator has gone back to version {found} from {expected}")]
     CoordinatorWentBack { found: u64, expected: u64 },
-    #[error("its disk or its way to the coordinator is bad; asking node {0} to take over")]
+    #[error("{0}. This copy keeps trying, and mail flows while two others work")]
+    DiskTrouble(String),
+    #[error("its disk takes writes again")]
+    DiskWorksAgain,
+    #[error(
+        "its disk is bad or full, or it cannot reach the coordinator; asking node {0} to take over"
+    )]
     HandingOver(NodeId),
     #[error(transparent)]
     Fault(PageFault),
@@ -109,6 +117,7 @@ impl Notice {
                 | Self::Trusted(_)
                 | Self::Cut { .. }
                 | Self::Seeding(_)
+                | Self::DiskWorksAgain
         )
     }
 }

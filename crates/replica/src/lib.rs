@@ -38,5 +38,5 @@ pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
 pub use message::{Message, Witness};
 pub use repair::{Incident, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure};
 pub use replica::Replica;
-pub use space::{NoRoom, SpaceGauge};
+pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
 pub use status::{CopyStatus, PassiveStatus, RoleName};

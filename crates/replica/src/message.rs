@@ -163,6 +163,7 @@ pub struct Ack {
     pub(crate) caught_up: bool,
     pub(crate) disk_works: bool,
     pub(crate) disk_lies: bool,
+    pub(crate) room: crate::Room,
 }
 
 impl Message {

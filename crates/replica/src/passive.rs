@@ -167,6 +167,7 @@ impl Passive {
                 caught_up: false,
                 disk_works: true,
                 disk_lies: false,
+                room: cx.room(),
             },
             sent: None,
         });
@@ -369,6 +370,7 @@ impl Stream {
         self.ack.durable = cx.store.durable();
         self.ack.disk_works = cx.disk_works();
         self.ack.disk_lies = cx.disk_lies;
+        self.ack.room = cx.room();
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {
             (cx.trusted, cx.force) = (true, None);

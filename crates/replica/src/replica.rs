@@ -10,7 +10,7 @@ use crate::message::Witness;
 use crate::repair::Repair;
 use crate::roles::Role;
 use crate::{
-    Action, CopyStatus, FolderId, Input, Message, NoRoom, NodeId, Notice, Pacer, Proof, RoleName,
+    Action, CopyStatus, FolderId, Input, Message, NodeId, Notice, Pacer, Proof, RoleName, Room,
 };
 
 /// One copy of one database, among its peers.
@@ -23,6 +23,8 @@ pub struct Replica {
     role: Role,
     repair: Repair,
     chores: Chores,
+    /// As of the last patrol.
+    had_disk_trouble: bool,
 }
 
 impl Replica {
@@ -35,6 +37,7 @@ impl Replica {
             cx,
             repair: Repair::default(),
             chores: Chores::default(),
+            had_disk_trouble: false,
         }
     }
 
@@ -64,6 +67,12 @@ impl Replica {
             }
             Input::Patrol => {
                 cx.disk_lies = cx.pacer.disk_keeps_lying(now);
+                let trouble = cx.disk_trouble();
+                if std::mem::replace(&mut self.had_disk_trouble, trouble.is_some())
+                    != trouble.is_some()
+                {
+                    cx.notice(trouble.map_or(Notice::DiskWorksAgain, Notice::DiskTrouble));
+                }
                 self.repair.fetcher.patrol(cx);
                 self.repair.patrol.patrol(cx, &mut self.repair.log_patrol);
             }
@@ -154,6 +163,7 @@ impl Replica {
             self.tell_commit();
         }
         let cx = &mut self.cx;
+        cx.note_footprint();
         self.role.advance(cx);
         self.chores.advance(cx, &self.repair);
         let request = cx.coordinator.next_request(cx.now);
@@ -255,9 +265,12 @@ impl Replica {
         .filter(|_| self.cx.store.failure().is_none())
     }
 
-    /// While this is set, changes that add data must be told to try again.
-    pub fn no_room(&self) -> Option<NoRoom> {
-        self.cx.no_room()
+    /// On the active, of the copies that a commit needs. Otherwise this copy's own.
+    pub fn room(&self) -> Room {
+        match &self.role {
+            Role::Active(active) => active.room(&self.cx),
+            _ => self.cx.room(),
+        }
     }
 
     /// The copy that this one believes to be active, or about to be.
@@ -312,12 +325,14 @@ impl Replica {
         self.cx.store.read(job, body)
     }
 
-    /// See [`Store::write`].
+    /// See [`Store::write`]. The job learns of [`Self::room`] from its pages.
     pub fn write<T, E: JobError>(
         &mut self,
         job: JobId,
         body: impl FnOnce(&mut dyn WritePages) -> Result<T, E>,
     ) -> Result<T, E> {
+        self.cx.note_footprint();
+        self.cx.store.limit_growth(self.room().ok());
         self.cx.store.write(job, body)
     }
 
@@ -344,10 +359,8 @@ impl Replica {
             waiting: None,
             loss: self.role.loss(cx).map(Box::new),
             diverged: Vec::new(),
-            disk_trouble: (!cx.disk_works()).then(|| {
-                (store.refused_write())
-                    .map_or("the disk does not answer".into(), ToString::to_string)
-            }),
+            disk_trouble: cx.disk_trouble(),
+            room: self.room(),
             passives: Vec::new(),
         };
         match &self.role {

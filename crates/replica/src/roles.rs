@@ -27,7 +27,7 @@ pub(crate) enum Role {
     Leaderless(Canvass),
     Passive(Passive),
     Candidate(Candidate),
-    Active(Active),
+    Active(Box<Active>),
 }
 
 impl Role {
@@ -115,7 +115,7 @@ impl Role {
             Self::Candidate(candidate) => match candidate.advance(cx) {
                 Outcome::Working => {}
                 Outcome::Opened => {
-                    *self = Self::Active(Active::new(cx, candidate.claim.clone()));
+                    *self = Self::Active(Box::new(Active::new(cx, candidate.claim.clone())));
                     self.advance(cx);
                 }
                 Outcome::GaveUp(reason) => self.give_up(cx, reason),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use candor_store::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Loss, NodeId, RepairCounts, Waiting};
+use crate::{Loss, NodeId, RepairCounts, Room, Waiting};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoleName {
@@ -49,6 +49,8 @@ pub struct CopyStatus {
     pub diverged: Vec<NodeId>,
     /// A write that the disk keeps refusing, or that it hangs.
     pub disk_trouble: Option<String>,
+    /// See [`crate::Replica::room`].
+    pub room: Room,
     /// Known only to the active, and only for the passives that it is feeding.
     pub passives: Vec<PassiveStatus>,
 }

@@ -41,6 +41,12 @@ pub trait WritePages: ReadPages {
 
     /// Starts the page afresh from zeros, without reading it. This works on a damaged page too.
     fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt>;
+
+    /// By how many bytes the page file should grow at most, or `None` if no data should be added
+    /// even to its free pages. It is for the job to heed: deleting may need a new page too.
+    fn growth_limit(&self) -> Option<u64> {
+        Some(u64::MAX)
+    }
 }
 
 /// A job's own error type, through which interrupts pass.

@@ -123,12 +123,17 @@ struct Draft {
 pub(crate) struct Transaction<'a> {
     pub view: View<'a>,
     drafts: BTreeMap<PageId, Draft>,
+    growth_limit: Option<u64>,
 }
 
 impl<'a> Transaction<'a> {
-    pub fn new(view: View<'a>) -> Self {
+    pub fn new(view: View<'a>, growth_limit: Option<u64>) -> Self {
         let drafts = BTreeMap::new();
-        Self { view, drafts }
+        Self {
+            view,
+            drafts,
+            growth_limit,
+        }
     }
 
     fn draft(&mut self, page: PageId, before: Option<VerifiedPage>) -> Result<(), Interrupt> {
@@ -205,5 +210,9 @@ impl WritePages for Transaction<'_> {
     fn overwrite(&mut self, page: PageId) -> Result<&mut Payload, Interrupt> {
         self.draft(page, None)?;
         Ok(self.payload_mut(page))
+    }
+
+    fn growth_limit(&self) -> Option<u64> {
+        self.growth_limit
     }
 }

@@ -20,6 +20,7 @@ mod sectors;
 mod unsynced;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -298,5 +299,12 @@ impl<D: Disk> Disk for FaultyDisk<D> {
             space.free_bytes = 0;
         }
         Some(space)
+    }
+
+    fn reserve(&self, file: FileId, bytes: Range<u64>) -> Result<(), DiskError> {
+        if self.state.lock().chooser.full {
+            return Err(self.admit(Fault::NoSpace, file, Operation::Write));
+        }
+        self.inner.reserve(file, bytes)
     }
 }

@@ -144,6 +144,8 @@ pub enum Refusal {
     NotActive { try_instead: Option<NodeId> },
     #[error("the mailbox is not available just now; try again")]
     Unavailable,
+    #[error("the server is short of disk space; try again")]
+    NoRoom,
     #[error("no such account")]
     NoSuchAccount,
     #[error("the password has been changed")]
@@ -174,7 +176,11 @@ impl Refusal {
     pub fn is_temporary(&self) -> bool {
         matches!(
             self,
-            Self::NotActive { .. } | Self::Unavailable | Self::NewEra(_) | Self::NewTimeline
+            Self::NotActive { .. }
+                | Self::Unavailable
+                | Self::NoRoom
+                | Self::NewEra(_)
+                | Self::NewTimeline
         )
     }
 }

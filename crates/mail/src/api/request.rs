@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
@@ -116,8 +118,12 @@ pub enum Change {
         upload: UploadId,
         offset: u64,
         piece: Bytes,
+        /// The change that this piece is for will add at least so much to the account's usage.
+        mail_bytes: u64,
     },
-    /// `Done`. An upload that is neither finished nor abandoned is reclaimed after an hour.
+    /// `Done`. An upload is reclaimed after [`UPLOAD_LEASE`] without a piece or a renewal.
+    RenewUpload { upload: UploadId },
+    /// `Done`.
     AbandonUpload { upload: UploadId },
     /// `Appended`.
     Append { folder: String, message: NewMessage },
@@ -145,21 +151,9 @@ pub enum Change {
     },
 }
 
-impl Change {
-    /// Such changes wait while the database has no room. The others are needed to make room.
-    pub fn adds_data(&self) -> bool {
-        matches!(
-            self,
-            Self::CreateAccounts(_)
-                | Self::Upload { .. }
-                | Self::Append { .. }
-                | Self::AppendBatch { .. }
-                | Self::Copy { remove: false, .. }
-        )
-    }
-}
-
 pub const MAX_NEW_ACCOUNTS: usize = 500;
+/// Short, because the uploads of a node that has died count against their accounts until it ends.
+pub const UPLOAD_LEASE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FlagEdit {

@@ -66,7 +66,6 @@ impl Database {
         job.awaited_repair = None;
         let (call, replica) = (&job.call, &mut self.replica);
         let is_quarantined = self.quarantine.holds(&call.request.account);
-        let lacks_room = replica.no_room().is_some();
         let mut wrote = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => return self.answer(id),
@@ -91,8 +90,7 @@ impl Database {
             }
             (Stage::Run, Operation::Change(change)) => replica
                 .write(id, |pages| {
-                    let is_refused = is_quarantined || (lacks_room && change.adds_data());
-                    model::change(pages, call, change, time, self.stride, is_refused)
+                    model::change(pages, call, change, time, self.stride, is_quarantined)
                 })
                 .map(|reply| {
                     job.has_begun |= reply.is_none();
@@ -146,6 +144,9 @@ impl Database {
         let new_end = self.replica.store().end().position;
         self.upkeep.wants_tidying |= new_end > end;
         let operation = &job.call.request.operation;
+        if extends_lease(operation) {
+            self.upkeep.note_lease(self.served.elapsed());
+        }
         if new_end > end && may_make_news(operation) {
             let account = job.call.request.account.key();
             self.changing.push_back((new_end, account));
@@ -153,7 +154,12 @@ impl Database {
         let expunged = new_end > end
             && matches!(
                 operation,
-                Operation::Change(Change::Expunge { .. } | Change::DeleteFolder { .. })
+                Operation::Change(
+                    Change::Expunge { .. }
+                        | Change::DeleteFolder { .. }
+                        | Change::DeleteAccount
+                        | Change::AbandonUpload { .. }
+                )
             );
         if let Stage::Answered(result) = &mut job.stage {
             if let Ok(reply) = &mut **result {
@@ -197,5 +203,12 @@ impl Database {
 
 /// A query may, by taking a long change further.
 fn may_make_news(operation: &Operation) -> bool {
-    !matches!(operation, Operation::Change(Change::Upload { .. }))
+    !extends_lease(operation)
+}
+
+fn extends_lease(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Change(Change::Upload { .. } | Change::RenewUpload { .. })
+    )
 }

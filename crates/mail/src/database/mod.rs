@@ -130,6 +130,9 @@ impl Database {
     pub fn handle(&mut self, now: Clock, input: Input) {
         let is_tick = matches!(input, Input::Tick);
         self.served.advance(now.monotonic);
+        if matches!(input, Input::Patrol) {
+            self.upkeep.patrol(self.served.elapsed());
+        }
         self.replica.handle(now.monotonic, input);
         self.follow_role();
         if is_tick {

@@ -8,7 +8,7 @@ use candor_tree::Progress;
 use super::{Clock, Database, Output};
 use crate::model::{self, Saving, Stop};
 use crate::quarantine::{Outcome, Quarantine};
-use crate::{Owner, QuarantineReport, Refusal};
+use crate::{Owner, QuarantineReport, Refusal, UPLOAD_LEASE};
 
 const TIDY_EVERY: Duration = Duration::from_millis(500);
 
@@ -16,6 +16,8 @@ const TIDY_EVERY: Duration = Duration::from_millis(500);
 pub(super) struct Upkeep {
     pub wants_tidying: bool,
     tidied: Duration,
+    /// When the last upload's lease will have run out, in the time served.
+    leases_end: Option<Duration>,
     tidy: Option<OwnJob>,
     claims: Option<OwnJob>,
     quarantine: Option<OwnJob>,
@@ -34,6 +36,16 @@ impl OwnJob {
 }
 
 impl Upkeep {
+    pub fn note_lease(&mut self, served: Duration) {
+        // Stamps are in whole seconds.
+        self.leases_end = Some(served + UPLOAD_LEASE + Duration::from_secs(1));
+    }
+
+    /// An idle database gets no ticks, so this is left to the patrol.
+    pub fn patrol(&mut self, served: Duration) {
+        self.wants_tidying |= self.leases_end.take_if(|end| *end <= served).is_some();
+    }
+
     pub fn has_job(&self, id: JobId) -> bool {
         self.jobs().any(|job| job.id == id)
     }
@@ -64,6 +76,7 @@ impl Database {
         self.quarantine = Quarantine::default();
         if self.epoch.is_some() {
             self.upkeep.wants_tidying = true;
+            self.upkeep.note_lease(Duration::ZERO);
             self.quarantine = Quarantine::of_new_active();
             self.wake_quarantine();
         }

@@ -3,12 +3,13 @@
 use candor_store::WritePages;
 
 use super::folder_edit::FolderEdit;
+use super::limits::{self, Charge};
 use super::mailbox::{Entry, Mailbox};
 use super::stop::increase;
 use super::{Result, Stop, flags, stored, validity};
 use crate::{
     Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
-    PIECE_BYTES, Refusal,
+    PIECE_BYTES,
 };
 
 impl Mailbox<'_> {
@@ -21,9 +22,13 @@ impl Mailbox<'_> {
         let (bytes, flags) = (checked_bytes(message)?, flags::checked(&message.flags)?);
         let folder = self.folder_named(pages, folder)?;
         folder.check_room(1, 1)?;
-        if !self.has_room_for(bytes) {
-            return Err(Refusal::OverQuota.into());
-        }
+        let overhead_bytes = limits::overhead_bytes(message.structure.len() as u32, &flags);
+        self.require_room(Charge {
+            mail_bytes: bytes,
+            overhead_bytes,
+        })?;
+        let body_bytes = limits::stored_bytes(message.last_piece.len() as u64);
+        limits::require_disk(pages, body_bytes + overhead_bytes)?;
         let tree = self.ensure_tree(pages)?;
         let entry = self.store(pages, message, flags, folder.next_modseq()?)?;
         let mut edit = FolderEdit::new(tree, folder, entry.modseq);

@@ -11,12 +11,13 @@ use candor_tree::{Progress, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::folder_edit::FolderEdit;
+use super::limits::{self, Charge};
 use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::{Result, Stop, Time, flags, keys, stored, uploads, validity};
 use crate::{
     Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
-    MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Refusal, Uid, UploadId,
+    MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Uid, UploadId,
     check_batch_size,
 };
 
@@ -45,9 +46,15 @@ impl Batch {
         let count = messages.len() as u64;
         let folder = mailbox.folder_named(pages, folder)?;
         folder.check_room(count, count)?;
-        if !mailbox.has_room_for(messages.iter().map(BatchMessage::bytes).sum()) {
-            return Err(Refusal::OverQuota.into());
+        let (mut charge, mut body_bytes) = (Charge::default(), new.end_of_spool.len() as u64);
+        for message in &messages {
+            charge.mail_bytes += message.bytes();
+            charge.overhead_bytes +=
+                limits::overhead_bytes(message.structure_bytes, &message.flags);
+            body_bytes += limits::stored_bytes(message.last_piece_bytes.into());
         }
+        mailbox.require_room(charge)?;
+        limits::require_disk(pages, body_bytes + charge.overhead_bytes)?;
         let tree = mailbox.ensure_tree(pages)?;
         let (spool, uploaded) = new.spool;
         uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;

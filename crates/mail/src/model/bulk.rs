@@ -3,7 +3,7 @@
 //! A change that may be refused for what its messages hold first *surveys* them, changing nothing.
 //! Once it starts to apply, nothing can refuse it.
 
-use candor_store::ReadPages;
+use candor_store::{ReadPages, WritePages};
 use candor_tree::value::CHUNK_BYTES;
 use candor_tree::{Progress, Tree};
 use serde::{Deserialize, Serialize};
@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use super::flags::{self, Edit};
 use super::folder_edit::FolderEdit;
 use super::folders::FolderState;
+use super::limits::{self, Charge};
 use super::mailbox::{Entry, Mailbox};
 use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
-use super::stop::increase;
 use super::{Result, Stop, stored};
-use crate::{Answer, FolderId, ModSeq, Refusal, Uid, UidSet};
+use crate::{Answer, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
 /// million close ones.
@@ -53,7 +53,7 @@ enum Action {
 pub(super) struct Advance {
     is_applying: bool,
     next: Uid,
-    surveyed_bytes: u64,
+    surveyed: Charge,
     conflicts: UidSet,
 }
 
@@ -83,7 +83,7 @@ impl Plan {
     }
 
     pub fn copy(
-        pages: &mut dyn ReadPages,
+        pages: &mut dyn WritePages,
         mailbox: &Mailbox,
         folder: FolderId,
         uids: &UidSet,
@@ -101,7 +101,13 @@ impl Plan {
             first: target.uid_next,
             remove,
         };
-        let needs_survey = !remove && !mailbox.has_room_for(folder.bytes);
+        let whole_folder = Charge {
+            mail_bytes: folder.bytes,
+            overhead_bytes: folder.overhead_bytes,
+        };
+        let all_fit = mailbox.require_room(whole_folder).is_ok()
+            && pages.growth_limit() >= Some(folder.overhead_bytes);
+        let needs_survey = !remove && !all_fit;
         Self::new(&folder, uids, action, needs_survey)
     }
 
@@ -207,6 +213,7 @@ impl Plan {
         advance: &mut Advance,
     ) -> Result<Progress> {
         self.visit(pages, mailbox, &mut advance.next, |pages, _, entry| {
+            let mut charge = Charge::default();
             if let Action::Store {
                 edit,
                 unchanged_since,
@@ -214,14 +221,19 @@ impl Plan {
             {
                 pages.charge(edit.work());
                 let new = edit.apply(&entry.flags);
-                let new = new.filter(|_| !conflicts(&entry, *unchanged_since));
-                return new.as_ref().map_or(Ok(()), flags::check_size);
+                let Some(new) = new.filter(|_| !conflicts(&entry, *unchanged_since)) else {
+                    return Ok(());
+                };
+                flags::check_size(&new)?;
+                let overhead_bytes = limits::overhead_bytes(entry.structure_bytes, &new);
+                charge.overhead_bytes = overhead_bytes.saturating_sub(entry.overhead_bytes());
+            } else {
+                (charge.mail_bytes, charge.overhead_bytes) = (entry.bytes, entry.overhead_bytes());
             }
-            advance.surveyed_bytes = increase(advance.surveyed_bytes, entry.bytes)?;
-            match mailbox.has_room_for(advance.surveyed_bytes) {
-                true => Ok(()),
-                false => Err(Refusal::OverQuota.into()),
-            }
+            advance.surveyed = advance.surveyed.plus(charge);
+            mailbox.require_room(advance.surveyed)?;
+            // A copy shares its body with the original.
+            limits::require_disk(pages, advance.surveyed.overhead_bytes)
         })
     }
 

@@ -15,21 +15,28 @@ use super::{Result, Stop, records};
 use crate::{Expunged, ModSeq, Uid, UidSet};
 
 pub(super) const MAX_RUNS: u64 = 256;
+/// With its key, if it has a record to itself.
+pub(super) const RUN_BYTES: u64 = 32;
 
 /// The first and last of each run of adjacent UIDs.
 type Runs = Vec<(u32, u32)>;
 
-/// Notes that `uids`, which ascend, went at the folder's highest MODSEQ.
+/// Notes that `uids`, which ascend, went at the folder's highest MODSEQ. The record grows by
+/// `spare_bytes` at most.
 pub(super) fn record(
     pages: &mut dyn WritePages,
     tree: Tree,
     folder: &mut FolderState,
     uids: &[u32],
+    spare_bytes: u64,
 ) -> Result<()> {
     let modseq = folder.highest_modseq;
     if uids.is_empty() || modseq == folder.forgotten_expunge {
         return Ok(());
     }
+    let most_runs = (folder.expunged_runs)
+        .saturating_add(spare_bytes / RUN_BYTES)
+        .min(MAX_RUNS);
     // The steps of a long change share one record.
     let key = History::Expunges.key(folder.id, modseq, Uid(0));
     let mut runs: Runs = records::get(pages, tree, &key)?.unwrap_or_default();
@@ -45,7 +52,7 @@ pub(super) fn record(
     folder.last_expunge = modseq;
     records::put(pages, tree, &key, &runs)?;
 
-    while folder.expunged_runs > MAX_RUNS {
+    while folder.expunged_runs > most_runs {
         let all = History::Expunges.after(folder.id, Default::default());
         let oldest = records::keys(pages, tree, all, 1)?.pop();
         let oldest = oldest.ok_or_else(|| Stop::broken("the record of expunges is missing"))?;

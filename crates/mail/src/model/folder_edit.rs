@@ -7,6 +7,7 @@ use candor_tree::{Key, Tree};
 
 use super::folders::FolderState;
 use super::keys::{self, History};
+use super::limits::{self, MAX_HINT_BYTES};
 use super::mailbox::{Entry, Header};
 use super::marks::{self, Mark};
 use super::stop::{increase, reduce};
@@ -60,6 +61,7 @@ impl FolderEdit {
         flags: Flags,
     ) -> Result<()> {
         self.note(uid, Some(&old.flags), Some(&flags))?;
+        self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
         self.tree.delete(pages, &self.index_key(uid, &old))?;
         self.put(pages, uid, Entry { flags, ..old })
     }
@@ -67,6 +69,7 @@ impl FolderEdit {
     /// In ascending order of UID. The stored message is the caller's to release.
     pub fn remove(&mut self, pages: &mut dyn WritePages, uid: Uid, old: &Entry) -> Result<()> {
         self.folder.bytes = reduce(self.folder.bytes, old.bytes)?;
+        self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
         let is_recent = uid >= self.folder.first_recent;
         self.folder.recent = reduce(self.folder.recent, u64::from(is_recent))?;
         self.note(uid, Some(&old.flags), None)?;
@@ -82,20 +85,21 @@ impl FolderEdit {
         for (mark, uids) in Mark::EACH.into_iter().zip(&mut self.flipped) {
             marks::flip(pages, self.tree, self.folder.id, mark, uids)?;
         }
-        expunges::record(pages, self.tree, &mut self.folder, &self.expunged)?;
+        let spare_bytes = MAX_HINT_BYTES.saturating_sub(header.hint_bytes);
+        expunges::record(
+            pages,
+            self.tree,
+            &mut self.folder,
+            &self.expunged,
+            spare_bytes,
+        )?;
         if self.folder.messages == 0 {
             records::delete(pages, self.tree, &keys::keywords(self.folder.id))?;
+            self.folder.listed_keyword_bytes = 0;
         } else if !self.keywords.is_empty() {
-            self.remember_keywords(pages)?;
+            self.remember_keywords(pages, spare_bytes)?;
         }
-        header.messages = reduce(
-            increase(header.messages, self.folder.messages)?,
-            self.before.messages,
-        )?;
-        header.bytes = reduce(
-            increase(header.bytes, self.folder.bytes)?,
-            self.before.bytes,
-        )?;
+        header.recount(&self.before, &self.folder)?;
         self.folder.save(pages, self.tree)
     }
 
@@ -114,6 +118,7 @@ impl FolderEdit {
 
     fn put(&mut self, pages: &mut dyn WritePages, uid: Uid, mut entry: Entry) -> Result<()> {
         entry.modseq = self.modseq;
+        self.folder.overhead_bytes = increase(self.folder.overhead_bytes, entry.overhead_bytes())?;
         self.tree.put(pages, &self.index_key(uid, &entry), &[])?;
         records::put(pages, self.tree, &keys::entry(self.folder.id, uid), &entry)?;
         self.keywords.extend(entry.flags.keywords);
@@ -124,7 +129,7 @@ impl FolderEdit {
         History::Changes.key(self.folder.id, entry.modseq, uid)
     }
 
-    fn remember_keywords(&self, pages: &mut dyn WritePages) -> Result<()> {
+    fn remember_keywords(&mut self, pages: &mut dyn WritePages, spare_bytes: u64) -> Result<()> {
         let key = keys::keywords(self.folder.id);
         let mut listed: Vec<String> = records::get(pages, self.tree, &key)?.unwrap_or_default();
         let count = listed.len();
@@ -134,9 +139,12 @@ impl FolderEdit {
             let left = room.checked_sub(keyword.len() + 2);
             left.inspect(|&left| room = left).is_some()
         });
-        match listed.len() > count {
-            true => records::put(pages, self.tree, &key, &listed),
-            false => Ok(()),
+        let bytes = limits::stored_bytes((MAX_LISTED_KEYWORDS_BYTES - room) as u64);
+        let growth = bytes.saturating_sub(self.folder.listed_keyword_bytes);
+        if listed.len() > count && growth <= spare_bytes {
+            self.folder.listed_keyword_bytes = bytes;
+            records::put(pages, self.tree, &key, &listed)?;
         }
+        Ok(())
     }
 }

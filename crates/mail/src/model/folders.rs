@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
 use super::stop::increase;
-use super::{Result, Stop, keys, records};
+use super::{Result, Stop, expunges, keys, records};
 use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
 use crate::{MAX_DESCRIBED, canonical_name};
 
@@ -27,6 +27,8 @@ pub(super) struct FolderState {
     pub unseen: u64,
     pub deleted: u64,
     pub bytes: u64,
+    pub overhead_bytes: u64,
+    pub listed_keyword_bytes: u64,
     pub last_expunge: ModSeq,
     /// Expunges up to this one may be missing from the record.
     pub forgotten_expunge: ModSeq,
@@ -46,6 +48,8 @@ impl FolderState {
             unseen: 0,
             deleted: 0,
             bytes: 0,
+            overhead_bytes: 0,
+            listed_keyword_bytes: 0,
             last_expunge: ModSeq(0),
             forgotten_expunge: ModSeq(0),
             expunged_runs: 0,
@@ -56,6 +60,12 @@ impl FolderState {
 
     pub fn save(&self, pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
         records::put(pages, tree, &keys::folder(self.id), self)
+    }
+
+    /// What its list of keywords and its record of expunges take.
+    pub fn hint_bytes(&self) -> u64 {
+        let expunges = self.expunged_runs.saturating_mul(expunges::RUN_BYTES);
+        self.listed_keyword_bytes.saturating_add(expunges)
     }
 
     pub fn next_modseq(&self) -> Result<ModSeq> {

@@ -40,6 +40,8 @@ pub(super) const ADVANCE: &[u8] = &[6, 1];
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
+/// What the keys of all uploads start with.
+pub(super) const UPLOADS: &[u8] = &[UPLOAD];
 
 /// In their keys the separator is the lowest byte, so a name's descendants follow it directly.
 #[derive(Clone, Copy)]

@@ -98,4 +98,8 @@ impl WritePages for Fenced<'_> {
     fn overwrite(&mut self, page: PageId) -> std::result::Result<&mut Payload, Interrupt> {
         self.pages.overwrite(page)
     }
+
+    fn growth_limit(&self) -> Option<u64> {
+        self.pages.growth_limit()
+    }
 }

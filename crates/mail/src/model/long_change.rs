@@ -15,7 +15,7 @@ use super::meter::{Meter, Stride, WriteMeter};
 use super::receipts::{self, Receipt};
 use super::renaming::Renaming;
 use super::{Result, Stop, keys, records, removal};
-use crate::{Answer, CallId, FolderId};
+use crate::{Answer, CallId, FolderId, Refusal};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Task {
@@ -103,7 +103,11 @@ pub(super) fn resume(
             return Ok(Progress::More);
         }
         Ok(Progress::Done) => Receipt::Answered(task.answer(pages, &mailbox, advance)?),
-        Err(Stop::Refused(refusal)) if !advance.is_applying() && !refusal.is_temporary() => {
+        // A survey that finds no room ends the change too, or the mailbox could not even be read.
+        Err(Stop::Refused(refusal))
+            if !advance.is_applying()
+                && (!refusal.is_temporary() || refusal == Refusal::NoRoom) =>
+        {
             Receipt::Refused(refusal)
         }
         Err(stop) => return Err(stop),

@@ -5,15 +5,17 @@ use candor_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::directory::Listing;
+use super::folders::FolderState;
 use super::names::{Named, Tally};
+use super::stop::{increase, reduce};
 use super::stored::StoredId;
-use super::{Result, Stop, directory, keys, records};
+use super::{Result, Stop, directory, keys, limits, records};
 use crate::{Address, Flags, FolderId, INBOX, InternalDate, ModSeq, Refusal, Uid, Uses};
 
 #[derive(Clone, Copy)]
 pub(super) struct Mailbox<'a> {
     address: &'a Address,
-    quota_bytes: Option<u64>,
+    pub quota_bytes: Option<u64>,
     pub inbox: FolderId,
     /// Absent until the first change. Until then the mailbox is just an empty INBOX.
     pub tree: Option<Tree>,
@@ -26,6 +28,9 @@ pub(super) struct Header {
     pub messages: u64,
     /// Each copy of a message counts in full, as its owner sees it.
     pub bytes: u64,
+    /// These two are sums over the folders. See `limits`.
+    pub overhead_bytes: u64,
+    pub hint_bytes: u64,
     pub folders: Tally,
     pub subscriptions: Tally,
     pub last_folder: FolderId,
@@ -44,7 +49,30 @@ pub(super) struct Entry {
     pub stored: StoredId,
 }
 
+impl Header {
+    /// Puts a folder's new counts in place of its old ones.
+    pub fn recount(&mut self, old: &FolderState, new: &FolderState) -> Result<()> {
+        for (sum, old, new) in [
+            (&mut self.messages, old.messages, new.messages),
+            (&mut self.bytes, old.bytes, new.bytes),
+            (
+                &mut self.overhead_bytes,
+                old.overhead_bytes,
+                new.overhead_bytes,
+            ),
+            (&mut self.hint_bytes, old.hint_bytes(), new.hint_bytes()),
+        ] {
+            *sum = reduce(increase(*sum, new)?, old)?;
+        }
+        Ok(())
+    }
+}
+
 impl Entry {
+    pub fn overhead_bytes(&self) -> u64 {
+        limits::overhead_bytes(self.structure_bytes, &self.flags)
+    }
+
     /// What it costs to decode and compare, in the units of a meter.
     pub fn work(&self) -> usize {
         1 + self.flags.keywords.len() / 4
@@ -86,6 +114,8 @@ impl<'a> Mailbox<'a> {
             None => Header {
                 messages: 0,
                 bytes: 0,
+                overhead_bytes: 0,
+                hint_bytes: 0,
                 folders: Tally::OF_INBOX,
                 subscriptions: Tally::default(),
                 last_folder: listing.inbox,
@@ -123,14 +153,6 @@ impl<'a> Mailbox<'a> {
 
     pub fn save(&self, pages: &mut dyn WritePages) -> Result<()> {
         records::put(pages, self.tree()?, keys::HEADER, &self.header)
-    }
-
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.could_hold(self.header.bytes.saturating_add(bytes))
-    }
-
-    pub fn could_hold(&self, bytes: u64) -> bool {
-        self.quota_bytes.is_none_or(|quota| bytes <= quota)
     }
 
     /// For a UID that a bitmap or an index has named.

@@ -92,4 +92,8 @@ impl<Pages: WritePages + ?Sized> WritePages for Meter<'_, Pages> {
         self.written.insert(page);
         self.pages.overwrite(page)
     }
+
+    fn growth_limit(&self) -> Option<u64> {
+        self.pages.growth_limit()
+    }
 }

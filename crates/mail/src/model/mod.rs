@@ -17,6 +17,7 @@ mod folders;
 mod graveyard;
 mod keys;
 pub(crate) mod ledger;
+mod limits;
 mod listing;
 mod long_change;
 mod mailbox;
@@ -165,7 +166,10 @@ pub(crate) fn change(
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
             };
-            if !matches!(change, Change::Upload { .. } | Change::AbandonUpload { .. }) {
+            if !matches!(
+                change,
+                Change::Upload { .. } | Change::RenewUpload { .. } | Change::AbandonUpload { .. }
+            ) {
                 receipts::leave(pages, call.id, &Receipt::Answered(answer.clone()))?;
             }
             answer
@@ -250,7 +254,9 @@ fn apply(
             upload,
             offset,
             piece,
-        } => uploads::add_piece(pages, address, *upload, *offset, piece, now)?,
+            mail_bytes,
+        } => uploads::add_piece(pages, address, *upload, *offset, piece, *mail_bytes, now)?,
+        Change::RenewUpload { upload } => uploads::renew(pages, address, *upload, now)?,
         Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
         Change::Append { folder, message } => {
             return open(pages)?.append(pages, folder, message).map(Some);

@@ -3,11 +3,11 @@
 use candor_store::WritePages;
 use candor_tree::{Progress, Tree};
 
+use super::folders::FolderState;
 use super::keys::{self, NameList};
 use super::long_change::Task;
 use super::mailbox::{Entry, Mailbox};
 use super::meter::{CHANGE_WORK, WriteMeter};
-use super::stop::reduce;
 use super::{Result, Stop, records, stored};
 use crate::{FolderId, INBOX, Refusal, canonical_name};
 
@@ -30,8 +30,7 @@ impl Mailbox<'_> {
         let (tree, folder) = (self.tree()?, self.folder(pages, named.id)?);
         records::delete(pages, tree, &NameList::Folders.key(&name))?;
         self.header.folders.remove(&name)?;
-        self.header.messages = reduce(self.header.messages, folder.messages)?;
-        self.header.bytes = reduce(self.header.bytes, folder.bytes)?;
+        self.header.recount(&folder, &FolderState::new(folder.id))?;
         self.save(pages)?;
         Ok(Task::Remove(folder.id))
     }

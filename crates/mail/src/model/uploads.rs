@@ -2,19 +2,22 @@
 //!
 //! An upload is a draft in the account's tree until a message claims it. Its pieces are committed
 //! like any change, so they survive a failover. They are invisible, so they need not wait for a long
-//! change.
+//! change. Its sender keeps renewing it, so the uploads of a node that has died soon go.
 
 use candor_store::WritePages;
 use candor_tree::value::{self, CHUNK_BYTES, Value};
 use candor_tree::{Progress, Tree, TreeError};
 
+use super::limits::{self, Charge};
 use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::stop::{increase, reduce};
 use super::{Result, Stop, Time, keys, records};
-use crate::{Address, PIECE_BYTES, Refusal, UploadId};
+use crate::{Address, PIECE_BYTES, Refusal, UPLOAD_LEASE, UploadId};
 
-pub(super) const KEPT_SECONDS: u64 = 60 * 60;
+pub(super) const KEPT_SECONDS: u64 = UPLOAD_LEASE.as_secs();
+/// Of one account. Two of the largest batches fit, and one job can look at them all.
+const MAX_OPEN_UPLOADS: usize = 1100;
 
 pub(super) fn add_piece(
     pages: &mut dyn WritePages,
@@ -22,18 +25,67 @@ pub(super) fn add_piece(
     upload: UploadId,
     offset: u64,
     piece: &[u8],
+    mail_bytes: u64,
     now: Time,
 ) -> Result<()> {
     if !(1..=PIECE_BYTES).contains(&piece.len()) {
         return Err(Stop::invalid("a piece of an upload is empty or too long"));
     }
     let mut mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
-    // Not against what is left of the quota, which a long change may have half changed.
-    if !mailbox.could_hold(offset.saturating_add(piece.len() as u64)) {
-        return Err(Refusal::OverQuota.into());
+    // A long change may have half changed the usage, which must not bounce mail.
+    if !mailbox.header.has_long_change {
+        mailbox.require_room(Charge {
+            mail_bytes,
+            overhead_bytes: 0,
+        })?;
+    }
+    let (end, limit) = (
+        offset.saturating_add(piece.len() as u64),
+        mailbox.open_upload_limit(),
+    );
+    if end > limit {
+        return Err(Stop::over_limit(format!(
+            "an upload has at most {limit} bytes"
+        )));
     }
     let tree = mailbox.ensure_tree(pages)?;
+    require_share(pages, tree, upload, limit - end)?;
+    limits::require_disk(pages, piece.len() as u64)?;
     extend(pages, tree, upload, offset, piece, now)
+}
+
+/// Refuses while the account's other open uploads hold more than `bytes`. They will end or expire.
+///
+/// They are added up each time, since a counter would go wrong when the list of drafts is lost.
+fn require_share(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    upload: UploadId,
+    mut bytes: u64,
+) -> Result<()> {
+    let mut others = value::open_drafts(pages, Value::new(tree, keys::UPLOADS))?;
+    others.retain(|key| key[..] != keys::upload(upload)[..]);
+    if others.len() >= MAX_OPEN_UPLOADS {
+        return Err(Refusal::Unavailable.into());
+    }
+    for key in &others {
+        let length = Value::new(tree, key).length(pages)?.unwrap_or(0);
+        bytes = bytes.checked_sub(length).ok_or(Refusal::Unavailable)?;
+    }
+    Ok(())
+}
+
+pub(super) fn renew(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    upload: UploadId,
+    now: Time,
+) -> Result<()> {
+    let mailbox = Mailbox::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?;
+    if let Some(tree) = mailbox.tree {
+        Value::new(tree, &keys::upload(upload)).renew(pages, now.stamp())?;
+    }
+    Ok(())
 }
 
 pub(super) fn extend(

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use candor_host::{CopyReport, NodeReport};
-use candor_replica::{CopyStatus, RoleName};
+use candor_replica::{CopyStatus, Fullness, RoleName};
 use candor_tls::Expiry;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -51,6 +51,11 @@ const COPY_GAUGES: &[CopyFigure] = &[
         "copy_disk_trouble",
         "Whether the disk refuses writes or hangs",
         |copy| copy.disk_trouble.is_some().into(),
+    ),
+    (
+        "copy_short_of_room",
+        "Whether the page file may not grow; on the active, whether the database may not",
+        |copy| matches!(copy.room, Ok(0) | Err(_)).into(),
     ),
     (
         "copy_epoch",
@@ -146,6 +151,7 @@ pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     if let Some(report) = admin.host().report(admin.host().me()).await {
         add_copies(&mut registry, &report);
         add_quarantine(&mut registry, &report);
+        add_space(&mut registry, &report);
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
@@ -227,6 +233,37 @@ fn add_calls(registry: &mut Registry, admin: &Admin) {
         "Hints that this node's actives owe at the next change",
         interests,
     );
+}
+
+fn add_space(registry: &mut Registry, report: &NodeReport) {
+    let Some(space) = report.space else {
+        return;
+    };
+    let is_nearly_full = u64::from(space.fullness != Fullness::Normal);
+    let is_full = u64::from(space.fullness == Fullness::Full);
+    for (name, help, value) in [
+        (
+            "disk_total_bytes",
+            "The size of the data disk",
+            space.total_bytes,
+        ),
+        ("disk_free_bytes", "What is free on it", space.free_bytes),
+        (
+            "disk_spare_bytes",
+            "What may be stored before it is nearly full",
+            space.spare_bytes,
+        ),
+        (
+            "disk_nearly_full",
+            "Whether its page files may not grow",
+            is_nearly_full,
+        ),
+        ("disk_full", "Whether it takes no new mail at all", is_full),
+    ] {
+        let gauge: Gauge = Gauge::default();
+        gauge.set(value as i64);
+        registry.register(name, help, gauge);
+    }
 }
 
 fn add_quarantine(registry: &mut Registry, report: &NodeReport) {

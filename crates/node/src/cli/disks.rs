@@ -1,14 +1,18 @@
 //! The part of `candor status` that says what each node's disk has been up to.
 
+use candor_replica::Fullness;
+
 use super::words::count;
 use crate::admin::status::{ClusterStatus, CopySummary, NodeStatus};
 
 pub fn notes(status: &ClusterStatus) -> Vec<String> {
     let of_node = |node: &NodeStatus| {
-        let (node, read_path) = (node.id, node.read_path);
+        let (node, read_path, disk) = (node.id, node.read_path, node.disk);
         let copies = status.databases.iter().flat_map(|it| &it.copies);
         let copies: Vec<_> = copies.filter(|copy| copy.node == node).collect();
-        let mut sentences = sentences(&copies);
+        let alarm = disk.filter(|disk| disk.fullness != Fullness::Normal);
+        let mut sentences = Vec::from_iter(alarm.map(|disk| format!("ALARM: {disk}.")));
+        sentences.extend(self::sentences(&copies));
         let warning = read_path.and_then(|path| path.warning());
         sentences.extend(warning.map(|warning| format!("Note that {warning}.")));
         (!sentences.is_empty())

@@ -90,8 +90,12 @@ fn notes(database: &DatabaseStatus) -> impl Iterator<Item = String> {
         [] => format!("Database {id} waits: {reason}."),
         nodes => format!("Database {id} waits for {}: {reason}.", name_nodes(nodes)),
     });
-    waits.chain(database.copies.iter().filter_map(move |copy| {
-        let (node, problem) = (copy.node, copy.problem.as_ref()?);
-        Some(format!("Database {id}, on node {node}: {problem}"))
-    }))
+    let shortage = (database.short_of_room.iter())
+        .map(move |shortage| format!("Database {id} is SHORT OF ROOM, so {shortage}."));
+    waits
+        .chain(shortage)
+        .chain(database.copies.iter().filter_map(move |copy| {
+            let (node, problem) = (copy.node, copy.problem.as_ref()?);
+            Some(format!("Database {id}, on node {node}: {problem}"))
+        }))
 }

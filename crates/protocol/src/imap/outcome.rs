@@ -74,6 +74,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
     match refusal {
         Refusal::NotActive { .. }
         | Refusal::Unavailable
+        | Refusal::NoRoom
         | Refusal::NewEra(_)
         | Refusal::NewTimeline => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",

@@ -27,7 +27,9 @@ pub struct Batch<S: MailService> {
     messages: Vec<BatchMessage>,
     /// Those of the messages that have uploads of their own.
     long_messages: Vec<Deliveries<S>>,
+    /// With the structures, and without.
     bytes: u64,
+    mail_bytes: u64,
     keyword_bytes: usize,
     blocks: usize,
 }
@@ -46,10 +48,13 @@ impl<S: MailService> Batch<S> {
             messages: Vec::new(),
             long_messages: Vec::new(),
             bytes: 0,
+            mail_bytes: 0,
             keyword_bytes: 0,
             blocks: 0,
         };
-        batch.resting_spool = Some(batch.new_pieces());
+        let mut spool = batch.new_pieces();
+        spool.is_spool = true;
+        batch.resting_spool = Some(spool);
         batch
     }
 
@@ -103,6 +108,8 @@ impl<S: MailService> Batch<S> {
         self.intake.pieces.write(&structure).await;
         self.spooled_bytes = self.intake.pieces.stream_bytes();
         self.bytes += message.stored_bytes();
+        self.mail_bytes += message.bytes();
+        self.intake.pieces.other_mail_bytes = self.mail_bytes;
         self.keyword_bytes += message.flags.keyword_bytes();
         self.blocks += message.blocks.len();
         self.messages.push(message);
@@ -133,6 +140,8 @@ impl<S: MailService> Batch<S> {
 
     fn new_pieces(&self) -> Pieces<S> {
         let deliveries = Deliveries::new(self.service.clone(), vec![self.target.clone()]);
-        Pieces::new(self.budget.clone().claimant(&self.target), deliveries)
+        let mut pieces = Pieces::new(self.budget.clone().claimant(&self.target), deliveries);
+        pieces.other_mail_bytes = self.mail_bytes;
+        pieces
     }
 }

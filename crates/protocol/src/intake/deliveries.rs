@@ -1,10 +1,13 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use candor_mail::{
     Answer, Block, Change, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request,
-    UploadId, Watch,
+    UPLOAD_LEASE, UploadId, Watch,
 };
 use candor_mime::Structure;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::task::JoinHandle;
 
 use super::{Saved, Target};
 use crate::MailService;
@@ -12,6 +15,7 @@ use crate::MailService;
 const MAX_CALLS_AT_ONCE: usize = 64;
 /// A call to another node may copy its piece, so fewer large ones go at once.
 const MAX_BYTES_AT_ONCE: usize = 8 * PIECE_BYTES;
+const RENEW_EVERY: Duration = Duration::from_secs(UPLOAD_LEASE.as_secs() / 4);
 
 /// The progress of one message to each of its targets. Dropping it abandons unfinished uploads.
 pub(super) struct Deliveries<S: MailService> {
@@ -24,8 +28,30 @@ struct Delivery {
     target: Target,
     /// Present while the target may hold pieces that belong to no message.
     upload: Option<UploadId>,
+    renewals: Option<Renewals>,
     /// Absent while under way.
     outcome: Option<Result<Saved, Refusal>>,
+}
+
+/// A task that keeps an upload's lease from running out, until this is dropped.
+struct Renewals(JoinHandle<()>);
+
+impl Renewals {
+    fn start(service: impl MailService, renewal: Request) -> Self {
+        Self(tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(RENEW_EVERY).await;
+                // If the upload is lost, its next piece or its message is told to try again.
+                _ = service.call(renewal.clone()).await;
+            }
+        }))
+    }
+}
+
+impl Drop for Renewals {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 impl<S: MailService> Deliveries<S> {
@@ -33,6 +59,7 @@ impl<S: MailService> Deliveries<S> {
         let begin = |target| Delivery {
             target,
             upload: None,
+            renewals: None,
             outcome: None,
         };
         Self {
@@ -52,9 +79,10 @@ impl<S: MailService> Deliveries<S> {
         }
     }
 
-    pub async fn upload(&mut self, piece: Bytes) {
+    /// The change that the piece is for has at least `mail_bytes` of mail.
+    pub async fn upload(&mut self, piece: Bytes, mail_bytes: u64) {
         let (service, offset) = (&self.service, self.uploaded_bytes);
-        let upload = |it| Delivery::upload(it, service, offset, piece.clone());
+        let upload = |it| Delivery::upload(it, service, offset, piece.clone(), mail_bytes);
         for_each_under_way(&mut self.list, piece.len(), upload).await;
         self.uploaded_bytes += piece.len() as u64;
     }
@@ -135,18 +163,32 @@ async fn for_each_under_way<'a, F: Future<Output = ()>>(
 }
 
 impl Delivery {
-    async fn upload(&mut self, service: &impl MailService, offset: u64, piece: Bytes) {
+    async fn upload(
+        &mut self,
+        service: &impl MailService,
+        offset: u64,
+        piece: Bytes,
+        mail_bytes: u64,
+    ) {
         let sent = async {
             let upload = self.upload.map_or_else(new_upload_id, Ok)?;
-            self.upload = Some(upload);
+            if self.upload.replace(upload).is_none() {
+                let renewal = self.request(Change::RenewUpload { upload }, None);
+                self.renewals = Some(Renewals::start(service.clone(), renewal));
+            }
             let change = Change::Upload {
                 upload,
                 offset,
                 piece,
+                mail_bytes,
             };
             service.call(self.request(change, None)).await
         };
         self.outcome = sent.await.err().map(Err);
+        // At once, since the client may take long to end its message, and others need the room.
+        if self.outcome.is_some() {
+            abandon(service, self.abandonment().into_iter().collect());
+        }
     }
 
     async fn append(
@@ -176,6 +218,13 @@ impl Delivery {
             self.upload = None;
         }
         self.outcome = Some(outcome);
+    }
+
+    /// Gives up the upload, if there is one, and returns the request that frees it.
+    fn abandonment(&mut self) -> Option<Request> {
+        self.renewals = None;
+        let upload = self.upload.take()?;
+        Some(self.request(Change::AbandonUpload { upload }, None))
     }
 
     fn request(&self, change: Change, watch: Option<Watch>) -> Request {
@@ -213,21 +262,21 @@ fn new_upload_id() -> Result<UploadId, Refusal> {
 
 impl<S: MailService> Drop for Deliveries<S> {
     fn drop(&mut self) {
-        let abandon = |delivery: &Delivery| {
-            let upload = delivery.upload?;
-            Some(delivery.request(Change::AbandonUpload { upload }, None))
-        };
-        let requests: Vec<_> = self.list.iter().filter_map(abandon).collect();
-        if !requests.is_empty()
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            let service = self.service.clone();
-            runtime.spawn(async move {
-                for request in requests {
-                    // If this fails, the database reclaims the pieces later by itself.
-                    _ = service.call(request).await;
-                }
-            });
-        }
+        let requests = self.list.iter_mut().filter_map(Delivery::abandonment);
+        abandon(&self.service, requests.collect());
+    }
+}
+
+fn abandon(service: &impl MailService, requests: Vec<Request>) {
+    if !requests.is_empty()
+        && let Ok(runtime) = tokio::runtime::Handle::try_current()
+    {
+        let service = service.clone();
+        runtime.spawn(async move {
+            for request in requests {
+                // If this fails, the upload goes when its lease runs out.
+                _ = service.call(request).await;
+            }
+        });
     }
 }

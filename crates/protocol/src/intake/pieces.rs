@@ -25,6 +25,10 @@ pub(super) struct Pieces<S: MailService> {
     /// When the piece goes, however little the client has added by then.
     due: Option<Instant>,
     stage: Stage<S>,
+    /// The mail of the same change that is not counted by this stream's length.
+    pub other_mail_bytes: u64,
+    /// A batch's spool holds structures too, so its length does not count against the quota.
+    pub is_spool: bool,
 }
 
 enum Stage<S: MailService> {
@@ -48,6 +52,8 @@ impl<S: MailService> Pieces<S> {
             piece: Piece::new(claimant),
             due: None,
             stage: Stage::Ready(deliveries),
+            other_mail_bytes: 0,
+            is_spool: false,
         }
     }
 
@@ -124,10 +130,16 @@ impl<S: MailService> Pieces<S> {
         self.due = None;
         let deliveries = self.take_deliveries().await;
         let (piece, claim) = self.piece.take();
+        let own_bytes = if self.is_spool {
+            0
+        } else {
+            self.stream_bytes()
+        };
+        let mail_bytes = self.other_mail_bytes + own_bytes;
         self.stage = match deliveries {
             Some(mut deliveries) if deliveries.any_under_way() => {
                 Stage::Uploading(tokio::spawn(async move {
-                    deliveries.upload(piece).await;
+                    deliveries.upload(piece, mail_bytes).await;
                     drop(claim);
                     deliveries
                 }))

@@ -20,6 +20,7 @@ impl Reply {
     /// Not the 530 of RFC 3207, with which a sender that is set up wrongly would bounce all mail.
     pub const NEED_TLS: Self = Self("451 4.7.0 Mail is taken only over TLS; send STARTTLS first");
     pub const MAILBOX_AT_LIMIT: Self = Self("452 4.2.0 The mailbox is at one of its limits");
+    pub const NO_ROOM: Self = Self("452 4.3.1 The server is short of disk space; try again");
     pub const TOO_MANY_RECIPIENTS: Self = Self("452 4.5.3 Too many recipients");
 
     pub const UNKNOWN_COMMAND: Self = Self("500 5.5.1 Unknown command");
@@ -52,6 +53,7 @@ impl From<&Refusal> for Reply {
             Refusal::NoSuchAccount => Self::NO_SUCH_USER,
             Refusal::OverQuota => Self::OVER_QUOTA,
             Refusal::OverLimit(_) => Self::MAILBOX_AT_LIMIT,
+            Refusal::NoRoom => Self::NO_ROOM,
             _ if refusal.is_temporary() => Self::TRY_AGAIN,
             _ => {
                 tracing::warn!(%refusal, "a delivery was refused unexpectedly, and is put off");

@@ -269,6 +269,7 @@ mod tests {
             caught_up: true,
             disk_works: true,
             disk_lies: false,
+            room: Ok(0),
         });
         let is_heard = |active: &Active, cx: &Context, node, session| {
             let proof = active.hear_witness(cx, Witness { node, session });

@@ -144,6 +144,7 @@ mod tests {
             caught_up: true,
             disk_works: true,
             disk_lies: false,
+            room: Ok(0),
         }
     }
 

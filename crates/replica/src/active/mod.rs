@@ -5,6 +5,7 @@ mod dispatch;
 mod diverged;
 mod feed;
 mod lag;
+mod room;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use crate::context::Context;
 use crate::failover::{Heard, outranks};
 use crate::invariant::invariant;
 use crate::message::{Ack, Witness};
+use crate::space::is_ample;
 use crate::standing::{Standing, common_end};
 use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
 
@@ -55,6 +57,8 @@ pub(crate) struct Active {
     /// Since when no passive that counts has been there.
     alone_since: Option<Duration>,
     acks_refreshed_at: Duration,
+    /// Since when it has lacked room that its passives have.
+    cramped_since: Option<Duration>,
 }
 
 impl Active {
@@ -75,6 +79,7 @@ impl Active {
             handed_over: None,
             alone_since: None,
             acks_refreshed_at: cx.now,
+            cramped_since: None,
         }
     }
 
@@ -202,11 +207,19 @@ impl Active {
         self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(cx.now));
         let is_stranded =
             (self.alone_since).is_some_and(|since| cx.since(since) >= HAND_OVER_EVERY);
+        let is_cramped = self.should_yield_for_room(cx);
+        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(cx.now));
         if is_stranded || !cx.disk_works() {
             self.refresh_acks(cx);
             self.seek_successor(cx, |ack| ack.disk_works);
+        } else if is_cramped {
+            self.seek_successor(cx, |ack| ack.disk_works && is_ample(ack.room));
         } else if cx.disk_lies {
-            self.seek_successor(cx, |ack| ack.disk_works && !ack.disk_lies);
+            // A successor that is short of room would hand the database back.
+            let needs_room = is_ample(cx.room());
+            self.seek_successor(cx, |ack| {
+                ack.disk_works && !ack.disk_lies && (is_ample(ack.room) || !needs_room)
+            });
         }
         let progressed = self
             .feeds
@@ -275,14 +288,14 @@ impl Active {
     }
 
     /// Asks the passives in turn, since one of them may be unable to reach the coordinator.
-    fn seek_successor(&mut self, cx: &mut Context, will_do: fn(Ack) -> bool) {
+    fn seek_successor(&mut self, cx: &mut Context, will_do: impl Fn(Ack) -> bool) {
         if self
             .handed_over
             .is_some_and(|(_, at)| cx.since(at) < HAND_OVER_EVERY)
         {
             return;
         }
-        let is_fit = |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(will_do);
+        let is_fit = |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(&will_do);
         let fit = self.feeds.iter().filter(|(_, feed)| is_fit(feed));
         let last = self.handed_over.map(|(node, _)| node);
         if let Some(node) = fit

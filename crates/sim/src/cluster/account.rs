@@ -221,6 +221,7 @@ fn append(place: Place, mail: Mail, marks: Marks, uploaded: u64) -> Change {
             upload,
             offset: uploaded,
             piece,
+            mail_bytes: 0,
         };
     }
     let message = NewMessage {

@@ -15,6 +15,8 @@ use super::swarm::micros;
 use super::world::{Cluster, Event, Run};
 use crate::chance::Random;
 
+const AMPLE_CAPACITY_BYTES: u64 = 1 << 40;
+
 pub(super) struct Device {
     pub disk: FaultyDisk<MemoryDisk>,
     pub folder: FolderId,
@@ -113,6 +115,12 @@ impl Cluster {
         self.disk(node).full(true);
     }
 
+    /// Gives the disk a size. Unlike [`Self::fill_disk`], overwrites go on when it is full.
+    pub fn leave_free(&mut self, node: NodeId, bytes: u64) {
+        let disk = self.disk(node).inner();
+        disk.set_capacity(Some(disk.used_bytes() + bytes));
+    }
+
     /// Flips a bit, if the file is that long.
     pub(super) fn rot(&self, node: NodeId, kind: FileKind, offset: u64) {
         let (disk, file) = (self.disk(node), self.file(kind));
@@ -127,6 +135,9 @@ impl Cluster {
         let device = &mut self.nodes[node].device;
         device.slowness = Duration::ZERO;
         device.disk.full(false);
+        if device.disk.space().is_some() {
+            device.disk.inner().set_capacity(Some(AMPLE_CAPACITY_BYTES));
+        }
         device.hung_files.clear();
         for event in std::mem::take(&mut device.hung) {
             let delay = micros(&mut self.random, 50, 2_000);

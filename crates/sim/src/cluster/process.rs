@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_disk::{Disk, DiskError, Outcome};
+use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
@@ -166,7 +166,7 @@ impl Cluster {
             }
             Local::Patrol => {
                 let gauge = process.pacer.space();
-                gauge.note_sample(self.disk(node).space());
+                gauge.sample(self.disk(node));
                 self.input(node, Input::Patrol);
                 let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent);
                 if is_absent && !Sabotage::ClosedSentOnce.is_on() {
@@ -312,6 +312,7 @@ impl Cluster {
         let process = self.process(node);
         let run = process.run;
         match action {
+            Action::SampleSpace => process.pacer.space().sample(self.disk(node)),
             Action::Incident(incident) => self.incident(node, *incident),
             Action::Io(id, request) => {
                 process.io_in_flight += 1;

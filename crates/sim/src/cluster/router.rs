@@ -284,7 +284,7 @@ impl Cluster {
     fn end_call(&mut self, node: NodeId, client: usize, result: Result<Reply, Refusal>) {
         let pending = self.process(node).router.pending.remove(&client);
         let pending = pending.expect("it has a call");
-        if result == Err(Refusal::Unavailable) {
+        if matches!(result, Err(Refusal::Unavailable | Refusal::NoRoom)) {
             return self.give_up(pending.errand);
         }
         if pending.went_unanswered && pending.errand.deed.is_change() {

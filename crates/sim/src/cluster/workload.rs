@@ -85,6 +85,31 @@ impl Cluster {
         Some(self.now - began)
     }
 
+    /// Flags all of an account's INBOX as deleted, and expunges it. Tells if that was acknowledged.
+    pub fn empty_inbox(&mut self, through: NodeId, account: usize) -> bool {
+        for deed in [
+            Deed::Open,
+            Deed::List {
+                from: 1,
+                until: None,
+            },
+        ] {
+            self.ask(through, account, Place::Inbox, deed);
+        }
+        let known = self.workload.accounts[account].known(Place::Inbox);
+        let flag = Deed::Store {
+            uids: known
+                .into_iter()
+                .flat_map(|it| it.keys().copied())
+                .collect(),
+            edit: FlagEdit::Add,
+            marks: Marks(Flags::DELETED),
+        };
+        [flag, Deed::Expunge]
+            .into_iter()
+            .all(|deed| self.ask(through, account, Place::Inbox, deed).is_some())
+    }
+
     pub(super) fn ask(
         &mut self,
         node: NodeId,

@@ -20,6 +20,7 @@ pub(super) struct Leader {
     newest: Images,
     /// Every uncommitted image, in the log's order.
     queue: VecDeque<(PageId, VerifiedPage)>,
+    growth_limit: Option<u64>,
 }
 
 impl Leader {
@@ -62,6 +63,7 @@ impl Store {
             opened: self.end().position,
             newest: Images::default(),
             queue: VecDeque::new(),
+            growth_limit: Some(u64::MAX),
         });
         Ok(())
     }
@@ -92,6 +94,13 @@ impl Store {
     pub fn follow(&mut self) {
         if self.leader.take().is_some() {
             self.waiting.wake_all(&mut self.out);
+        }
+    }
+
+    /// Sets what this epoch's next transactions get from [`WritePages::growth_limit`].
+    pub fn limit_growth(&mut self, bytes: Option<u64>) {
+        if let Some(leader) = &mut self.leader {
+            leader.growth_limit = bytes;
         }
     }
 
@@ -176,7 +185,8 @@ impl Store {
             self.waiting.await_room(job);
             return Err(Interrupt::Wait.into());
         }
-        let mut transaction = Transaction::new(View::new(&self.pager, Some(&leader.newest), held));
+        let view = View::new(&self.pager, Some(&leader.newest), held);
+        let mut transaction = Transaction::new(view, leader.growth_limit);
         let value = match body(&mut transaction) {
             Ok(value) => value,
             Err(error) => {

@@ -19,6 +19,9 @@ pub use summary::{GROUP_PAGES, MAX_PAGES, SUMMARY_PAGE};
 /// Once one page in this many is free, a broken-up body is better than a longer file.
 const FRAGMENT_SHARE: u32 = 16;
 
+/// So it is when the disk has less room than this.
+const AMPLE_GROWTH_BYTES: u64 = 256 << 20;
+
 /// How many bitmaps one search may read in vain. Each miss corrects the summary, so that the next
 /// search gets further.
 const MAX_MISSES: usize = 4;
@@ -93,7 +96,10 @@ pub fn allocate_run(pages: &mut (impl WritePages + ?Sized), want: u32) -> Result
     let want = want.clamp(1, GROUP_PAGES - 1);
     let usage = usage(pages)?;
     let can_grow = usage.high_water < MAX_PAGES;
-    let use_fragments = !can_grow || usage.free >= usage.high_water / FRAGMENT_SHARE;
+    let is_cramped = pages
+        .growth_limit()
+        .is_none_or(|bytes| bytes < AMPLE_GROWTH_BYTES);
+    let use_fragments = !can_grow || is_cramped || usage.free >= usage.high_water / FRAGMENT_SHARE;
     let mut at_least = want;
     while at_least > 0 && usage.free > 0 {
         if let Some(extent) = reuse(pages, at_least, want)? {

@@ -92,6 +92,18 @@ pub fn visit_drafts(
     Ok(())
 }
 
+/// The keys of the drafts in `prefix`'s tree that start with its key, and have not been discarded.
+pub fn open_drafts(pages: &mut (impl ReadPages + ?Sized), prefix: Value) -> Result<Vec<Vec<u8>>> {
+    let mut cursor = Tree::DRAFTS.forward(KeyRange::prefix(&prefix.entry_key(&[BY_OWNER])));
+    let mut keys = Vec::new();
+    while let Some((entry_key, stamp)) = cursor.next(pages)? {
+        if stamp != Stamp::DOOMED.0.to_be_bytes() {
+            keys.push(parse_value(entry_key, 1)?.key.to_vec());
+        }
+    }
+    Ok(keys)
+}
+
 fn next_key(pages: &mut (impl ReadPages + ?Sized), cursor: &mut Cursor) -> Result<Option<Vec<u8>>> {
     Ok(cursor.next(pages)?.map(|(key, _)| key.to_vec()))
 }
@@ -116,6 +128,14 @@ impl Value<'_> {
     /// Whether the value only waits to be freed.
     pub fn is_discarded(self, pages: &mut (impl ReadPages + ?Sized)) -> Result<bool> {
         Ok(self.stamp(pages)? == Some(Stamp::DOOMED))
+    }
+
+    /// Makes an open draft as young as a new chunk would. Anything else is left alone.
+    pub fn renew(self, pages: &mut (impl WritePages + ?Sized), now: u64) -> Result<()> {
+        match self.stamp(pages)? {
+            None | Some(Stamp::DOOMED) => Ok(()),
+            Some(_) => self.set_stamp(pages, Some(Stamp::at(now))),
+        }
     }
 
     /// `None` if the value is not a draft.

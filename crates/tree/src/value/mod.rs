@@ -20,7 +20,7 @@ use crate::error::{Result, TreeError, check_key_length, check_value_length};
 use crate::step::{self, Progress};
 use drafts::Stamp;
 pub(crate) use drafts::reclaim_drafts_of;
-pub use drafts::{reclaim_drafts, visit_drafts};
+pub use drafts::{open_drafts, reclaim_drafts, visit_drafts};
 
 /// The longest chunk. Chunks of just this size waste no room.
 pub const CHUNK_BYTES: usize = 16 * PAYLOAD_BYTES;

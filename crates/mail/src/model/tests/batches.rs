@@ -77,6 +77,7 @@ fn a_batch_can_claim_an_upload_for_every_message_too_long_for_its_spool() {
                 upload,
                 offset,
                 piece,
+                mail_bytes: 0,
             },
         );
         message.uploaded = Some((upload, 20_000));

@@ -175,6 +175,7 @@ impl<'r> World<'r> {
                     upload,
                     offset,
                     piece,
+                    mail_bytes: 0,
                 },
             );
             message.uploaded = Some((upload, PIECE_BYTES as u64));

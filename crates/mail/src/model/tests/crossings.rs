@@ -89,6 +89,7 @@ fn cross(long: Long, intruder: Intruder, steps: usize) -> bool {
                     upload,
                     offset,
                     piece,
+                    mail_bytes: 0,
                 },
             );
         }

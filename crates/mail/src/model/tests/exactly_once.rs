@@ -131,7 +131,7 @@ fn late_uploads_and_abandonments_do_a_delivered_message_no_harm() {
 }
 
 #[test]
-fn an_upload_is_kept_for_an_hour_and_then_its_sender_must_try_again() {
+fn an_upload_is_kept_for_its_lease_and_then_its_sender_must_try_again() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, upload(0));
     lone.served_seconds += KEPT_SECONDS;
@@ -163,7 +163,7 @@ fn no_wall_clock_ages_an_upload() {
 }
 
 #[test]
-fn a_new_active_keeps_an_earlier_upload_for_an_hour() {
+fn a_new_active_keeps_an_earlier_upload_for_one_lease() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.served_seconds = 100 * KEPT_SECONDS;
     lone.must(ANN, upload(0));

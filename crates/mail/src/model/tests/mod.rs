@@ -6,6 +6,7 @@ mod crossings;
 mod exactly_once;
 mod forged;
 mod hierarchy;
+mod limits;
 mod long_changes;
 mod messages;
 mod owners;

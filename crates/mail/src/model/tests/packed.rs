@@ -34,6 +34,7 @@ fn any_part_can_be_read_across_prefix_upload_and_last_piece() {
             upload,
             offset: 0,
             piece,
+            mail_bytes: 0,
         },
     );
     new.uploaded = Some((upload, 30_001));

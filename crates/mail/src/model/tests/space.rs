@@ -48,6 +48,7 @@ fn a_deleted_account_gives_back_every_page() {
             upload,
             offset,
             piece,
+            mail_bytes: 0,
         },
     );
     lone.must(ANN, Change::DeleteAccount);

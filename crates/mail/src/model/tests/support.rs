@@ -90,6 +90,7 @@ pub fn upload(index: u8) -> Change {
         upload: UPLOAD,
         offset: u64::from(index) * PIECE_BYTES as u64,
         piece: text(index, PIECE_BYTES),
+        mail_bytes: (u64::from(index) + 1) * PIECE_BYTES as u64,
     }
 }
 
@@ -263,6 +264,7 @@ impl Lone {
                     upload,
                     offset,
                     piece,
+                    mail_bytes: 0,
                 },
             );
             offset += PIECE_BYTES as u64;

@@ -390,6 +390,7 @@ fn a_batch_that_loses_a_page_of_its_spool_shows_nothing_until_a_source_returns()
             upload,
             offset,
             piece,
+            mail_bytes: 0,
         },
     )
     .unwrap();

@@ -7,7 +7,7 @@ mod tests;
 use std::fmt;
 
 use candor_disk::{DatabaseId, ReadPath};
-use candor_replica::{NodeId, RepairCounts};
+use candor_replica::{NodeId, RepairCounts, SpaceReport};
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub struct NodeStatus {
     pub up: bool,
     /// How reads, and so all checks, reach its disk. Set while it is up.
     pub read_path: Option<ReadPath>,
+    /// Absent if the node is down, or its disk does not tell its size.
+    pub disk: Option<SpaceReport>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub struct DatabaseStatus {
     pub waiting_for: Vec<NodeId>,
     /// Why it waits.
     pub reason: Option<String>,
+    /// Why it may tell senders to try again although it is online.
+    pub short_of_room: Option<String>,
     /// In order of preference for being active.
     pub copies: Vec<CopySummary>,
     /// As the active counts them. `GET /v1/quarantine` names them.

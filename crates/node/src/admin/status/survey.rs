@@ -9,7 +9,7 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_host::{CopyReport, Host, NodeReport};
 use candor_mail::QuarantineReport;
-use candor_replica::{CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName};
+use candor_replica::{CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName, Room};
 use candor_store::Epoch;
 use futures_util::future::join_all;
 
@@ -37,8 +37,14 @@ impl Survey {
 
     pub fn node(&self, id: NodeId) -> NodeStatus {
         let up = self.0.contains_key(&id);
+        let disk = self.0.get(&id).and_then(|report| report.space);
         let read_path = self.0.get(&id).map(|report| report.read_path);
-        NodeStatus { id, up, read_path }
+        NodeStatus {
+            id,
+            up,
+            read_path,
+            disk,
+        }
     }
 
     pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
@@ -117,9 +123,20 @@ impl Survey {
             state,
             waiting_for,
             reason,
+            short_of_room: leader.and_then(|(_, leader)| describe_shortage(leader.room)),
             copies: nodes.iter().map(summarize).collect(),
             quarantined_mailboxes: self.quarantine(id).map_or(0, |it| it.mailbox_count),
         }
+    }
+}
+
+fn describe_shortage(room: Room) -> Option<String> {
+    match room {
+        Ok(0) => Some("new mail is taken only where deleted mail has left room".to_owned()),
+        Ok(_) => None,
+        Err(why) => Some(format!(
+            "new mail is refused: on a copy that it needs, {why}"
+        )),
     }
 }
 

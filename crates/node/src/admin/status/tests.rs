@@ -29,6 +29,7 @@ fn copy(role: RoleName, epoch: u32) -> CopyStatus {
         loss: None,
         diverged: Vec::new(),
         disk_trouble: None,
+        room: Ok(u64::MAX),
         passives: Vec::new(),
     }
 }
@@ -65,6 +66,7 @@ fn conclude_reports(reports: [Option<CopyReport>; 3]) -> DatabaseStatus {
             NodeReport {
                 set_aside: Vec::new(),
                 read_path: Default::default(),
+                space: None,
                 copies,
                 quarantines,
             },
@@ -89,12 +91,14 @@ fn a_sound_database_has_the_published_shape() {
     found["copies"] = found["copies"][1].take();
     let expected = json!({
         "id": 0, "epoch": 3, "active": 1, "state": "online", "waiting_for": [], "reason": null,
+        "short_of_room": null,
         "copies": {"node": 2, "state": "healthy", "lag_bytes": 100, "lag_ms": 2, "problem": null,
                    "pages_detected": 0, "pages_repaired": 0, "pages_pending": 0,
                    "pages_unrepairable": 0, "from_patches": 0, "from_newer_patches": 0,
                    "from_log": 0, "sources_refused": 0, "log_holes_found": 0,
                    "log_holes_filled": 0, "scrub_passes": 0, "scrubbed_to": 0, "pages": 0,
-                   "verified_to": null, "sweeping": false, "disk_lies": false},
+                   "verified_to": null, "sweeping": false, "disk_lies": false,
+                   "diverged": false, "set_aside": []},
         "quarantined_mailboxes": 0,
     });
     assert_eq!(found, expected);

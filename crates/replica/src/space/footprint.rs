@@ -1,0 +1,53 @@
+//! How large a copy's files will be once all that is in its log has been written out.
+
+use candor_disk::FileKind;
+use candor_store::{PAGE_BYTES, Store};
+
+/// Sizes are rounded up to this, so that most commits change no footprint.
+const STEP_BYTES: u64 = 128 << 10;
+/// A map file holds a snapshot of at most 8 bytes a page, and deltas of half as much again.
+const MAP_BYTES_A_PAGE: u64 = 16;
+/// However small its snapshot, it takes 256 KiB of deltas before the next.
+const MIN_MAP_BYTES: u64 = 384 << 10;
+const ROOT_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Footprint {
+    pub page_bytes: u64,
+    /// The part of the ring that has been written.
+    pub log_bytes: u64,
+    pub ring_bytes: u64,
+}
+
+impl Footprint {
+    pub fn of(store: &Store) -> Self {
+        let (end, ring_bytes) = (store.end().position, store.config().log_bytes);
+        // Which pages those records add is not known yet, so they count by their length.
+        let unapplied = end - store.applied().position;
+        let page_bytes = u64::from(store.page_count()) * PAGE_BYTES as u64;
+        Self {
+            page_bytes: (page_bytes + unapplied / STEP_BYTES * STEP_BYTES)
+                .next_multiple_of(STEP_BYTES),
+            log_bytes: end.0.min(ring_bytes).next_multiple_of(STEP_BYTES),
+            ring_bytes,
+        }
+    }
+
+    /// The file's size, with `reserve` bytes to grow into.
+    pub fn wanted_bytes(&self, kind: FileKind, reserve: u64) -> u64 {
+        // A larger database has more pages for its deletions to split.
+        let scale = 1 + self.page_bytes / (8 << 30);
+        let page_bytes = self.page_bytes + scale * reserve;
+        match kind {
+            FileKind::Pages => page_bytes,
+            FileKind::Log => (self.log_bytes + reserve).min(self.ring_bytes),
+            FileKind::MapA | FileKind::MapB => {
+                let bytes = page_bytes / PAGE_BYTES as u64 * MAP_BYTES_A_PAGE;
+                (MIN_MAP_BYTES + bytes).next_multiple_of(STEP_BYTES)
+            }
+            FileKind::Root => ROOT_BYTES,
+            // They are written whole, and only into space that is free.
+            FileKind::Segment(_) => 0,
+        }
+    }
+}

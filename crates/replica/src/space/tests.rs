@@ -1,0 +1,104 @@
+use candor_disk::{Buffer, MemoryDisk};
+
+use super::*;
+
+const GIB: u64 = 1 << 30;
+
+/// A disk of any size that cannot reserve, and whose files are as long as it is told.
+struct Unreserving {
+    space: DiskSpace,
+    footprint: Footprint,
+}
+
+impl Unreserving {
+    fn assess(&self, gauge: &SpaceGauge, copies: u32) -> Fullness {
+        let mut state = gauge.state.lock();
+        for database in (0..copies).map(DatabaseId) {
+            state.copies.insert(database, self.footprint);
+            for kind in FileKind::ALL {
+                let holding = state.files.entry(FileId { database, kind }).or_default();
+                holding.held_bytes = self.footprint.wanted_bytes(kind, 0);
+            }
+        }
+        state.disk = Some(self.space);
+        state.assess();
+        state.report.unwrap().fullness
+    }
+}
+
+fn new_copy(ring_bytes: u64) -> Footprint {
+    Footprint {
+        ring_bytes,
+        ..Footprint::default()
+    }
+}
+
+#[test]
+fn a_large_disk_takes_mail_until_a_hundredth_is_left_and_recovers_without_flapping() {
+    let (gauge, ring_bytes) = (SpaceGauge::default(), 256 * MIB);
+    let fullness_at = |free_gib| {
+        let disk = Unreserving {
+            space: DiskSpace {
+                total_bytes: 10_000 * GIB,
+                free_bytes: free_gib * GIB,
+            },
+            footprint: Footprint {
+                page_bytes: 200 * GIB,
+                log_bytes: ring_bytes,
+                ring_bytes,
+            },
+        };
+        disk.assess(&gauge, 48)
+    };
+    use Fullness::*;
+    assert_eq!(
+        [110, 100, 110, 55, 50, 55, 70, 120].map(fullness_at),
+        [
+            Normal, NearlyFull, NearlyFull, NearlyFull, Full, Full, NearlyFull, Normal
+        ]
+    );
+}
+
+#[test]
+fn rings_that_have_yet_to_grow_count_but_never_close_an_empty_disk() {
+    for (total_mib, copies, spare_mib) in [(300, 1, 200..216), (400, 6, 55..75), (64, 3, 4..12)] {
+        let (gauge, disk) = (SpaceGauge::default(), MemoryDisk::new());
+        disk.set_capacity(Some(total_mib * MIB));
+        for database in (0..copies).map(DatabaseId) {
+            gauge.note_footprint(database, new_copy(64 * MIB));
+        }
+        gauge.sample(&disk);
+        let spare = gauge.spare_bytes().unwrap() / MIB;
+        assert!(spare_mib.contains(&spare), "{spare} of {total_mib} MiB");
+    }
+}
+
+#[test]
+fn pages_count_before_they_are_written_and_before_the_next_sample() {
+    let (gauge, disk) = (SpaceGauge::default(), MemoryDisk::new());
+    disk.set_capacity(Some(64 * MIB));
+    let mut footprint = new_copy(8 * MIB);
+    gauge.note_footprint(DatabaseId(0), footprint);
+    gauge.sample(&disk);
+    assert_eq!(gauge.room(), Ok(32 * MIB));
+    footprint.page_bytes = gauge.spare_bytes().unwrap();
+    gauge.note_footprint(DatabaseId(0), footprint);
+    assert_eq!(gauge.room(), Ok(0));
+}
+
+#[test]
+fn every_file_can_be_written_after_another_program_has_filled_the_disk() {
+    let (gauge, disk, database) = (SpaceGauge::default(), MemoryDisk::new(), DatabaseId(0));
+    disk.set_capacity(Some(64 * MIB));
+    gauge.note_footprint(database, new_copy(8 * MIB));
+    gauge.sample(&disk);
+    disk.set_capacity(Some(disk.used_bytes()));
+    gauge.sample(&disk);
+    assert_eq!(gauge.room(), Err(NoRoom::DiskFull));
+    for kind in FileKind::ALL {
+        let (file, data) = (FileId { database, kind }, [Buffer::zeroed(64 << 10).into()]);
+        assert_eq!(disk.length(file), Ok(0));
+        assert_eq!(disk.write(file, 0, &data), Ok(()));
+        assert!(disk.write(file, 8 * MIB, &data).is_err());
+    }
+}
