@@ -3,17 +3,18 @@
 //! ```text
 //! /candor/<cluster id>/layout              {"format":1,"layout":{..}}
 //! /candor/<cluster id>/databases/<number>  {"format":1,"assignment":{"version":7,"epoch":2,..}}
-//! /candor/<cluster id>/commits/<node>      {"format":1,"commits":{"<database>":{"position":..},..}}
+//! /candor/<cluster id>/commits/<node>      {"format":1,"commits":[{..,"positions":{"<database>":4096,..}}]}
 //! /candor/<cluster id>/nodes/<node>        {"format":1,"node":{"address":"10.0.0.1:11003",..}}
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use candor_disk::DatabaseId;
 use candor_replica::{Assignment, NodeId, NotedCommit};
-use serde::Serialize;
+use candor_store::{Epoch, Position};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::CoordinatorError;
@@ -22,6 +23,9 @@ use crate::{Layout, NodeRecord};
 const FORMAT: u32 = 1;
 /// Every key of every cluster starts with this.
 pub const ROOT: &str = "/candor/";
+
+/// Notes that are older than this many others lose their time.
+const MAX_NOTE_TIMES: usize = 1000;
 
 pub type Commits = BTreeMap<DatabaseId, NotedCommit>;
 
@@ -107,8 +111,61 @@ impl Record for NodeRecord {
     const NAME: &str = "node";
 }
 
+/// The commits that were noted together. A time for each would not fit in one etcd request.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    unix_seconds: u64,
+    timeline: Epoch,
+    positions: BTreeMap<DatabaseId, Position>,
+}
+
+impl Record for Vec<Note> {
+    const NAME: &str = "commits";
+}
+
 impl Record for Commits {
     const NAME: &str = "commits";
+
+    fn encode(&self) -> Bytes {
+        let times: BTreeSet<_> = self.values().map(|it| it.unix_seconds).collect();
+        let oldest = times.into_iter().nth_back(MAX_NOTE_TIMES - 1).unwrap_or(0);
+        let mut notes = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (&database, commit) in self {
+            let time = Some(commit.unix_seconds).filter(|&time| time >= oldest);
+            let note = notes.entry((time.unwrap_or(0), commit.timeline));
+            note.or_default().insert(database, commit.position);
+        }
+        let notes = notes
+            .into_iter()
+            .map(|((unix_seconds, timeline), positions)| Note {
+                unix_seconds,
+                timeline,
+                positions,
+            });
+        Vec::from_iter(notes).encode()
+    }
+
+    fn decode(key: &str, value: &[u8]) -> Result<Self, CoordinatorError> {
+        let mut commits = Self::new();
+        for Note {
+            unix_seconds,
+            timeline,
+            positions,
+        } in Vec::decode(key, value)?
+        {
+            let commit = |position| NotedCommit {
+                timeline,
+                position,
+                unix_seconds,
+            };
+            commits.extend(
+                positions
+                    .into_iter()
+                    .map(|(id, position)| (id, commit(position))),
+            );
+        }
+        Ok(commits)
+    }
 }
 
 impl Record for Assignment {

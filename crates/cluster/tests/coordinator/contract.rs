@@ -38,6 +38,7 @@ on_both! {
     notes_only_rise_and_count_only_from_the_databases_nodes,
     racing_notes_are_all_kept,
     notes_fit_for_the_most_databases,
+    a_note_of_a_later_timeline_replaces_a_higher_one,
     a_watch_lists_everything_and_then_each_change,
     an_idle_watch_stays_open_until_it_is_dropped,
     acknowledged_swaps_survive_a_kill,
@@ -160,6 +161,23 @@ async fn racing_notes_are_all_kept(kind: Kind) {
     for database in databases {
         assert_eq!(noted(&client, database).await, 9);
     }
+}
+
+async fn a_note_of_a_later_timeline_replaces_a_higher_one(kind: Kind) {
+    let server = Server::start(kind).await;
+    let client = server.client();
+    let forced = candor_replica::NotedCommit {
+        timeline: candor_store::Epoch(1 << 30),
+        unix_seconds: 1_800_000_000,
+        ..commit_at(5)
+    };
+    note(&client, 1, &[(FIRST, 9)]).await;
+    let commits = BTreeMap::from([(FIRST, forced)]);
+    client.note_commits(NodeId(1), &commits).await.unwrap();
+    for node in [1, 2] {
+        note(&client, node, &[(FIRST, 10)]).await;
+    }
+    assert_eq!(try_read(&client, FIRST).await.unwrap().noted_commit, forced);
 }
 
 async fn notes_fit_for_the_most_databases(kind: Kind) {

@@ -104,7 +104,7 @@ async fn an_operator_can_read_the_records() {
     let notes = get(&server, &FIRST_KEY.replace("databases/0", "commits/2")).await;
     assert_eq!(
         notes,
-        r#"{"format":1,"commits":{"0":{"timeline":0,"position":4096,"unix_seconds":0}}}"#
+        r#"{"format":1,"commits":[{"unix_seconds":0,"timeline":0,"positions":{"0":4096}}]}"#
     );
 }
 

@@ -108,6 +108,9 @@ fn render(report: &ForceReport) -> String {
             "  The coordinator last noted a commit at {}, on {at}. It knows nothing of later mail.",
             loss.noted.position
         ),
+        None if loss.noted.position.0 > 0 => {
+            format!("  The coordinator last noted a commit at {}, long ago.", loss.noted.position)
+        }
         None => "  The coordinator has no note of any commit.".to_owned(),
     });
     if loss.lacks_pages {
