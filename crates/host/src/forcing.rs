@@ -20,13 +20,14 @@ const RETRY_SETTING_ASIDE_AFTER: Duration = Duration::from_secs(5);
 const LIST_SET_ASIDE_EVERY: Duration = Duration::from_secs(2);
 
 impl Host {
-    /// Has `node` save what its copy holds from beyond the kept log. Returns where, or why not.
+    /// Has `node` save what its copy holds from beyond the kept log. Returns where, unless the
+    /// copy is empty, or why it could not.
     pub async fn keep_evidence(
         &self,
         node: NodeId,
         database: DatabaseId,
         loss: &Loss,
-    ) -> Result<String, String> {
+    ) -> Result<Option<String>, String> {
         let (epoch, position) = (loss.kept_epoch, loss.kept);
         let asking = self.ask(
             node,
@@ -49,7 +50,7 @@ impl Host {
         self.0.runtime.spawn(async move {
             let saving =
                 host.on_disk(move |folder, disk| folder.keep_evidence(disk, database, kept));
-            let saved = saving.await.map(|path| path.display().to_string());
+            let saved = saving.await.map(|path| Some(path?.display().to_string()));
             host.respond(
                 asker,
                 Response::Evidence(saved.map_err(|it| it.to_string())),

@@ -77,14 +77,18 @@ impl SetAside {
     }
 
     /// Saves what a copy is about to overwrite, if its log is to go on from `kept`. Only the pages
-    /// themselves say which are newer than that, so it reads them all.
+    /// themselves say which are newer than that, so it reads them all. `None` for an empty copy.
     pub fn keep_evidence(
         &self,
         disk: &dyn Disk,
         database: DatabaseId,
         kept: Lsn,
-    ) -> io::Result<PathBuf> {
-        self.add(database, "forced", || {
+    ) -> io::Result<Option<PathBuf>> {
+        let is_empty = |kind| disk.length(FileId { database, kind }) == Ok(0);
+        if is_empty(FileKind::Log) && is_empty(FileKind::Pages) {
+            return Ok(None);
+        }
+        let entry = self.add(database, "forced", || {
             // What an interrupted attempt left here is all still in the copy.
             let partial = self.folder().join(format!("partial-db{database}"));
             fs::create_dir_all(&partial)?;
@@ -100,7 +104,8 @@ impl SetAside {
             copy_newer_pages(disk, database, kept, &pages)?;
             sync(&partial)?;
             Ok(partial)
-        })
+        });
+        entry.map(Some)
     }
 
     fn add(

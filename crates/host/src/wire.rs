@@ -54,7 +54,7 @@ pub(crate) enum Response {
     Report(NodeReport),
     Incidents(IncidentExtract),
     /// Where it is kept, or why it could not be.
-    Evidence(Result<String, String>),
+    Evidence(Result<Option<String>, String>),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,
 }

@@ -86,12 +86,13 @@ async fn assess(host: &Host, database: DatabaseId) -> Result<ForceReport, ApiErr
 
 async fn activate(host: &Host, database: DatabaseId, loss: &Loss) -> Result<Activated, ApiError> {
     let keep = async |&node: &NodeId| match host.keep_evidence(node, database, loss).await {
-        Ok(path) => Ok((node, path)),
+        Ok(path) => Ok(path.map(|path| (node, path))),
         Err(why) => Err(ApiError::CannotForce(format!(
             "node {node} could not keep what database {database} would give up: {why}"
         ))),
     };
     let evidence = try_join_all(loss.with_evidence.iter().map(keep)).await?;
+    let evidence = evidence.into_iter().flatten().collect();
     join_all((loss.answering.iter()).map(|&node| host.force(node, database, loss))).await;
     let ordered = Instant::now();
     while ordered.elapsed() < ACTIVATION_TIMEOUT {
