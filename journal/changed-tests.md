@@ -78,3 +78,11 @@ writes had reached every copy. It now waits for that.
 - **Why.** Keywords and entries now have a bound that follows the quota. It refused the STORE at an early message, and
   20,000 messages of ten bytes, so neither change reached the refusal that the test is about.
 - **As strict.** Both changes still take several steps, which `begin` asserts, and are refused only by the last message.
+## The simulator judges each timeline
+
+- **What.** The log check and the clients' history are now kept for each timeline (`timelines.rs`), and a copy may stop
+  as diverged. The check that a folder's UIDVALIDITY equals its id holds only in the first timeline. `cluster.rs` asks
+  for no `Forced`, `CommitsGivenUp` or `CopySetAside`: `forced.rs` does.
+- **Why.** A forced activation rightly forks the log and changes UIDVALIDITY.
+- **As strict.** A run without an operator has one timeline, and every verdict is as before. There a new timeline fails
+  as `greater loss`, and a diverged copy as `false alarm`. The draws of those runs are unchanged.

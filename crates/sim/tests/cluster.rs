@@ -27,6 +27,8 @@ fn the_cluster_keeps_its_promises_under_every_fault() {
     for &path in Path::ALL {
         let least = match path {
             Path::PageLostToLies => 0,
+            // `forced.rs` has these.
+            Path::Forced | Path::CommitsGivenUp | Path::CopySetAside => 0,
             // These take several faults at once. Each has a scripted scenario as well.
             Path::PageLostBeyondHelp | Path::OnlyOwnersRefused => 5,
             _ => 20,

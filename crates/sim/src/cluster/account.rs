@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 
 use candor_mail::Uses;
 use candor_mail::{Address, Answer, Change, FolderId, InternalDate, Message, ModSeq, NewMessage};
-use candor_mail::{BatchMessage, NewBatch, Packed};
+use candor_mail::{BatchMessage, NewBatch, Opened, Packed};
 use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UidValidity, UploadId};
+use candor_store::Epoch;
 
 use super::history::Entry;
 use super::mail::{HEAD_BYTES, Mail, Marks};
 use super::mailbox::{Deed, Told};
 use super::place::Place;
+use super::timelines::Validities;
 
 pub(super) const ACCOUNTS: usize = 64;
 const PIECE: u64 = PIECE_BYTES as u64;
@@ -23,6 +25,7 @@ pub(super) struct Account {
     pub history: Vec<Entry>,
     /// Under way, or given up.
     pub open_changes: usize,
+    pub validities: Validities,
     /// The folders that have been opened, with the messages of their last listing.
     folders: BTreeMap<Place, (FolderId, BTreeMap<u32, Mail>)>,
 }
@@ -47,14 +50,27 @@ pub(super) fn creation() -> Request {
     }
 }
 
+/// The accounts are created together, so one login does for all.
+pub(super) fn login() -> Request {
+    Request {
+        operation: Operation::Query(Query::Account),
+        ..creation()
+    }
+}
+
 impl Account {
     pub fn new(number: usize) -> Self {
         Self {
             address: address(number),
             history: Vec::new(),
             open_changes: 0,
+            validities: Validities::default(),
             folders: BTreeMap::new(),
         }
+    }
+
+    pub fn forget_folders(&mut self) {
+        self.folders.clear();
     }
 
     pub fn known(&self, place: Place) -> Option<&BTreeMap<u32, Mail>> {
@@ -165,7 +181,6 @@ impl Account {
             }
             (_, Ok(Answer::Opened(opened))) => {
                 let folder = opened.folder;
-                assert_eq!(folder.id.0, folder.uid_validity.0, "changed folder");
                 if self.folders.get(&place).is_none_or(|it| it.0 != folder.id) {
                     self.folders.insert(place, (folder.id, BTreeMap::new()));
                 }
@@ -200,12 +215,25 @@ impl Account {
     }
 }
 
-/// The UIDVALIDITY in an answer, and whose it is.
-pub(super) fn validity(place: Place, deed: &Deed, answer: &Answer) -> Option<(Place, UidValidity)> {
+/// The UIDVALIDITY in an answer, and whose it is. The judge knows a folder by the one that it has
+/// in the first timeline, which is its id. `Validities` checks the others.
+pub(super) fn validity(
+    timeline: Epoch,
+    place: Place,
+    deed: &Deed,
+    answer: &Answer,
+) -> Option<(Place, UidValidity)> {
     match (deed, answer) {
+        (_, Answer::Opened(opened)) if timeline > Epoch(0) => {
+            Some((place, UidValidity(opened.folder.id.0)))
+        }
+        _ if timeline > Epoch(0) => None,
         (_, Answer::Appended { uid_validity, .. }) => Some((place, *uid_validity)),
         (Deed::Copy { to, .. }, Answer::Copied { uid_validity, .. }) => Some((*to, *uid_validity)),
-        (_, Answer::Opened(opened)) => Some((place, opened.folder.uid_validity)),
+        (_, Answer::Opened(Opened { folder, .. })) => {
+            assert_eq!(folder.id.0, folder.uid_validity.0, "changed folder");
+            Some((place, folder.uid_validity))
+        }
         _ => None,
     }
 }

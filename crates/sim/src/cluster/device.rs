@@ -165,6 +165,10 @@ impl Cluster {
     fn replace_disk(&mut self, node: NodeId, contents: MemoryDisk) {
         self.kill(node);
         self.story(format_args!("disk of {node} replaced"));
+        self.swap_disk(node, contents);
+    }
+
+    pub(super) fn swap_disk(&mut self, node: NodeId, contents: MemoryDisk) {
         let disk = &mut self.nodes[node].device.disk;
         self.totals.add_ledger(disk.ledger());
         *disk = faulty(contents, &mut self.random);

@@ -64,10 +64,16 @@ impl Cluster {
             self.totals
                 .add_ledger(self.nodes[node].device.disk.ledger());
         }
-        for (number, account) in self.workload.accounts.iter_mut().enumerate() {
-            let happened = history::check(number, &mut account.history);
-            self.totals.add(Path::GivenUpChangeHappened, happened);
+        let timelines = &self.logs.timelines;
+        for (number, account) in self.workload.accounts.iter().enumerate() {
+            for timeline in timelines.all() {
+                let mut entries = timelines.lineage(timeline, &account.history);
+                let happened = history::check(number, &mut entries);
+                self.totals.add(Path::GivenUpChangeHappened, happened);
+            }
         }
+        self.totals
+            .add(Path::CommitsGivenUp, timelines.count_losses());
         let laps = self.logs.committed().0 / self.swarm.config.log_bytes;
         self.totals.add(Path::RingLap, laps as usize);
         self.totals.runs = 1;

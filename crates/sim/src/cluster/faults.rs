@@ -60,6 +60,18 @@ pub(super) enum Harm {
 }
 
 impl Harm {
+    pub fn spoils_pages(self) -> bool {
+        matches!(
+            self,
+            Self::DiskLies
+                | Self::SameWritesLost
+                | Self::SamePageRots
+                | Self::ActiveKeepsRotting
+                | Self::RotAheadOfLaggard
+                | Self::LogHoles
+        )
+    }
+
     /// Disks that lie are what the product is for, so they get more than one turn.
     pub const ALL: [Self; 41] = [
         Self::Kill,

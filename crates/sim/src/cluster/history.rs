@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use candor_mail::{FolderId, UidValidity};
+use candor_store::Epoch;
 use rustc_hash::FxHashSet;
 
 use super::mailbox::{Deed, Mailbox, Told};
@@ -15,8 +16,10 @@ use super::place::Place;
 
 const MAX_STEPS: usize = 2_000_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Entry {
+    /// Of the login that it was made under.
+    pub timeline: Epoch,
     pub place: Place,
     /// For a deed that needs one.
     pub selected: Option<FolderId>,

@@ -2,10 +2,12 @@
 //! that history before two disks have synced it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use candor_replica::NodeId;
-use candor_store::{LogPoint, Lsn, Position, Store, claimed_version};
+use candor_store::{Epoch, LogPoint, Lsn, Position, Store, claimed_version};
 
+use super::timelines::{Chain, Timelines};
 use super::world::{Cluster, PerNode};
 
 /// A record that some copy has logged. It is known by the point at its end, which has its hash.
@@ -13,12 +15,15 @@ struct Logged {
     end: LogPoint,
     parent: LogPoint,
     synced_on: PerNode<bool>,
+    written: Duration,
 }
 
 pub(super) struct Logs {
     logged: BTreeMap<Position, Vec<Logged>>,
     history: BTreeMap<Position, LogPoint>,
     tip: LogPoint,
+    /// `history` and `tip` are the latest one's.
+    pub timelines: Timelines,
     last_seen: PerNode<Option<(LogPoint, Position, Position)>>,
     is_blind: bool,
 }
@@ -37,6 +42,7 @@ impl Logs {
             logged: BTreeMap::new(),
             history: [(tip.position, tip)].into(),
             tip,
+            timelines: Timelines::default(),
             last_seen: PerNode::default(),
             is_blind: false,
         }
@@ -57,8 +63,11 @@ impl Logs {
     /// A page may go to a disk only at the version of a committed record (I3).
     pub fn check_page_write(&self, node: NodeId, image: &[u8]) {
         let version = claimed_version(image).expect("pages are written whole");
-        let record = self.history.range(version.position + 1..).next();
-        let is_committed = record.is_some_and(|(_, end)| end.last == version);
+        let earlier = self.timelines.chains.values().map(|chain| &chain.history);
+        let is_committed = earlier.chain([&self.history]).any(|history| {
+            let record = history.range(version.position + 1..).next();
+            record.is_some_and(|(_, end)| end.last == version)
+        });
         assert!(
             is_committed || version == Lsn::NEVER || self.is_blind,
             "uncommitted page: node {node} wrote version {version}"
@@ -67,7 +76,7 @@ impl Logs {
 
     /// Called whenever the store may have changed. A new record needs I/O before it is applied, so
     /// none can slip by unseen.
-    pub fn inspect(&mut self, node: NodeId, store: &Store) {
+    pub fn inspect(&mut self, node: NodeId, store: &Store, now: Duration) {
         let state = Some((store.end(), store.durable(), store.committed()));
         if self.is_blind || std::mem::replace(&mut self.last_seen[node], state) == state {
             return;
@@ -84,6 +93,7 @@ impl Logs {
                     end,
                     parent,
                     synced_on: PerNode::default(),
+                    written: now,
                 };
                 self.logged.entry(end.position).or_default().push(logged);
             }
@@ -99,7 +109,36 @@ impl Logs {
             logged.synced_on[node] = true;
             durable = logged.parent;
         }
-        self.commit(node, committed);
+        let (timeline, latest) = (store.committed_timeline(), self.timelines.current);
+        self.switch_to(timeline, committed);
+        self.commit(node, committed, now);
+        self.switch_to(timeline.max(latest), committed);
+    }
+
+    /// If the timeline is new, `point` lies in it.
+    fn switch_to(&mut self, timeline: Epoch, mut point: LogPoint) {
+        if timeline == self.timelines.current {
+            return;
+        }
+        let (history, tip) = (std::mem::take(&mut self.history), self.tip);
+        let left = std::mem::replace(&mut self.timelines.current, timeline);
+        self.timelines.chains.insert(left, Chain { history, tip });
+        if !self.timelines.chains.contains_key(&timeline) {
+            while point.last.epoch >= timeline {
+                point = self.find(point).expect("every record was seen").parent;
+            }
+            let written = self.find(point).map_or(Duration::ZERO, |it| it.written);
+            self.timelines.check_accepted(point);
+            while !self.timelines.fork(timeline, point, written) {
+                point = self.find(point).expect("every record was seen").parent;
+            }
+        }
+        let chain = self
+            .timelines
+            .chains
+            .remove(&timeline)
+            .expect("it is known");
+        (self.history, self.tip) = (chain.history, chain.tip);
     }
 
     fn find(&mut self, end: LogPoint) -> Option<&mut Logged> {
@@ -109,10 +148,11 @@ impl Logs {
             .find(|logged| logged.end == end)
     }
 
-    fn commit(&mut self, node: NodeId, newest: LogPoint) {
+    fn commit(&mut self, node: NodeId, newest: LogPoint, now: Duration) {
         let mut point = newest;
         while point.position > self.tip.position {
             self.history.insert(point.position, point);
+            self.timelines.note_commit(point.position, now);
             let logged = self.find(point).expect("every record was seen");
             let disks = logged.synced_on.0.iter().filter(|&&synced| synced).count();
             assert!(

@@ -32,6 +32,7 @@ mod mail;
 mod mailbox;
 mod network;
 mod node;
+mod operator;
 mod paths;
 mod place;
 mod process;
@@ -42,6 +43,7 @@ mod reshaping;
 mod router;
 mod single_faults;
 mod swarm;
+mod timelines;
 mod traps;
 mod workload;
 mod world;
@@ -56,4 +58,10 @@ pub type Totals = crate::Totals<Path>;
 pub const SIMULATION: Simulation<Totals> = Simulation {
     example: "cluster",
     body: |seed| Cluster::stormy(seed).weather(),
+};
+
+/// The same, with an operator who forces the database on whenever it waits.
+pub const FORCED: Simulation<Totals> = Simulation {
+    example: "forced",
+    body: |seed| Cluster::stormy_with_operator(seed).weather(),
 };

@@ -87,6 +87,11 @@ crate::totals::paths! {
     WaitedForEveryCopy,
     LiarRedeemed,
 
+    /// These three take an operator.
+    Forced,
+    CommitsGivenUp,
+    CopySetAside,
+
     RunWithSeveralLiars,
     /// Every disk lost the same page, and the log could not save it. Its owner is excused then.
     PageLostToLies,

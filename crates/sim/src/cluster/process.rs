@@ -288,12 +288,16 @@ impl Cluster {
         };
         database.replica().check_invariants();
         let store = database.replica().store();
-        self.logs.inspect(node, store);
+        self.logs.inspect(node, store, self.now);
         machine.logged_version = store.applied().mark;
         machine.lacked_pages = store.is_seeding() || !store.pending().is_empty();
         if store.failure().is_some() && process.io_in_flight == 0 {
             assert!(process.tickets.is_empty(), "hang: a failed copy kept calls");
+            let has_diverged = matches!(store.failure(), Some(StoreError::Diverged { .. }));
             (process.copy, process.requests) = (Copy::Closed, process.requests + 1);
+            if has_diverged {
+                self.set_copy_aside(node);
+            }
             self.totals.hit(Path::CopyReopened);
             return self.tell(node, REOPEN_AFTER, Local::Open);
         }
@@ -322,7 +326,9 @@ impl Cluster {
             Action::Coordinator(request) => self.ask_coordinator(run, request),
             Action::ChoreDone(_, report) => process.verification = Verification::Done(report),
             Action::Notice(notice) => self.notice(node, &notice),
-            Action::Failed(error @ (StoreError::Disk(_) | StoreError::Unread(_))) => {
+            Action::Failed(
+                error @ (StoreError::Disk(_) | StoreError::Unread(_) | StoreError::Diverged { .. }),
+            ) => {
                 self.story(format_args!("{node}: stopped: {error}"));
             }
             Action::Failed(error) => panic!("false alarm: node {node} stopped: {error}"),

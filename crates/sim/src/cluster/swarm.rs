@@ -41,6 +41,8 @@ pub(super) struct Swarm {
     pub has_several_liars: bool,
     /// How many lasting faults follow, one at a time, once the cluster has recovered.
     pub single_faults: usize,
+    /// The database may be forced to activate. So the clients log in, and can be logged out.
+    pub has_operator: bool,
 }
 
 /// The chances that each message runs.
@@ -89,6 +91,7 @@ impl Swarm {
             harms: Vec::new(),
             has_several_liars: false,
             single_faults: 0,
+            has_operator: false,
         }
     }
 
@@ -148,6 +151,7 @@ impl Swarm {
             harms,
             has_several_liars: random.random_bool(0.2),
             single_faults: 2,
+            has_operator: false,
         };
         // The identity is as random as a further draw would be.
         match swarm.config.identity.0[0] % 3 {
@@ -161,6 +165,22 @@ impl Swarm {
         Self {
             reshapes: true,
             stride: Stride::SHORTEST,
+            ..self
+        }
+    }
+
+    /// Forcing a database on from a disk that lies can lose pages, which has a scenario of its own.
+    pub fn with_operator(mut self) -> Self {
+        let is_stormy = !self.harms.is_empty();
+        self.harms.retain(|harm| !harm.spoils_pages());
+        if is_stormy {
+            let more = self.harms.len().div_ceil(4);
+            self.harms.extend(std::iter::repeat_n(Harm::Ambush, more));
+        }
+        Self {
+            has_operator: true,
+            has_several_liars: false,
+            fault_ms: self.fault_ms.max(8_000),
             ..self
         }
     }

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use candor_mail::{Answer, FlagEdit, Flags, FolderId, PIECE_BYTES, Refusal, UidValidity};
+use candor_mail::{
+    Answer, FlagEdit, Flags, FolderId, Incarnation, PIECE_BYTES, Refusal, UidValidity,
+};
 use candor_replica::NodeId;
+use candor_store::Epoch;
 use rand::RngExt;
 
 use super::Path;
-use super::account::{ACCOUNTS, Account, creation, validity};
+use super::account::{ACCOUNTS, Account, creation, login, validity};
 use super::history::Entry;
 use super::mail::{HEAD_BYTES, Mail, Marks};
 use super::mailbox::{Deed, Told};
@@ -31,6 +34,7 @@ pub(super) struct Errand {
     pub client: usize,
     /// `None` while it creates the accounts.
     account: Option<usize>,
+    login: Option<Incarnation>,
     place: Place,
     selected: Option<FolderId>,
     pub deed: Deed,
@@ -39,12 +43,20 @@ pub(super) struct Errand {
     began: Duration,
 }
 
+impl Errand {
+    fn timeline(&self) -> Epoch {
+        self.login.map_or(Epoch(0), |login| login.timeline())
+    }
+}
+
 pub(super) struct Workload {
     pub accounts: Vec<Account>,
     pub is_on: bool,
     pub has_accounts: bool,
     /// New mail is full of forgeries.
     pub is_hostile: bool,
+    /// Only with an operator.
+    login: Option<Incarnation>,
     messages: u64,
     /// How the scripted errand ended, once it has.
     scripted: Option<Option<Told>>,
@@ -57,6 +69,7 @@ impl Workload {
             is_on: true,
             has_accounts: false,
             is_hostile: false,
+            login: None,
             messages: 0,
             scripted: None,
         }
@@ -269,6 +282,7 @@ impl Cluster {
             node,
             client,
             account,
+            login: self.workload.login,
             place,
             selected,
             deed,
@@ -280,20 +294,23 @@ impl Cluster {
 
     fn proceed(&mut self, errand: Errand) {
         let request = errand.account.map_or_else(creation, |account| {
-            self.workload.accounts[account].request(errand.place, &errand.deed, errand.uploaded)
+            let account = &self.workload.accounts[account];
+            let mut request = account.request(errand.place, &errand.deed, errand.uploaded);
+            request.incarnation = errand.login;
+            request
         });
         self.call(errand, request);
     }
 
     pub(super) fn answered(&mut self, mut errand: Errand, result: Result<Answer, Refusal>) {
         let Some(account) = errand.account else {
-            assert!(
-                matches!(result, Ok(Answer::Created(_))),
-                "wrong answer: {result:?}"
-            );
-            self.workload.has_accounts = true;
-            return self.end(errand, None);
+            return self.logged_in(errand, result);
         };
+        let is_current = errand.login == self.workload.login;
+        if result == Err(Refusal::NewTimeline) {
+            self.workload.has_accounts &= !is_current;
+            return self.give_up(errand);
+        }
         if matches!(
             (&errand.deed, &result),
             (Deed::Append { .. }, Ok(Answer::Done))
@@ -302,9 +319,14 @@ impl Cluster {
             return self.proceed(errand);
         }
         let account = &mut self.workload.accounts[account];
-        errand.validity =
-            (result.as_ref().ok()).and_then(|answer| validity(errand.place, &errand.deed, answer));
+        if let Ok(answer) = &result {
+            account.validities.check(errand.timeline(), answer);
+            errand.validity = validity(errand.timeline(), errand.place, &errand.deed, answer);
+        }
         let told = account.interpret(errand.place, errand.selected, &mut errand.deed, result);
+        if !is_current {
+            account.forget_folders();
+        }
         account.open_changes -= usize::from(errand.deed.is_change());
         let paths: &[_] = match (&errand.deed, &told) {
             (deed, _) if !deed.is_change() => &[Path::ReadAnswered],
@@ -321,6 +343,30 @@ impl Cluster {
         self.end(errand, Some(told));
     }
 
+    /// A forced activation may have given up the accounts too, so each login creates them first.
+    fn logged_in(&mut self, errand: Errand, result: Result<Answer, Refusal>) {
+        let workload = &mut self.workload;
+        match result {
+            Ok(Answer::Created(_)) if self.swarm.has_operator => return self.call(errand, login()),
+            Ok(Answer::Created(_)) => workload.has_accounts = true,
+            Ok(Answer::Account(_, login)) => {
+                if workload
+                    .login
+                    .is_none_or(|last| last.timeline() < login.timeline())
+                {
+                    (workload.login, workload.has_accounts) = (Some(login), true);
+                    workload
+                        .accounts
+                        .iter_mut()
+                        .for_each(Account::forget_folders);
+                }
+            }
+            Err(Refusal::NoSuchAccount) if self.count(Path::Forced) > 0 => {}
+            result => panic!("wrong answer: {result:?}"),
+        }
+        self.end(errand, None);
+    }
+
     pub(super) fn give_up(&mut self, errand: Errand) {
         self.totals
             .add(Path::ChangeGivenUp, errand.deed.is_change().into());
@@ -328,6 +374,7 @@ impl Cluster {
     }
 
     fn end(&mut self, errand: Errand, told: Option<Told>) {
+        let timeline = errand.timeline();
         let Errand {
             place,
             selected,
@@ -346,6 +393,7 @@ impl Cluster {
         {
             let ended = told.map(|told| (self.now, told));
             self.workload.accounts[account].history.push(Entry {
+                timeline,
                 place,
                 selected,
                 deed,

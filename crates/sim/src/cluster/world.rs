@@ -16,6 +16,7 @@ use super::liars::Liars;
 use super::logs::Logs;
 use super::network::Network;
 use super::node::Node;
+use super::operator::Operator;
 use super::process::Local;
 use super::swarm::Swarm;
 use super::workload::Workload;
@@ -64,6 +65,7 @@ pub(super) enum Event {
     LinksChanged,
     NoteCommits,
     ReviewLiars,
+    Operator,
     Harm,
     Relief(Relief),
 }
@@ -79,6 +81,7 @@ pub struct Cluster {
     pub(super) workload: Workload,
     pub(super) logs: Logs,
     pub(super) liars: Liars,
+    pub(super) operator: Operator,
     pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
     /// When a copy last took a tick, used its disk, or spoke.
@@ -101,6 +104,11 @@ impl Cluster {
         Self::settled(seed, |random| Swarm::calm(random).reshaping())
     }
 
+    /// The same, but the caller may [`Cluster::force`] it, and a copy may diverge.
+    pub fn calm_with_operator(seed: u64) -> Self {
+        Self::settled(seed, |random| Swarm::calm(random).with_operator())
+    }
+
     fn settled(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
         let mut cluster = Self::new(seed, swarm);
         cluster.await_health();
@@ -111,6 +119,12 @@ impl Cluster {
     /// A cluster whose seed has chosen its faults. See [`Cluster::weather`].
     pub fn stormy(seed: u64) -> Self {
         Self::new(seed, Swarm::stormy)
+    }
+
+    pub fn stormy_with_operator(seed: u64) -> Self {
+        let mut cluster = Self::new(seed, |random| Swarm::stormy(random).with_operator());
+        cluster.after(Duration::ZERO, Event::Operator);
+        cluster
     }
 
     fn new(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
@@ -126,6 +140,7 @@ impl Cluster {
             workload: Workload::new(),
             logs: Logs::new(),
             liars: Liars::default(),
+            operator: Operator::default(),
             incidents: Vec::new(),
             totals: Totals::default(),
             stirred_at: Duration::ZERO,
@@ -222,6 +237,7 @@ impl Cluster {
             Event::LinksChanged => self.update_links(),
             Event::NoteCommits => self.note_commits(),
             Event::ReviewLiars => self.review_liars(),
+            Event::Operator => self.look_as_operator(),
             Event::Harm => self.harm(),
             Event::Relief(relief) => self.relieve(relief),
         }

@@ -1,0 +1,76 @@
+//! An operator who forces a waiting database on, and the host's part in setting a copy aside.
+
+use candor_disk::MemoryDisk;
+use candor_replica::{Input, Loss, NodeId};
+use rand::RngExt;
+
+use super::Path;
+use super::process::Local;
+use super::swarm::millis;
+use super::world::{Cluster, Event, NODES};
+
+#[derive(Default)]
+pub(super) struct Operator {
+    /// What each node's disk held when its copy was set aside.
+    set_aside: Vec<(NodeId, MemoryDisk)>,
+}
+
+impl Cluster {
+    /// What the command would show, unless it would refuse.
+    pub fn loss(&self) -> Option<Loss> {
+        let awake = NODES.into_iter().filter(|&it| self.nodes[it].is_awake());
+        let losses = awake.filter_map(|node| self.status(node)?.loss);
+        let best = losses.max_by_key(|loss| (loss.answering.len(), loss.kept_epoch, loss.kept));
+        best.filter(|loss| loss.answering.len() >= 2)
+            .map(|loss| *loss)
+    }
+
+    /// Accepts that loss. The history is then excused from what lies beyond it, and from no more.
+    pub fn force(&mut self, loss: &Loss) {
+        assert!(self.swarm.has_operator, "this cluster has no operator");
+        self.story(format_args!("forced: {loss:?}"));
+        self.totals.hit(Path::Forced);
+        self.logs.timelines.accept(loss);
+        for &node in &loss.answering {
+            let order = loss.accept(self.nodes[node].clock.read(self.now).unix_seconds);
+            let delay = millis(&mut self.random, 1, 8);
+            self.tell(node, delay, Local::Input(Input::Force(order)));
+        }
+        // They may hold nothing of the new timeline, so no other disk may be lost meanwhile.
+        NODES.into_iter().for_each(|node| self.liars.suspect(node));
+    }
+
+    /// This operator is hasty, but gives up no pages.
+    pub(super) fn look_as_operator(&mut self) {
+        if self.swarm.harms.is_empty() {
+            return;
+        }
+        if let Some(loss) = self.loss().filter(|loss| !loss.lacks_pages)
+            && self.random.random()
+        {
+            self.force(&loss);
+        }
+        let delay = millis(&mut self.random, 100, 4_000);
+        self.after(delay, Event::Operator);
+    }
+
+    /// The disks of the copies that the node has set aside, oldest first.
+    pub fn set_aside(&self, node: NodeId) -> impl Iterator<Item = &MemoryDisk> {
+        let all = self.operator.set_aside.iter();
+        all.filter_map(move |(of, disk)| (*of == node).then_some(disk))
+    }
+
+    /// The simulated disk holds one database, so it is swapped whole, segments and all.
+    pub(super) fn set_copy_aside(&mut self, node: NodeId) {
+        assert!(
+            self.swarm.has_operator,
+            "false alarm: node {node} has diverged"
+        );
+        self.story(format_args!("{node} is set aside"));
+        self.totals.hit(Path::CopySetAside);
+        let files = self.disk(node).inner().clone();
+        self.operator.set_aside.push((node, files));
+        self.swap_disk(node, MemoryDisk::new());
+        self.liars.suspect(node);
+    }
+}
