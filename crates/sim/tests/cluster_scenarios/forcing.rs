@@ -1,0 +1,315 @@
+//! An operator forces the database on, and the copies that were missing come back.
+
+use std::panic;
+
+use candor_disk::{Disk, FileKind};
+use candor_replica::{Loss, NodeId};
+use candor_sim::cluster::{Cluster, NODES, Path};
+use candor_store::Epoch;
+use candor_store::sabotage::Sabotage;
+
+use crate::{PROMPT, SECOND, SEEDS, assert_delivers_within};
+
+/// Longer than the nodes take to note a commit.
+const NOTED: u32 = 9;
+
+fn start(seed: u64) -> (Cluster, [NodeId; 3]) {
+    let cluster = Cluster::calm_with_operator(seed);
+    let mut nodes = NODES;
+    nodes.rotate_left(cluster.active().unwrap().0 as usize);
+    nodes[1..].rotate_left(seed as usize % 2);
+    (cluster, nodes)
+}
+
+fn scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
+    for seed in 0..SEEDS {
+        let run = panic::catch_unwind(|| {
+            let (mut cluster, nodes) = start(seed);
+            script(&mut cluster, nodes);
+            cluster.finish();
+        });
+        assert!(run.is_ok(), "seed {seed} failed");
+    }
+}
+
+/// `dead` alone keeps the newest mail. `empty` has lost its disk, and `stale` never had that mail.
+fn lose_newest_mail(cluster: &mut Cluster, [dead, empty, stale]: [NodeId; 3]) -> Loss {
+    cluster.isolate(stale);
+    cluster.run_for(NOTED * SECOND);
+    cluster.kill(dead);
+    cluster.wipe_disk(empty);
+    cluster.heal_network();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.loss(), None, "one copy cannot go on alone");
+    cluster.start(empty);
+    let loss = await_loss(cluster);
+    assert!(loss.known_commit > loss.kept && loss.missing == [dead]);
+    loss
+}
+
+fn await_loss(cluster: &mut Cluster) -> Loss {
+    cluster.run_for(4 * SECOND);
+    cluster.loss().expect("it waits")
+}
+
+/// Clients log in again first.
+fn force(cluster: &mut Cluster, loss: &Loss) {
+    cluster.force(loss);
+    assert!(cluster.run_until(5 * SECOND, |it| it.active().is_some()));
+    assert_delivers_within(cluster, loss.answering[0], 3 * SECOND);
+}
+
+fn is_set_aside(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.set_aside(node).next().is_some()
+}
+
+#[test]
+fn the_dead_node_is_set_aside_whole_when_it_returns() {
+    scenario(|cluster, nodes @ [dead, ..]| {
+        let loss = lose_newest_mail(cluster, nodes);
+        force(cluster, &loss);
+        let log = cluster.file(FileKind::Log);
+        let read = |disk: &dyn Disk| disk.read_new(log, 0, 1, 8 << 20).unwrap().0.remove(0);
+        let before = read(cluster.disk(dead).inner());
+        cluster.start(dead);
+        cluster.await_health();
+        assert!(read(cluster.set_aside(dead).next().unwrap())[..] == before[..]);
+        assert_eq!(cluster.count(Path::CopySetAside), 1);
+    });
+}
+
+/// The new timeline is still shorter than the noted commit, and than the log that returns.
+fn return_amid_failover(cluster: &mut Cluster, nodes @ [dead, ..]: [NodeId; 3]) {
+    let loss = lose_newest_mail(cluster, nodes);
+    cluster.set_load(false);
+    force(cluster, &loss);
+    cluster.run_for(2 * SECOND);
+    let active = cluster.active().unwrap();
+    assert!(cluster.status(active).unwrap().log_end < loss.noted.position);
+    cluster.kill(active);
+    cluster.start(dead);
+    assert_delivers_within(cluster, dead, 5 * SECOND);
+    assert_ne!(cluster.active(), Some(dead));
+}
+
+#[test]
+fn the_dead_node_neither_wins_nor_blocks_a_failover() {
+    scenario(return_amid_failover);
+}
+
+fn assert_fails(sabotage: Sabotage, script: fn(&mut Cluster, [NodeId; 3]), kind: &str) {
+    Sabotage::set(Some(sabotage));
+    let run = panic::catch_unwind(|| {
+        let (mut cluster, nodes) = start(0);
+        script(&mut cluster, nodes);
+    });
+    Sabotage::set(None);
+    let message = run.unwrap_err().downcast::<String>().expect("a message");
+    assert!(message.starts_with(kind), "{message}");
+}
+
+#[test]
+fn commits_that_outlive_their_timeline_block_that_failover() {
+    assert_fails(
+        Sabotage::CommitsOutliveTimeline,
+        return_amid_failover,
+        "a delivery took",
+    );
+}
+
+#[test]
+fn an_active_that_was_only_paused_serves_nothing_afterwards() {
+    scenario(|cluster, [paused, empty, stale]| {
+        cluster.isolate(stale);
+        cluster.run_for(3 * SECOND);
+        cluster.pause(paused);
+        cluster.wipe_disk(empty);
+        cluster.heal_network();
+        cluster.start(empty);
+        let loss = await_loss(cluster);
+        force(cluster, &loss);
+        cluster.resume(paused);
+        cluster.await_health();
+        assert!(is_set_aside(cluster, paused));
+    });
+}
+
+#[test]
+fn a_coordinator_restored_to_before_does_not_bring_the_old_timeline_back() {
+    scenario(|cluster, nodes @ [dead, ..]| {
+        let loss = lose_newest_mail(cluster, nodes);
+        cluster.back_up_coordinator();
+        force(cluster, &loss);
+        let timeline = cluster.replica(nodes[1]).store().timeline();
+        NODES.into_iter().for_each(|node| cluster.kill(node));
+        cluster.restore_coordinator();
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        cluster.await_health();
+        assert_eq!(cluster.replica(dead).store().timeline(), timeline);
+    });
+}
+
+#[test]
+fn power_may_fail_at_any_moment_of_a_forced_activation() {
+    for step in 0..24 {
+        let (mut cluster, nodes @ [_, empty, stale]) = start(step);
+        let loss = lose_newest_mail(&mut cluster, nodes);
+        cluster.force(&loss);
+        let has_opened = |it: &Cluster| it.replica(stale).store().timeline() > Epoch(0);
+        match step {
+            0..4 => cluster.run_for(step as u32 * SECOND / 2),
+            _ => {
+                let is_opened = |it: &Cluster| {
+                    has_opened(it) || it.replica(empty).store().timeline() > Epoch(0)
+                };
+                assert!(cluster.run_until(5 * SECOND, is_opened));
+                cluster.run_for((step as u32 - 4) * PROMPT / 32);
+            }
+        }
+        for node in [empty, stale] {
+            cluster.cut_power(node);
+            cluster.start(node);
+        }
+        cluster.run_for(8 * SECOND);
+        match cluster.loss() {
+            Some(again) => force(&mut cluster, &again),
+            None => assert_delivers_within(&mut cluster, stale, SECOND),
+        }
+        cluster.finish();
+    }
+}
+
+/// Every root and ring goes on saying that more was committed, until the new timeline passes that.
+#[test]
+fn log_that_every_copy_has_lost_is_not_missed_again_at_a_restart() {
+    scenario(|cluster, [active, ..]| {
+        let restart_all = |cluster: &mut Cluster| {
+            NODES.into_iter().for_each(|node| cluster.kill(node));
+            NODES.into_iter().for_each(|node| cluster.start(node));
+        };
+        cluster.set_load(false);
+        cluster.run_for(2 * SECOND);
+        cluster.save(&NODES);
+        let store = cluster.replica(active).store();
+        let (hole, ring) = (store.end().position, store.config().log_bytes);
+        (0..30).for_each(|_| _ = cluster.deliver(active).unwrap());
+        cluster.run_for(PROMPT);
+        for node in NODES {
+            let log = cluster.file(FileKind::Log);
+            cluster.disk(node).flip_bit_at(log, hole.0 % ring).unwrap();
+        }
+        restart_all(cluster);
+        let loss = await_loss(cluster);
+        assert_eq!((loss.kept, &loss.with_evidence[..]), (hole, &NODES[..]));
+        force(cluster, &loss);
+        for saves in [false, true] {
+            cluster.await_health();
+            if saves {
+                cluster.save(&NODES);
+            }
+            restart_all(cluster);
+            assert_delivers_within(cluster, active, 3 * SECOND);
+            assert!(cluster.status(active).unwrap().log_end < loss.known_commit);
+        }
+    });
+}
+
+/// The copy that is forced on has lost an old page, which only the dead node has.
+fn return_with_the_last_good_page(
+    cluster: &mut Cluster,
+    nodes @ [dead, empty, stale]: [NodeId; 3],
+) {
+    const IDLE_ACCOUNT: usize = 40;
+    cluster.set_load(false);
+    cluster.run_for(2 * SECOND);
+    let before = cluster.replica(dead).store().end().position;
+    cluster.deliver_to(dead, IDLE_ACCOUNT, 200_000).unwrap();
+    cluster.save(&NODES);
+    let written = cluster.replica(stale).store().written(0..u32::MAX);
+    let (page, version) = written.filter(|&(_, at)| at >= before).last().unwrap();
+    cluster.set_repair(candor_replica::RepairSettings {
+        log_rebuilds: false,
+        ..Default::default()
+    });
+    cluster.set_load(true);
+    lose_newest_mail(cluster, nodes);
+    cluster.kill(stale);
+    let pages = cluster.file(FileKind::Pages);
+    cluster
+        .disk(stale)
+        .flip_bit_at(pages, page.offset() + 100)
+        .unwrap();
+    // So that the empty copy cannot make the page from the log.
+    cluster
+        .disk(stale)
+        .flip_bit_at(
+            cluster.file(FileKind::Log),
+            version.0 % cluster.replica(empty).store().config().log_bytes,
+        )
+        .unwrap();
+    cluster.start(stale);
+    let loss = await_loss(cluster);
+    force(cluster, &loss);
+    cluster.start_verification(stale);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.replica(stale).store().pending().contains(page.0));
+    cluster.start(dead);
+    cluster.run_for(10 * SECOND);
+    assert!(is_set_aside(cluster, dead));
+    let is_repaired = !cluster.replica(stale).store().pending().contains(page.0);
+    assert!(is_repaired, "lost page: {page} was set aside");
+}
+
+#[test]
+fn a_diverged_copy_supplies_pages_before_it_is_set_aside() {
+    scenario(return_with_the_last_good_page);
+}
+
+#[test]
+fn setting_aside_at_once_loses_that_page() {
+    assert_fails(
+        Sabotage::SetAsideAtOnce,
+        return_with_the_last_good_page,
+        "lost page",
+    );
+}
+
+/// Two disks and the coordinator forget together, which nothing can notice. So clients are wronged,
+/// and the run does not end with the usual checks.
+#[test]
+fn a_copy_that_diverged_unforced_is_set_aside_only_when_two_others_agree() {
+    for seed in 0..SEEDS {
+        let (mut cluster, [first, second, honest]) = start(seed);
+        cluster.judge_by_clients_alone();
+        cluster.set_load(false);
+        cluster.kill(honest);
+        cluster.deliver(first).unwrap();
+        assert!(cluster.run_until(5 * SECOND, |it| it.assignment().ackers == [second]));
+        cluster.back_up_coordinator();
+        [first, second]
+            .into_iter()
+            .for_each(|it| cluster.back_up_disk(it));
+        cluster.start(honest);
+        cluster.await_health();
+        cluster.deliver(first).unwrap();
+        cluster.run_for(SECOND);
+        cluster.save(&NODES);
+        cluster.kill(honest);
+        [first, second]
+            .into_iter()
+            .for_each(|it| cluster.roll_back_disk(it));
+        cluster.restore_coordinator();
+        [first, second].into_iter().for_each(|it| cluster.start(it));
+        assert_delivers_within(&mut cluster, first, 8 * SECOND);
+
+        let active = cluster.active().unwrap();
+        let passive = if active == first { second } else { first };
+        cluster.kill(passive);
+        cluster.start(honest);
+        cluster.run_for(10 * SECOND);
+        assert!(!is_set_aside(&cluster, honest));
+        cluster.start(passive);
+        cluster.await_health();
+        assert!(is_set_aside(&cluster, honest));
+    }
+}
