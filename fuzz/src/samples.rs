@@ -52,6 +52,8 @@ pub fn call(number: u64, request: Request) -> Call {
         settled_below: 0,
         is_retry: false,
         era: Era::default(),
+        seen: Default::default(),
+        hold: None,
     };
     Call { id, request }
 }

@@ -4,7 +4,7 @@ use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Reque
 pub trait MailService: Clone + Send + Sync + 'static {
     /// Takes the request to wherever the account lives, across failovers, and applies a change at
     /// most once. After [`Refusal::is_temporary`], or if the future is dropped, the change has
-    /// happened once or not at all. The wait is bounded.
+    /// happened once or not at all, and will not destroy what is saved from then on. The wait is bounded.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send;
 
     /// A call on the server's own behalf: it rests on no login, and watches no folder.

@@ -19,6 +19,11 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
         Tls::Unavailable
     }
 
+    /// Whether the client, or a proxy, has closed its end. Unread input does not hide that.
+    fn has_hung_up(&self) -> bool {
+        false
+    }
+
     /// Makes the handshake, within a time limit. After a failure the connection is useless.
     fn start_tls(&mut self) -> impl Future<Output = io::Result<()>> + Send {
         async { Err(io::ErrorKind::Unsupported.into()) }

@@ -5,12 +5,13 @@
 //! | an answer | done |
 //! | `NotActive`, or no answer | pause, then try the next way |
 //! | `NewEra` | send again in that era, unless an earlier sending may have been applied |
+//! | `Overtaken` | send again at once with the new position, to show that the client still waits |
 //! | another copy is believed active | send there at once |
 //! | the deadline | done: "try again" |
 
 use std::time::Duration;
 
-use candor_mail::{CallId, Era, Operation, Refusal, Reply, Request};
+use candor_mail::{CallId, Era, HoldId, Operation, Refusal, Reply, Request};
 use candor_replica::NodeId;
 use candor_store::sabotage::Sabotage;
 
@@ -109,7 +110,7 @@ impl Route {
             deadline: now + CALL_TIMEOUT,
             state: State::Sent,
         };
-        let step = self.send(&mut call);
+        let step = self.send(&mut call, None);
         (call, step)
     }
 
@@ -173,9 +174,19 @@ impl Route {
                     return Step::Done(Err(Refusal::Unavailable));
                 }
                 call.era = era;
-                self.send(call)
+                self.send(call, None)
+            }
+            Err(Refusal::Overtaken(..)) if now >= call.deadline => {
+                Step::Done(Err(Refusal::Unavailable))
+            }
+            Err(Refusal::Overtaken(point, hold)) => {
+                self.note_commit(point);
+                self.send(call, Some(hold))
             }
             result => {
+                if let Ok(reply) = &result {
+                    self.note_commit(reply.committed);
+                }
                 // An old active's late answer must not undo news of its successor.
                 if result.is_ok() && self.active() == call.believed {
                     self.believe(call.way.to);
@@ -191,10 +202,10 @@ impl Route {
             call.number = Some(self.number_change());
         }
         (call.way, call.is_retry) = (way, true);
-        self.send(call)
+        self.send(call, None)
     }
 
-    fn send(&self, call: &mut PendingCall) -> Step {
+    fn send(&self, call: &mut PendingCall, hold: Option<HoldId>) -> Step {
         (call.state, call.believed) = (State::Sent, self.active());
         let oldest_unsettled = call.number.and(self.unsettled.first().copied());
         let id = CallId {
@@ -204,6 +215,8 @@ impl Route {
             settled_below: oldest_unsettled.unwrap_or(0),
             is_retry: call.is_retry,
             era: call.era,
+            seen: self.seen,
+            hold,
         };
         Step::Send(call.way, id)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use candor_mail::Era;
+use candor_mail::{CommitPoint, Era};
 use candor_replica::{Assignment, NodeId};
 use candor_store::Epoch;
 
@@ -19,6 +19,7 @@ pub struct Route {
     /// The numbers of the changes that may still be sent again.
     pub(crate) unsettled: BTreeSet<u64>,
     pub(crate) era: Era,
+    pub(crate) seen: CommitPoint,
 }
 
 impl Route {
@@ -35,6 +36,7 @@ impl Route {
             last_change: 0,
             unsettled: BTreeSet::new(),
             era: Era::default(),
+            seen: CommitPoint::default(),
         }
     }
 
@@ -74,6 +76,13 @@ impl Route {
 
     pub(crate) fn recorded_active(&self) -> Option<NodeId> {
         self.assignment.as_ref()?.serving()
+    }
+
+    /// Whichever epoch answered last counts. If that was an old one, it costs a round trip.
+    pub(crate) fn note_commit(&mut self, point: CommitPoint) {
+        if point.epoch != self.seen.epoch || point.position > self.seen.position {
+            self.seen = point;
+        }
     }
 
     pub(crate) fn number_change(&mut self) -> u64 {

@@ -1,8 +1,10 @@
 use std::time::Duration;
 
-use candor_mail::{Answer, CallId, Change, Era, Operation, Refusal, Reply, Request};
+use candor_mail::{
+    Answer, CallId, Change, CommitPoint, Era, HoldId, Operation, Refusal, Reply, Request,
+};
 use candor_replica::NodeId;
-use candor_store::Epoch;
+use candor_store::{Epoch, Position};
 
 use crate::call::FIRST_RETRY_PAUSE;
 use crate::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
@@ -62,8 +64,7 @@ fn change() -> Request {
 }
 
 fn done() -> Reply {
-    let (answer, news) = (Answer::Done, None);
-    Reply { answer, news }
+    Reply::new(Answer::Done, None)
 }
 
 #[track_caller]
@@ -118,6 +119,35 @@ fn a_change_enters_a_new_era_only_if_no_earlier_sending_can_have_been_applied() 
     sent_to(2, sender.wake());
     assert_eq!(sender.refuse(Refusal::NewEra(Era(6))), TRY_AGAIN);
     assert_eq!(sender.next_change(1).era, Era(6));
+}
+
+#[test]
+fn an_overtaken_change_goes_again_with_the_new_position_but_only_while_its_client_waits() {
+    let mut sender = Sender::new();
+    let point = CommitPoint {
+        epoch: Epoch(1),
+        position: Position(900),
+    };
+    let again = sent_to(1, sender.refuse(Refusal::Overtaken(point, HoldId(4))));
+    assert_eq!((again.seen, again.number), (point, sender.first.number));
+    assert_eq!(again.hold, Some(HoldId(4)));
+    // Another active may have a hold of the same number.
+    sender.step(Event::NoAnswer);
+    assert_eq!(sent_to(2, sender.wake()).hold, None);
+
+    sender.now = CALL_TIMEOUT;
+    assert_eq!(
+        sender.refuse(Refusal::Overtaken(point, HoldId(4))),
+        TRY_AGAIN
+    );
+}
+
+#[test]
+fn a_change_names_the_position_of_the_last_reply_so_a_quiet_mailbox_needs_one_round_trip() {
+    let (mut sender, mut reply) = (Sender::new(), done());
+    reply.committed.position = Position(900);
+    sender.step(Event::Answer(Ok(reply.clone())));
+    assert_eq!(sender.next_change(1).seen, reply.committed);
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub enum Sabotage {
     DropAckerAfterRead,
     /// An acker goes on counting after it has been dropped.
     CountDroppedAcker,
+    /// A destructive change runs whatever has been saved since its sender last looked.
+    RunLateChanges,
     /// A page from the disk is taken as it comes. The benchmarks learn from this what checking costs.
     NoPageCheck,
     /// The log is recycled without its pages being read back. It is for the benchmarks too.
@@ -71,7 +73,7 @@ mod switches {
     static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 14] = [
+        pub const NAMES: [(&str, Self); 15] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("ack-before-passive", Self::AckBeforePassive),
@@ -81,6 +83,7 @@ mod switches {
             ("read-without-proof", Self::ReadWithoutProof),
             ("flush-uncommitted", Self::FlushUncommitted),
             ("retry-without-id", Self::RetryWithoutId),
+            ("run-late-changes", Self::RunLateChanges),
             ("no-page-check", Self::NoPageCheck),
             ("no-read-back", Self::NoReadBack),
             ("no-secret", Self::NoSecret),

@@ -154,7 +154,18 @@ impl Trio {
         }
     }
 
-    pub fn call(&mut self, call: Call) -> Option<Result<Reply, Refusal>> {
+    /// Confirms the call once if it is overtaken, as a router would.
+    pub fn call(&mut self, mut call: Call) -> Option<Result<Reply, Refusal>> {
+        match self.send(call.clone()) {
+            Some(Err(Refusal::Overtaken(seen, hold))) => {
+                (call.id.seen, call.id.hold) = (seen, Some(hold));
+                self.send(call)
+            }
+            result => result,
+        }
+    }
+
+    fn send(&mut self, call: Call) -> Option<Result<Reply, Refusal>> {
         self.outputs = 0;
         self.tick_until(|trio| trio.serving().is_some());
         self.submit(call);

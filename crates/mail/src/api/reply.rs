@@ -9,6 +9,18 @@ pub struct Reply {
     pub answer: Answer,
     /// Present if the request had a watch.
     pub news: Option<News>,
+    /// When the reply was given. It is the default until then.
+    pub committed: CommitPoint,
+}
+
+impl Reply {
+    pub fn new(answer: Answer, news: Option<News>) -> Self {
+        Self {
+            answer,
+            news,
+            committed: CommitPoint::default(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +182,10 @@ pub enum Refusal {
     /// go again in this era.
     #[error("the database has lost its record of earlier changes")]
     NewEra(Era),
+    /// Never reaches a session. This copy of the call changed nothing, because the mailbox has
+    /// changed since [`CallId::seen`]. While its client waits, it may go again with these.
+    #[error("the mailbox has changed since the request was sent")]
+    Overtaken(CommitPoint, HoldId),
 }
 
 impl Refusal {
@@ -181,6 +197,7 @@ impl Refusal {
                 | Self::NoRoom
                 | Self::NewEra(_)
                 | Self::NewTimeline
+                | Self::Overtaken(..)
         )
     }
 }

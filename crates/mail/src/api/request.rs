@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_replica::NodeId;
+use candor_store::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -151,6 +152,41 @@ pub enum Change {
     },
 }
 
+impl Change {
+    /// Whether it can remove or overwrite what another change has saved.
+    pub fn is_destructive(&self) -> bool {
+        match self {
+            Self::SetPassword { .. }
+            | Self::SetQuota { .. }
+            | Self::DeleteAccount
+            | Self::DeleteFolder { .. }
+            | Self::RenameFolder { .. }
+            | Self::Subscribe { .. }
+            | Self::Unsubscribe { .. }
+            | Self::Store { .. }
+            | Self::Expunge { .. } => true,
+            Self::Copy { remove, .. } => *remove,
+            // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
+            Self::Rehash { .. }
+            | Self::AbandonUpload { .. }
+            | Self::CreateAccounts(_)
+            | Self::CreateFolder { .. }
+            | Self::Upload { .. }
+            | Self::RenewUpload { .. }
+            | Self::Append { .. }
+            | Self::AppendBatch { .. } => false,
+        }
+    }
+
+    /// No client can see the effect of such a change.
+    pub(crate) fn is_about_upload(&self) -> bool {
+        matches!(
+            self,
+            Self::Upload { .. } | Self::RenewUpload { .. } | Self::AbandonUpload { .. }
+        )
+    }
+}
+
 pub const MAX_NEW_ACCOUNTS: usize = 500;
 /// Short, because the uploads of a node that has died count against their accounts until it ends.
 pub const UPLOAD_LEASE: Duration = Duration::from_secs(30);
@@ -200,6 +236,22 @@ pub struct CallId {
     pub is_retry: bool,
     /// The database's era as the origin knew it when it first sent the change. A retry keeps it.
     pub era: Era,
+    /// The latest that the origin had seen while its client still waited. A destructive change
+    /// touches nothing that was saved after this.
+    pub seen: CommitPoint,
+    /// If this sending follows [`Refusal::Overtaken`] directly, the hold that it named.
+    pub hold: Option<HoldId>,
+}
+
+/// Names one time that an active kept other changes out of a mailbox. It is unique in its epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldId(pub u64);
+
+/// How far an active had committed its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitPoint {
+    pub epoch: Epoch,
+    pub position: Position,
 }
 
 /// A database starts a later era whenever it has lost its receipts. It takes no change of another

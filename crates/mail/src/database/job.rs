@@ -6,10 +6,11 @@ use candor_replica::Proof;
 use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
 
+use super::late_changes::Turn;
 use super::sizes::reply_bytes;
 use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
 use crate::model::{self, Stop};
-use crate::{Call, Change, Operation, Refusal, Reply};
+use crate::{Call, Change, CommitPoint, Operation, Refusal, Reply};
 
 pub(super) struct Job {
     pub ticket: Ticket,
@@ -88,14 +89,35 @@ impl Database {
                 self.awaiting_quarantine.insert(id);
                 return;
             }
-            (Stage::Run, Operation::Change(change)) => replica
-                .write(id, |pages| {
-                    model::change(pages, call, change, time, self.stride, is_quarantined)
-                })
-                .map(|reply| {
-                    job.has_begun |= reply.is_none();
-                    reply.map_or(Stage::Resume, |reply| Stage::Answered(Ok(reply).into()))
-                }),
+            (Stage::Run, Operation::Change(change)) => {
+                let turn = self.late_changes.turn(call, change);
+                let next = replica.write(id, |pages| {
+                    if turn != Turn::Run && !is_quarantined && model::would_apply(pages, call)? {
+                        return Ok(None);
+                    }
+                    let reply =
+                        model::change(pages, call, change, time, self.stride, is_quarantined)?;
+                    Ok(Some(reply.map_or(Stage::Resume, |it| {
+                        Stage::Answered(Ok(it).into())
+                    })))
+                });
+                match next {
+                    Ok(None) if turn == Turn::Wait => {
+                        replica.abandon(id);
+                        return self.late_changes.wait(id, call, change);
+                    }
+                    Ok(None) => {
+                        let hold = self.late_changes.hold_for(call, change);
+                        // Its position is filled in once the mailbox's last change has committed.
+                        Err(Refusal::Overtaken(CommitPoint::default(), hold).into())
+                    }
+                    Ok(Some(stage)) => {
+                        job.has_begun |= matches!(stage, Stage::Resume);
+                        Ok(stage)
+                    }
+                    Err(stop) => Err(stop),
+                }
+            }
             (Stage::Resume, _) if is_quarantined => Err(Refusal::Unavailable.into()),
             (Stage::Resume, _) => replica
                 .write(id, |pages| {
@@ -143,6 +165,9 @@ impl Database {
         let since = std::mem::replace(&mut job.progressed, now.monotonic);
         let new_end = self.replica.store().end().position;
         self.upkeep.wants_tidying |= new_end > end;
+        if new_end > end {
+            self.late_changes.note_record(&job.call, new_end);
+        }
         let operation = &job.call.request.operation;
         if extends_lease(operation) {
             self.upkeep.note_lease(self.served.elapsed());
@@ -169,7 +194,9 @@ impl Database {
             job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
             self.reply_bytes += job.reply_bytes;
             // A change that wrote nothing has no commit of its own to prove this copy active.
-            if new_end == end && job.proof.is_none() {
+            // `Overtaken` needs no proof, since no client hears it.
+            let is_overtaken = matches!(**result, Err(Refusal::Overtaken(..)));
+            if new_end == end && job.proof.is_none() && !is_overtaken {
                 job.proof = self.replica.request_proof(None);
             }
         }

@@ -2,6 +2,7 @@
 //! is committed, anything else until this copy is proven to be still the active.
 
 mod job;
+mod late_changes;
 mod leeway;
 mod sizes;
 mod stopwatch;
@@ -17,8 +18,9 @@ use candor_store::{Epoch, JobId, PageId, Position};
 
 use crate::model::{Claims, Stride, Time};
 use crate::quarantine::Quarantine;
-use crate::{AccountKey, Call, Operation, Owner, Refusal, Reply};
+use crate::{AccountKey, Call, CommitPoint, Operation, Owner, Refusal, Reply};
 use job::Job;
+use late_changes::LateChanges;
 use leeway::Leeway;
 use sizes::change_bytes;
 use stopwatch::Stopwatch;
@@ -78,6 +80,7 @@ pub struct Database {
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
     /// Changes wait until a new active knows which mailboxes are quarantined.
     awaiting_quarantine: BTreeSet<JobId>,
+    late_changes: LateChanges,
     quarantine: Quarantine,
     claims: Claims,
     upkeep: Upkeep,
@@ -102,6 +105,7 @@ impl Database {
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
+            late_changes: LateChanges::default(),
             quarantine: Quarantine::default(),
             claims: Claims::default(),
             upkeep: Upkeep::default(),
@@ -122,6 +126,7 @@ impl Database {
     pub fn wants_ticks(&self) -> bool {
         self.replica.wants_ticks()
             || !self.jobs.is_empty()
+            || self.late_changes.has_holds()
             || self.upkeep.wants_tidying
             || self.claims.has_unsaved()
             || !self.quarantine.is_idle()
@@ -172,7 +177,7 @@ impl Database {
         self.served.advance(now.monotonic);
         loop {
             // All that is ready runs first, so that it shares one write and one message.
-            while let Some(id) = self.ready.pop_front() {
+            while let Some(id) = self.next_ready() {
                 self.run(id, now);
             }
             if let Some(output) = self.outputs.pop_front() {
@@ -188,6 +193,14 @@ impl Database {
                 None => {}
             }
         }
+    }
+
+    /// Changes that have waited for a hold go first, so that newer ones can't keep passing them.
+    fn next_ready(&mut self) -> Option<JobId> {
+        for id in self.late_changes.take_released().into_iter().rev() {
+            self.ready.push_front(id);
+        }
+        self.ready.pop_front()
     }
 
     fn not_active(&self) -> Refusal {
@@ -214,6 +227,7 @@ impl Database {
         self.changing.clear();
         self.awaiting_proof.clear();
         self.claims = Claims::default();
+        self.late_changes.restart(serving, self.log_end());
         self.restart_upkeep();
     }
 
@@ -239,11 +253,17 @@ impl Database {
             let is_live = |id: &JobId| self.jobs.contains_key(id) || self.upkeep.has_job(*id);
             self.awaiting_commit.retain(|(_, id)| is_live(id));
         }
+        self.late_changes.tick(now);
         self.tick_upkeep(now);
     }
 
-    fn finish(&mut self, id: JobId, result: Result<Reply, Refusal>) {
+    fn finish(&mut self, id: JobId, mut result: Result<Reply, Refusal>) {
         if let Some(job) = self.jobs.remove(&id) {
+            if let Ok(Reply { committed, .. }) | Err(Refusal::Overtaken(committed, _)) = &mut result
+            {
+                *committed = self.commit_point();
+            }
+            self.late_changes.note_answer(&job.call, &result);
             self.change_bytes -= job.change_bytes;
             self.reply_bytes -= job.reply_bytes;
             self.awaiting_memory.remove(&id);
@@ -282,6 +302,13 @@ impl Database {
             epoch: self.epoch.unwrap_or(Epoch(0)),
             timeline: self.timeline,
             served_seconds: self.served.elapsed().as_secs(),
+        }
+    }
+
+    pub(crate) fn commit_point(&self) -> CommitPoint {
+        CommitPoint {
+            epoch: self.epoch.unwrap_or(Epoch(0)),
+            position: self.replica.store().applied().position,
         }
     }
 

@@ -166,16 +166,24 @@ pub(crate) fn change(
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
             };
-            if !matches!(
-                change,
-                Change::Upload { .. } | Change::RenewUpload { .. } | Change::AbandonUpload { .. }
-            ) {
+            if !change.is_about_upload() {
                 receipts::leave(pages, call.id, &Receipt::Answered(answer.clone()))?;
             }
             answer
         }
     };
     reply(pages, &call.request, None, now.timeline, answer).map(Some)
+}
+
+/// Whether [`change`] would apply the call now, rather than repeat an answer or wait for a long change.
+pub(crate) fn would_apply(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> {
+    if receipts::find(pages, call.id)?.is_some() {
+        return Ok(false);
+    }
+    match Mailbox::find(pages, &call.request.account)? {
+        Some(mailbox) if mailbox.header.has_long_change => Err(Stop::Unfinished),
+        _ => Ok(true),
+    }
 }
 
 /// Leaves a receipt for a change that was refused, so that no other copy of the call succeeds.
@@ -314,13 +322,12 @@ fn reply(
 ) -> Result<Reply> {
     validity::update(pages, &request.account, timeline, &mut answer)?;
     let Some(watch) = request.watch else {
-        return Ok(Reply { answer, news: None });
+        return Ok(Reply::new(answer, None));
     };
     let mailbox = opened.map_or_else(|| Mailbox::open(pages, &request.account), Ok);
     let news = match mailbox.and_then(|mailbox| mailbox.changes(pages, watch)) {
         Err(Stop::Refused(Refusal::NoSuchAccount | Refusal::NoSuchFolder)) => News::FolderGone,
         changes => News::Changes(changes?),
     };
-    let news = Some(news);
-    Ok(Reply { answer, news })
+    Ok(Reply::new(answer, Some(news)))
 }

@@ -73,6 +73,8 @@ impl Lone {
             settled_below: self.calls,
             is_retry: false,
             era: Era::default(),
+            seen: Default::default(),
+            hold: None,
         }
     }
 

@@ -29,6 +29,7 @@ pub struct Trio {
     replies: BTreeMap<Ticket, Result<Reply, Refusal>>,
     numbers: u64,
     era: Era,
+    seen: CommitPoint,
     /// It is submitted the moment that a copy starts to serve.
     ambush: Option<Call>,
 }
@@ -50,6 +51,7 @@ impl Trio {
             replies: BTreeMap::new(),
             numbers: 0,
             era: Era::default(),
+            seen: CommitPoint::default(),
             ambush: None,
         };
         trio.start_all(OpenMode::Create);
@@ -170,6 +172,8 @@ impl Trio {
             settled_below: 0,
             is_retry: false,
             era: self.era,
+            seen: self.seen,
+            hold: None,
         };
         let (account, watch) = (address(who), None);
         let request = Request {
@@ -181,16 +185,41 @@ impl Trio {
         Call { id, request }
     }
 
+    /// Confirms the call once if it is overtaken, as a router would.
+    pub fn call(&mut self, mut call: Call) -> Result<Answer, Refusal> {
+        match self.send(call.clone()) {
+            Err(Refusal::Overtaken(seen, hold)) => {
+                (call.id.seen, call.id.hold) = (seen, Some(hold));
+                self.send(call)
+            }
+            result => result,
+        }
+    }
+
     /// The call reaches the active, or the next one, before that has done anything else.
-    pub fn call(&mut self, call: Call) -> Result<Answer, Refusal> {
+    pub fn send(&mut self, call: Call) -> Result<Answer, Refusal> {
         let ticket = Ticket(call.id.number);
         self.ambush = Some(call);
         self.settle();
         self.run_until(|trio| trio.replies.contains_key(&ticket));
-        self.replies
-            .remove(&ticket)
-            .unwrap()
-            .map(|reply| reply.answer)
+        let reply = self.replies.remove(&ticket).unwrap()?;
+        self.seen = reply.committed;
+        Ok(reply.answer)
+    }
+
+    /// The calls reach the active at one moment. No time passes.
+    pub fn submit_together(&mut self, calls: &[&Call]) {
+        let (node, clock) = (self.active_node(), self.clock());
+        let active = self.copies.get_mut(&node).expect("it serves");
+        for &call in calls {
+            active.submit(clock, Ticket(call.id.number), call.clone(), None);
+        }
+        self.settle();
+    }
+
+    pub fn take_answer(&mut self, call: &Call) -> Option<Result<Answer, Refusal>> {
+        let reply = self.replies.remove(&Ticket(call.id.number))?;
+        Some(reply.map(|reply| reply.answer))
     }
 
     /// The active stands still for `time`, with the call under way.
@@ -207,6 +236,7 @@ impl Trio {
     /// Kills the active once it has committed the first of the change's transactions.
     pub fn begin_and_crash(&mut self, who: &str, change: Change) {
         let (node, end) = (self.active_node(), self.active().replica().store().end());
+        self.seen = self.active().commit_point();
         self.ambush = Some(self.new_call(who, Operation::Change(change)));
         self.settle_until(|trio| trio.active().replica().store().applied().position > end.position);
         self.kill(node);
@@ -260,11 +290,15 @@ impl Trio {
         self.settle_until(|_| false);
     }
 
-    fn settle_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        let clock = Clock {
+    fn clock(&self) -> Clock {
+        Clock {
             monotonic: self.now,
             unix_seconds: 1_700_000_000 + self.now.as_secs(),
-        };
+        }
+    }
+
+    fn settle_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let clock = self.clock();
         while !is_done(self) {
             for node in NODES {
                 while let Some(copy) = self.copies.get_mut(&node) {

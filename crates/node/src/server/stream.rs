@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 
 use candor_protocol::{Tls, Transport};
 use candor_tls::{Acceptor, TlsStream};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -25,6 +26,18 @@ impl Transport for ClientStream {
             Self::Clear(_, None) | Self::Lost => Tls::Unavailable,
             Self::Secure(_) => Tls::Active,
         }
+    }
+
+    /// Asks the kernel, since the runtime has not heard of it yet if this process was just paused.
+    fn has_hung_up(&self) -> bool {
+        let socket = match self {
+            Self::Clear(socket, _) => socket,
+            Self::Secure(stream) => stream.get_ref().0,
+            Self::Lost => return true,
+        };
+        let mut watched = [PollFd::new(socket, PollFlags::RDHUP)];
+        let polled = rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())));
+        polled != Ok(0)
     }
 
     async fn start_tls(&mut self) -> io::Result<()> {

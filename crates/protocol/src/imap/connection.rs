@@ -78,6 +78,11 @@ impl<T: Transport> Connection<T> {
         self.stream.tls()
     }
 
+    /// For a call that fills the output, and must watch the connection meanwhile.
+    pub fn split(&mut self) -> (&mut T, &mut Output) {
+        (&mut self.stream, &mut self.out)
+    }
+
     pub fn may_carry_passwords(&self) -> bool {
         !self.settings.requires_tls || self.tls() == Tls::Active
     }

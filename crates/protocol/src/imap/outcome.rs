@@ -76,6 +76,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::Unavailable
         | Refusal::NoRoom
         | Refusal::NewEra(_)
+        | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",
         Refusal::PasswordChanged => "EXPIRED",

@@ -51,13 +51,14 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
     /// Changes the selected folder, and takes in its news.
     pub async fn change(&mut self, change: Change) -> Result<Answer, Failure> {
         let names_another_folder = matches!(change, Change::Copy { .. });
-        match self.ask(Operation::Change(change)).await {
+        let view = (!self.view.is_opening).then_some(&mut *self.view);
+        match self.user.change(change, view, self.connection).await {
             Err(Refusal::NoSuchFolder) if !names_another_folder => Err(Failure::FOLDER_GONE),
             result => Ok(result?),
         }
     }
 
-    async fn ask(&mut self, operation: Operation) -> Result<Answer, Refusal> {
+    pub async fn ask(&mut self, operation: Operation) -> Result<Answer, Refusal> {
         let out = &mut self.connection.out;
         let view = (!self.view.is_opening).then_some(&mut *self.view);
         self.user.ask_watching(operation, view, out).await

@@ -231,7 +231,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             }
             (Command::Namespace, _) => folders::namespace(out),
             (Command::Folder(command), Some(user)) => {
-                Box::pin(folders::change(out, user, selected, command)).await
+                Box::pin(folders::change(connection, user, selected, command)).await
             }
             (Command::Status(name, items), Some(user)) => {
                 status::status(connection, user, selected.as_mut(), name, &items).await
@@ -250,7 +250,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 Box::pin(idle::idle(connection, user, selected.as_mut())).await
             }
             (Command::Close, Some(user)) if selected.is_some() => {
-                expunge::close(user, selected).await
+                expunge::close(connection, user, selected).await
             }
             (Command::Unselect, _) if selected.is_some() => {
                 *selected = None;

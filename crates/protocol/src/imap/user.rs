@@ -1,11 +1,14 @@
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 
-use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
+use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
 
+use super::connection::Connection;
 use super::outflow::{Outflow, Reader};
 use super::output::Output;
 use super::view::View;
-use crate::MailService;
+use crate::{MailService, Transport};
 
 /// The way to the mail of the account that has logged in, and to no other's.
 pub struct User<S> {
@@ -58,6 +61,27 @@ impl<S: MailService> User<S> {
             view.absorb(news, out);
         }
         Ok(reply.answer)
+    }
+
+    /// Like [`Self::ask_watching`], for a change that the client asked for.
+    ///
+    /// To a client, a closed connection means "try again", and it may save more on another one. So
+    /// the connection is checked each time before a destructive change can be sent.
+    pub async fn change(
+        &self,
+        change: Change,
+        view: Option<&mut View>,
+        connection: &mut Connection<impl Transport>,
+    ) -> Result<Answer, Refusal> {
+        let (is_destructive, (stream, out)) = (change.is_destructive(), connection.split());
+        let mut call = pin!(self.ask_watching(Operation::Change(change), view, out));
+        std::future::poll_fn(
+            move |context| match is_destructive && stream.has_hung_up() {
+                true => Poll::Ready(Err(Refusal::Unavailable)),
+                false => call.as_mut().poll(context),
+            },
+        )
+        .await
     }
 
     pub fn request(&self, operation: Operation, view: Option<&View>) -> Request {

@@ -19,6 +19,8 @@ const DAY_SECONDS: u32 = 24 * 60 * 60;
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Harm {
     Kill,
+    /// The node dies as it sends a destructive change, which arrives long afterwards.
+    StrandedChange,
     PowerCut,
     PowerCutOfAll,
     PowerCutWithLostDisk,
@@ -73,8 +75,9 @@ impl Harm {
     }
 
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 41] = [
+    pub const ALL: [Self; 42] = [
         Self::Kill,
+        Self::StrandedChange,
         Self::PowerCut,
         Self::PowerCutOfAll,
         Self::Pause,
@@ -199,6 +202,7 @@ impl Cluster {
                 self.cut_power(node);
                 Relief::Start(node)
             }
+            Harm::StrandedChange => return self.strand_next_change(node),
             Harm::PowerCutOfAll => return self.cut_all_power(None),
             Harm::PowerCutWithLostDisk => return self.cut_all_power(Some(node)),
             Harm::Pause => {

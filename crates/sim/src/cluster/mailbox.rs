@@ -58,6 +58,14 @@ impl Deed {
         )
     }
 
+    pub fn is_destructive(&self) -> bool {
+        use Deed::*;
+        matches!(
+            self,
+            Delete | Rename { .. } | Store { .. } | Copy { remove: true, .. } | Expunge
+        )
+    }
+
     /// Whether it goes to the folder that was last opened, whatever that is called by now.
     pub fn needs_selection(&self) -> bool {
         use Deed::*;

@@ -12,6 +12,9 @@ crate::totals::paths! {
     /// Acknowledged to a later attempt, after an earlier one went unanswered.
     RetryAcknowledged,
     CallRelayed,
+    /// A destructive change was sent back, since its mailbox had changed.
+    ChangeOvertaken,
+    ChangeStranded,
     ChangeGivenUp,
     /// The history makes sense only if a change that was given up took effect.
     GivenUpChangeHappened,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome};
-use candor_mail::{Call, Database, Output, QuarantineReport, Ticket};
+use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
 use candor_store::sabotage::Sabotage;
@@ -272,6 +272,8 @@ impl Cluster {
             match output {
                 Output::Action(action) => self.act(node, action),
                 Output::Reply(ticket, result) => {
+                    let is_overtaken = matches!(result, Err(Refusal::Overtaken(..)));
+                    self.totals.add(Path::ChangeOvertaken, is_overtaken.into());
                     let attempt = self.process(node).tickets.remove(&ticket);
                     self.respond(node, attempt.expect("a call gets one reply"), Some(result));
                 }

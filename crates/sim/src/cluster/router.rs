@@ -10,8 +10,10 @@ use candor_router::{Event as CallEvent, Links, PendingCall, Route, Step, Way};
 use candor_store::Epoch;
 
 use super::Path;
+use super::faults::Relief;
 use super::mailbox::Deed;
 use super::process::{Local, TIMER_SLACK};
+use super::swarm::millis;
 use super::workload::Errand;
 use super::world::{Cluster, Event, NODES, Run};
 
@@ -56,6 +58,7 @@ pub(super) struct Router {
     /// Of its own copy, as the routers last heard.
     told_epoch: Epoch,
     was_serving: bool,
+    strands_next_change: bool,
 }
 
 impl Router {
@@ -67,6 +70,7 @@ impl Router {
             relayed: Vec::new(),
             told_epoch: Epoch(0),
             was_serving: false,
+            strands_next_change: false,
         }
     }
 
@@ -192,6 +196,12 @@ impl Cluster {
         }
     }
 
+    pub(super) fn strand_next_change(&mut self, node: NodeId) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.router.strands_next_change = true;
+        }
+    }
+
     fn monotonic(&self, node: NodeId) -> Duration {
         self.nodes[node].clock.read(self.now).monotonic
     }
@@ -251,6 +261,16 @@ impl Cluster {
         pending.went_unanswered |= pending.asked.replace(first_hop).is_some();
         let (attempt, request) = (pending.attempt, pending.request.clone());
         let call = Box::new(Call { id, request });
+        if pending.errand.deed.is_destructive()
+            && way.to != node
+            && std::mem::take(&mut router.strands_next_change)
+            && !self.swarm.harms.is_empty()
+        {
+            self.totals.hit(Path::ChangeStranded);
+            let delay = millis(&mut self.random, 200, 8_000);
+            self.tell(way.to, delay, Local::Call(attempt, call, None));
+            return self.after(Duration::ZERO, Event::Relief(Relief::Restart(node)));
+        }
         match way.through {
             Some(_) => {
                 let relay = Local::Routing(Routing::Relay(attempt, way.to, call));

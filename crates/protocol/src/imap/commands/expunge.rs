@@ -1,7 +1,8 @@
 //! EXPUNGE and CLOSE.
 
-use candor_mail::{Change, Operation, Refusal};
+use candor_mail::{Change, Refusal};
 
+use crate::imap::connection::Connection;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Target;
@@ -27,13 +28,17 @@ pub async fn expunge(
 }
 
 /// If this fails, the folder stays selected, so that the client can try again.
-pub async fn close(user: &User<impl MailService>, selected: &mut Option<View>) -> Outcome {
+pub async fn close(
+    connection: &mut Connection<impl Transport>,
+    user: &User<impl MailService>,
+    selected: &mut Option<View>,
+) -> Outcome {
     if let Some(view) = selected.as_ref().filter(|view| !view.is_read_only) {
         let change = Change::Expunge {
             folder: view.folder(),
             uids: None,
         };
-        match user.ask(Operation::Change(change)).await {
+        match user.change(change, None, connection).await {
             Ok(_) | Err(Refusal::NoSuchFolder) => {}
             Err(refusal) => return Err(refusal.into()),
         }

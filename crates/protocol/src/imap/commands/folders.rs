@@ -1,29 +1,27 @@
 //! CREATE, DELETE, RENAME, SUBSCRIBE, UNSUBSCRIBE and NAMESPACE.
 
-use candor_mail::{Answer, Change, INBOX, Operation, SEPARATOR};
+use candor_mail::{Answer, Change, INBOX, SEPARATOR};
 
-use crate::MailService;
+use crate::imap::connection::Connection;
 use crate::imap::names::{announce, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::output::Output;
 use crate::imap::syntax::{Create, FolderChange, Name};
 use crate::imap::user::User;
 use crate::imap::view::View;
+use crate::{MailService, Transport};
 
 const NO_SUCH_USE: Failure = Failure::No("USEATTR", "No folder can have that use");
 
 pub async fn change(
-    out: &mut Output,
+    connection: &mut Connection<impl Transport>,
     user: &User<impl MailService>,
     selected: &mut Option<View>,
     command: FolderChange,
 ) -> Outcome {
-    let enabled = out.enabled;
+    let enabled = connection.out.enabled;
     let stored = |name: &Name| stored_name(name, enabled);
-    let mut make = async |change| {
-        let change = Operation::Change(change);
-        user.ask_watching(change, selected.as_mut(), out).await
-    };
+    let mut make = async |change| user.change(change, selected.as_mut(), connection).await;
     match command {
         FolderChange::Create(Create { name, uses }) => {
             let spelled = without_last_separator(name);
@@ -34,7 +32,7 @@ pub async fn change(
             })
             .await?;
             if name.as_bytes() != spelled.0 {
-                announce(out, &[], &name, &spelled);
+                announce(&mut connection.out, &[], &name, &spelled);
             }
         }
         FolderChange::Delete(spelled) => {
@@ -45,10 +43,10 @@ pub async fn change(
             };
             // Other sessions that have it selected are ended, since they can't expect this.
             if selected.take_if(|view| view.folder() == deleted).is_some() {
-                out.put("* OK [CLOSED] The selected folder has been deleted\r\n");
+                (connection.out).put("* OK [CLOSED] The selected folder has been deleted\r\n");
             }
             if name.as_bytes() != spelled.0 {
-                announce(out, &["\\NonExistent"], &name, &spelled);
+                announce(&mut connection.out, &["\\NonExistent"], &name, &spelled);
             }
         }
         FolderChange::Rename { from: old, to: new } => {
@@ -61,7 +59,7 @@ pub async fn change(
                 to: to.clone(),
             })
             .await?;
-            announce(out, &[], &to, &known_as);
+            announce(&mut connection.out, &[], &to, &known_as);
         }
         FolderChange::Subscribe(name) => {
             let name = stored(&without_last_separator(name))?;

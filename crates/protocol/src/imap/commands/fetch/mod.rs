@@ -4,7 +4,9 @@ mod binary;
 mod excerpt;
 mod structure;
 
-use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refusal, UidSet};
+use candor_mail::{
+    Answer, Change, FlagEdit, Flags, Message, ModSeq, Operation, Query, Refusal, UidSet,
+};
 use candor_mime::Structure;
 
 use super::resync;
@@ -140,7 +142,11 @@ async fn mark_seen(
             },
             unchanged_since: None,
         };
-        let stored = selection.change(change).await;
+        // Not `change`: a client that has closed only its sending half may still read its mail.
+        let stored = match selection.ask(Operation::Change(change)).await {
+            Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
+            result => result.map_err(Failure::from),
+        };
         // A read-only mailbox still gives out its intact mail, which then stays unseen.
         if let Err(Failure::Refused(Refusal::Unavailable)) = stored
             && selection.query(Query::Quarantined).await? == Answer::Quarantined(true)

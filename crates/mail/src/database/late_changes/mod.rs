@@ -1,0 +1,245 @@
+//! Keeps a change that arrives late from destroying what was saved after its sender gave up (I11).
+//!
+//! Each change names the commit position that its sender last saw. A destructive one runs only if
+//! its mailbox has not changed since. Otherwise it is answered `Overtaken`, with the present position.
+//! A sender whose client still waits sends it again with that. One that has given up never does.
+//!
+//! A busy mailbox would overtake the second sending too. So the active *holds* the mailbox: other
+//! changes wait for that one round trip. A hold's timeout affects only who waits, never what is safe.
+//!
+//! | the mailbox has | a change that only adds | a destructive change |
+//! |---|---|---|
+//! | no hold | runs | runs if it has seen the last change, or else starts a hold |
+//! | a hold for this change | | runs if it quotes the hold, or else is answered again |
+//! | another hold | waits | joins it or waits |
+//!
+//! Racing changes to messages share a hold, so that they still share a commit. They may overwrite
+//! each other, which is safe because all were here before any of their senders was answered.
+//!
+//! Nothing here is stored. A position of another epoch is always overtaken.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_replica::NodeId;
+use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, JobId, Position};
+
+use crate::{AccountKey, Call, CallId, Change, HoldId, Operation, Refusal, Reply};
+
+/// The longest that a dead sender delays its mailbox's changes. It must exceed a round trip.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
+/// Mailboxes share the slots of a fixed table. A collision costs a needless round trip.
+const SLOTS: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Turn {
+    Run,
+    /// Until the mailbox's hold ends.
+    Wait,
+    /// Its sender must show that it still waits.
+    Confirm,
+}
+
+#[derive(Default)]
+pub(super) struct LateChanges {
+    epoch: Option<Epoch>,
+    /// Where the log ended when this copy began to serve.
+    start: Position,
+    /// For each slot, the end of the last record that changed one of its mailboxes.
+    last_change: Vec<Position>,
+    holds: BTreeMap<AccountKey, Hold>,
+    last_hold: HoldId,
+    /// Jobs whose hold has ended, in the order in which they should run.
+    released: Vec<JobId>,
+}
+
+struct Hold {
+    /// A member that quotes this was still waited for when the last member had joined.
+    id: HoldId,
+    /// The changes that it is held for, and that have not run yet.
+    members: Vec<ChangeId>,
+    is_shared: bool,
+    /// Once a member has been answered, its sender may give up, so no later change may join.
+    has_answered: bool,
+    expires: Option<Duration>,
+    waiting_to_add: Vec<JobId>,
+    waiting_to_destroy: Vec<JobId>,
+}
+
+/// The same for every sending of one change.
+#[derive(Clone, Copy, PartialEq)]
+struct ChangeId(NodeId, u64, u64);
+
+impl From<CallId> for ChangeId {
+    fn from(id: CallId) -> Self {
+        Self(id.origin, id.run, id.number)
+    }
+}
+
+impl LateChanges {
+    /// For a copy that begins or ceases to serve.
+    pub fn restart(&mut self, epoch: Option<Epoch>, start: Position) {
+        *self = Self {
+            epoch,
+            start,
+            last_hold: self.last_hold,
+            ..Self::default()
+        }
+    }
+
+    pub fn has_holds(&self) -> bool {
+        !self.holds.is_empty()
+    }
+
+    pub fn turn(&self, call: &Call, change: &Change) -> Turn {
+        if change.is_about_upload() || Sabotage::RunLateChanges.is_on() {
+            return Turn::Run;
+        }
+        let (account, seen) = (call.request.account.key(), call.id.seen);
+        let run_if = |is_current| match is_current && Some(seen.epoch) == self.epoch {
+            true => Turn::Run,
+            false => Turn::Confirm,
+        };
+        match self.holds.get(&account) {
+            None if change.is_destructive() => {
+                run_if(seen.position >= self.last_change_of(account))
+            }
+            None => Turn::Run,
+            Some(hold) if hold.members.contains(&call.id.into()) => {
+                run_if(call.id.hold == Some(hold.id))
+            }
+            Some(hold) if hold.is_shared && !hold.has_answered && may_share(change) => {
+                Turn::Confirm
+            }
+            Some(_) => Turn::Wait,
+        }
+    }
+
+    /// After [`Turn::Confirm`].
+    pub fn hold_for(&mut self, call: &Call, change: &Change) -> HoldId {
+        self.last_hold.0 += 1;
+        let hold = self.holds.entry(call.request.account.key());
+        let hold = hold.or_insert_with(|| Hold {
+            id: self.last_hold,
+            members: Vec::new(),
+            is_shared: may_share(change),
+            has_answered: false,
+            expires: None,
+            waiting_to_add: Vec::new(),
+            waiting_to_destroy: Vec::new(),
+        });
+        if !hold.members.contains(&call.id.into()) {
+            hold.members.push(call.id.into());
+        }
+        hold.id
+    }
+
+    /// After [`Turn::Wait`].
+    pub fn wait(&mut self, job: JobId, call: &Call, change: &Change) {
+        let hold = self.holds.get_mut(&call.request.account.key());
+        let hold = hold.expect("a change waits only for a hold");
+        match change.is_destructive() {
+            true => hold.waiting_to_destroy.push(job),
+            false => hold.waiting_to_add.push(job),
+        }
+    }
+
+    /// The call's job has written a record that ends at `end`.
+    pub fn note_record(&mut self, call: &Call, end: Position) {
+        match &call.request.operation {
+            Operation::Change(change) if change.is_about_upload() => {}
+            Operation::Change(Change::CreateAccounts(accounts)) => {
+                for (address, _) in accounts {
+                    self.note_change(address.key(), end);
+                    self.end_hold(address.key());
+                }
+            }
+            _ => {
+                let account = call.request.account.key();
+                self.note_change(account, end);
+                // A step of a long change, say. The members have not seen it, so they start again.
+                if !self.leave_hold(call) {
+                    self.end_hold(account);
+                }
+            }
+        }
+    }
+
+    pub fn note_answer(&mut self, call: &Call, result: &Result<Reply, Refusal>) {
+        if !self.has_holds() {
+            return;
+        }
+        if let Err(Refusal::Overtaken(_, id)) = result {
+            let hold = self.holds.get_mut(&call.request.account.key());
+            if let Some(hold) = hold.filter(|hold| hold.id == *id) {
+                hold.has_answered = true;
+            }
+        } else {
+            self.leave_hold(call);
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        let answered = self.holds.iter_mut().filter(|(_, hold)| hold.has_answered);
+        let expired = answered.filter_map(|(&account, hold)| {
+            (now >= *hold.expires.get_or_insert(now + HOLD_TIMEOUT)).then_some(account)
+        });
+        for account in Vec::from_iter(expired) {
+            self.end_hold(account);
+        }
+    }
+
+    pub fn take_released(&mut self) -> Vec<JobId> {
+        std::mem::take(&mut self.released)
+    }
+
+    fn last_change_of(&self, account: AccountKey) -> Position {
+        *self.last_change.get(slot(account)).unwrap_or(&self.start)
+    }
+
+    fn note_change(&mut self, account: AccountKey, end: Position) {
+        self.last_change.resize(SLOTS, self.start);
+        self.last_change[slot(account)] = end;
+    }
+
+    /// Returns whether the call was a member.
+    fn leave_hold(&mut self, call: &Call) -> bool {
+        let account = call.request.account.key();
+        let Some(hold) = self.holds.get_mut(&account) else {
+            return false;
+        };
+        let Some(at) = (hold.members.iter()).position(|&it| it == call.id.into()) else {
+            return false;
+        };
+        hold.members.swap_remove(at);
+        hold.has_answered = true;
+        if hold.members.is_empty() {
+            self.end_hold(account);
+        }
+        true
+    }
+
+    /// New mail goes first, or it would wait again behind each hold that the others start.
+    fn end_hold(&mut self, account: AccountKey) {
+        if let Some(hold) = self.holds.remove(&account) {
+            self.released.extend(hold.waiting_to_add);
+            self.released.extend(hold.waiting_to_destroy);
+        }
+    }
+}
+
+fn slot(account: AccountKey) -> usize {
+    (account.0 % SLOTS as u64) as usize
+}
+
+/// Deleting a folder or an account is left out, so that it never takes mail that a member moved.
+fn may_share(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Store { .. } | Change::Expunge { .. } | Change::Copy { remove: true, .. }
+    )
+}

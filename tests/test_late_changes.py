@@ -1,0 +1,127 @@
+"""A change that got "try again" never destroys what was saved after that answer (I11).
+
+Clients that merely race are not refused for it.
+"""
+
+import contextlib
+import itertools
+import threading
+import time
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.system import in_parallel
+
+USER = address(0)
+# Time for a node to read a command and pass it on, or for the active to run what it has.
+SETTLE_SECONDS = 0.3
+
+
+class LateChanges(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        self.start(databases=1, users=2).wait_healthy()
+        (self.active,) = (node for node in self.cluster.nodes if self.cluster.active_on(node))
+        self.sender, self.bystander = self.cluster.others(self.active)
+        self.owner = self.bystander.imap(USER)
+        self.owner.ok("CREATE Work")
+        self.owner.ok("APPEND Work", mail.message("old"))
+
+    def sessions(self, node, count):
+        sessions = [node.imap(USER) for _ in range(count)]
+        for session in sessions:
+            session.ok("SELECT Work")
+        return sessions
+
+    def flags(self):
+        self.owner.ok("SELECT Work")
+        listed = self.owner.ok("FETCH 1:* FLAGS").fetched()
+        return [sorted(set(items["FLAGS"]) - {"\\Recent"}) for items in listed]
+
+    def test_commands_whose_connection_closed_while_their_node_was_paused(self):
+        commands = ["DELETE Work", "STORE 1 FLAGS (\\Deleted)", "MOVE 1 INBOX", "RENAME Work Play"]
+        sessions = self.sessions(self.sender, len(commands) + 1)
+        self.sender.pause()
+        for session, command in zip(sessions, commands):
+            # The NOOP lets the node learn all that has happened since.
+            session.socket.sendall(f"a NOOP\r\nb {command}\r\n".encode())
+            session.close()
+        self.owner.ok("APPEND Work", mail.message("new"))
+        self.owner.ok("SELECT Work")
+        self.owner.ok("STORE 1 FLAGS (\\Flagged)")
+        self.sender.resume()
+        sessions[-1].ok("NOOP")
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertEqual(self.flags(), [["\\Flagged"], []])
+
+    def test_deletes_that_wait_behind_a_long_change_when_their_node_dies(self):
+        folders = [f"Work{number}" for number in range(4)]
+        busy = self.bystander.imap(USER)
+        busy.ok("APPEND INBOX", mail.message("seed"))
+        busy.ok("SELECT INBOX")
+        for _ in range(16):
+            busy.ok("COPY 1:* INBOX")
+        for folder in folders:
+            busy.ok(f"CREATE {folder}")
+            busy.ok(f"COPY 1:5000 {folder}")
+        deleters = self.sessions(self.sender, len(folders))
+        appenders = dict(zip(folders, self.sessions(self.bystander, len(folders))))
+
+        keywords = " ".join(f"k{number}" for number in range(100))
+        long_change = threading.Thread(target=busy.run, args=[f"STORE 1:* +FLAGS.SILENT ({keywords})"])
+        long_change.start()
+        time.sleep(SETTLE_SECONDS / 3)
+        for session, folder in zip(deleters, folders):
+            session.socket.sendall(f"a DELETE {folder}\r\n".encode())
+        time.sleep(SETTLE_SECONDS / 3)
+        self.sender.kill()
+        self.assertTrue(long_change.is_alive(), "nothing held the DELETEs back")
+
+        def append(folder):
+            while "UNAVAILABLE" in (reply := appenders[folder].run(f"APPEND {folder}", mail.message(folder))).text:
+                pass
+            return reply.status == "OK"
+
+        saved = list(itertools.compress(folders, in_parallel(append, folders)))
+        long_change.join()
+        time.sleep(SETTLE_SECONDS)
+        self.assertTrue(saved)
+        self.assertEqual([self.owner.run(f"STATUS {it} (MESSAGES)").status for it in saved], ["OK"] * len(saved))
+
+    @contextlib.contextmanager
+    def mail_pouring_in(self):
+        stopping = threading.Event()
+
+        def pour(node):
+            session = node.imap(USER)
+            while not stopping.is_set():
+                session.run("APPEND Busy", mail.message("poured"))
+
+        threads = [threading.Thread(target=pour, args=[node]) for node in self.cluster.nodes * 2]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            stopping.set()
+            for thread in threads:
+                thread.join()
+
+    def test_racing_clients_are_not_refused(self):
+        stores = 50
+        racers = [session for node in self.cluster.nodes for session in self.sessions(node, 2)]
+
+        def race(index):
+            for number in range(stores):
+                racers[index].ok(f"STORE 1 +FLAGS.SILENT (k{index}x{number})")
+
+        def churn(_):
+            for _ in range(20):
+                self.owner.ok("CREATE Busy")
+                time.sleep(0.01)
+                self.owner.ok("DELETE Busy")
+
+        with self.mail_pouring_in():
+            in_parallel(lambda index: (race if index >= 0 else churn)(index), range(-1, len(racers)))
+        self.assertEqual(len(self.flags()[0]), stores * len(racers))
