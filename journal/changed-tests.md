@@ -86,3 +86,13 @@ writes had reached every copy. It now waits for that.
 - **Why.** A forced activation rightly forks the log and changes UIDVALIDITY.
 - **As strict.** A run without an operator has one timeline, and every verdict is as before. There a new timeline fails
   as `greater loss`, and a diverged copy as `false alarm`. The draws of those runs are unchanged.
+## A change that was given up may no longer come at any later time
+
+**What.** The simulator's judge (`history.rs`) and the black-box check of shared flags (`register.py`) let such a change take
+effect at any time. Now a destructive one may not follow a saved change that began after "try again".
+`test_accepts_racing_writes_of_flags_in_either_order` accepted exactly that history. Its last case now has the two writes
+overlap, and the old case is in a new test that expects the violation.
+
+**Why.** I11. Both judges excused the loss.
+
+**As strict.** They accept fewer histories, and no new ones.

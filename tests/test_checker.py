@@ -164,7 +164,13 @@ class Checker(unittest.TestCase):
             self.finds(None, glance(0, 0), write(2, 1), write(2, 2), glance(4, last), glance(6, last))
         late = write(0, 1, outcome=TRY_AGAIN), write(2, 2), glance(4, 2)
         self.finds(None, *late, glance(6, 2))
-        self.finds(None, *late, glance(6, 1))
+        self.finds(None, write(0, 1, outcome=TRY_AGAIN, seconds=3), *late[1:], glance(6, 1))
+
+    def test_catches_a_refused_write_that_replaces_one_begun_after_the_refusal(self):
+        refused, saved = write(0, 1, outcome=TRY_AGAIN), write(2, 2)
+        self.finds("overwritten after try again", refused, saved, glance(4, 1))
+        self.finds("overwritten after try again", refused, saved, glance(4, 2), glance(6, 1))
+        self.finds(None, refused, saved, glance(2, 1), glance(4, 2))
 
     def test_catches_writes_of_flags_that_fit_no_one_order(self):
         kind, racing = "flags in no one order", (write(0, 1), write(0, 2))

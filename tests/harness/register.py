@@ -3,15 +3,28 @@
 No value is written twice, so no search is needed (Gibbons and Korach, "Testing shared memories").
 A value is in force by the first end among its write and its reads, and still at the last start.
 If that end comes before that start, the value *reigns* between them, and no other fits in there.
+
+A write that got "try again" may come late, but never over one that began after that answer (I11).
 """
 
 import bisect
 import math
 from collections import namedtuple
 
-from .history import OK, Glance, Overwrite, Violation, describe
+from .history import OK, TRY_AGAIN, Glance, Overwrite, Violation, describe
 
 Zone = namedtuple("Zone", "first_end last_start value")
+
+
+def check_late_writes(entries, writes):
+    saved = [write for write in writes.values() if write.outcome == OK]
+    for read in (e for e in entries if isinstance(e, Glance) and e.outcome == OK):
+        late = writes.get(read.value)
+        # A client that stopped waiting has had no answer, and its node may not know that it left.
+        if late and late.outcome == TRY_AGAIN and not late.error.startswith("TimeoutError"):
+            if lost := next((w for w in saved if late.end < w.start and w.end < read.start), None):
+                detail = f"{describe(late)} replaced {describe(lost)}, as seen by {describe(read)}"
+                yield Violation("overwritten after try again", detail)
 
 
 def check_register(entries):
@@ -25,6 +38,8 @@ def check_register(entries):
         else:
             ends, starts = (zone.first_end, read.end), (zone.last_start, read.start)
             zones[read.value] = Zone(min(ends), max(starts), read.value)
+
+    yield from check_late_writes(entries, writes)
 
     def conflict(reign, other):
         detail = f"shared flags of {entries[0].user}: {other} within {reign}"

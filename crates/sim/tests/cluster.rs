@@ -171,3 +171,8 @@ fn ending_a_log_at_a_passing_read_error_forks_it() {
 fn without_the_secret_hostile_bodies_stop_the_database() {
     assert_caught(Sabotage::NoSecret, |_| {}, "hang");
 }
+
+#[test]
+fn running_a_change_that_was_given_up_destroys_what_was_saved_later() {
+    assert_caught(Sabotage::RunLateChanges, |_| {}, "impossible");
+}

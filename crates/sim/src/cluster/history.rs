@@ -2,7 +2,8 @@
 //!
 //! There must be one order of the calls, with each between its start and its answer, in which a
 //! perfect [`Mailbox`] gives the same answers. A change that was given up may come at any time
-//! after its start, once, or never. Lost or doubled mail, a reused UID or UIDVALIDITY, the return of
+//! after its start, once, or never. But a destructive one may not come after a saved change that
+//! began once it had been given up (I11). Lost or doubled mail, a reused UID or UIDVALIDITY, the return of
 //! expunged mail, half a rename and a stale read each leave no such order.
 
 use std::time::Duration;
@@ -27,8 +28,18 @@ pub(super) struct Entry {
     pub began: Duration,
     /// `None` for a change that was given up.
     pub ended: Option<(Duration, Told)>,
+    /// When the client heard the answer, or "try again", or lost its node.
+    pub left: Duration,
     /// If the answer had one.
     pub validity: Option<(Place, UidValidity)>,
+}
+
+impl Entry {
+    fn is_saved_change(&self) -> bool {
+        let is_saved =
+            |told: &Told| matches!(told, Told::Done | Told::Appended(_) | Told::Copied(_));
+        self.ended.as_ref().is_some_and(|(_, told)| is_saved(told))
+    }
 }
 
 /// A way to have ordered the first calls.
@@ -38,6 +49,8 @@ struct Partial {
     /// The calls before this one are placed, unless they are in `unplaced`.
     next: usize,
     unplaced: Vec<usize>,
+    /// When the youngest of the saved changes that are placed began.
+    youngest_saved: Duration,
 }
 
 /// Returns how many of the changes that were given up took effect.
@@ -47,6 +60,7 @@ pub(super) fn check(account: usize, entries: &mut [Entry]) -> usize {
         mailbox: Mailbox::new(),
         next: 0,
         unplaced: Vec::new(),
+        youngest_saved: Duration::ZERO,
     };
     let (mut stack, mut seen) = (vec![start.clone()], FxHashSet::default());
     let mut furthest = (Duration::ZERO, start);
@@ -112,6 +126,15 @@ impl Partial {
         let (mut answered, mut given_up) = (Vec::new(), Vec::new());
         for (index, &at) in self.unplaced.iter().enumerate().rev() {
             let (entry, mut next) = (&entries[at], self.clone());
+            if entry.ended.is_none()
+                && entry.deed.is_destructive()
+                && entry.left < self.youngest_saved
+            {
+                continue;
+            }
+            if entry.is_saved_change() {
+                next.youngest_saved = next.youngest_saved.max(entry.began);
+            }
             next.unplaced.remove(index);
             let told = next.mailbox.apply(entry.place, entry.selected, &entry.deed);
             let is_valid = (entry.validity).is_none_or(|(at, told)| next.mailbox.confirm(at, told));

@@ -399,6 +399,7 @@ impl Cluster {
                 deed,
                 began,
                 ended,
+                left: self.now,
                 validity,
             });
         }
