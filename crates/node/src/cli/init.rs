@@ -117,6 +117,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
          Then, anywhere:\n    \
          candor status --config FILE\n    \
          candor user add you@example.org --config FILE\n\
+         Keep a copy of one file: stored mail cannot be read without its storage_secret.\n\
          LMTP takes mail only from lmtp_networks, in each file.\n\
          Keep {} off the nodes: only `candor certify` needs it.\n\
          Mail apps will not trust mail.pem until you replace it, and mail.key, with your own.",
