@@ -19,7 +19,7 @@ millisecond a second. The envelope keeps its 44 bytes.
 
 **What a sender can still do.** A forged envelope is `Foreign`, like a neighbour's stray write, and so `Foreign` must never decide
 anything where a body can lie. It used to be reported at the log's end, and another format there stopped the node. Now a format
-counts only under our tag. Formats 1 and 2 have none, and are named only when a copy has no file of ours at all. A genuine record in
+counts only under our tag. Formats 1 and 2 have none, and are named only when a copy has nothing of ours, and more than one stray root. A genuine record in
 a body names a place in the past. A ring full of false headers costs one tag each: by that figure about a second for the 64 MiB
 that a scan covers at most.
 
@@ -27,3 +27,5 @@ that a scan covers at most.
 so hostile bodies mean nothing there.
 
 **Wrong guess.** A secret identity looked enough. But it lay in the clear in every page, so it was only as secret as the disks.
+And "nothing of ours" looked enough to call a copy foreign, until the simulator dropped a forged root on a copy
+that was still empty, in 5 of 1,500 seeds.

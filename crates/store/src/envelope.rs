@@ -75,6 +75,10 @@ impl Envelope {
         self.format.get()
     }
 
+    pub fn has_known_kind(&self) -> bool {
+        [PAGE, RECORD, FRAME, ROOT].contains(&self.kind)
+    }
+
     /// The tag that the owner of `identity` gives this envelope. `body` may run on, or be cut short.
     fn tag_for(&self, body: &[u8], identity: Identity) -> [u8; 16] {
         let body_bytes = (self.length.get() as usize).saturating_sub(ENVELOPE_BYTES);
@@ -152,7 +156,7 @@ pub fn peek(bytes: &[u8]) -> Option<&Envelope> {
 pub fn open(bytes: &[u8], kind: Kind, identity: Identity) -> Result<&[u8], Damage> {
     let envelope = peek(bytes).ok_or(Damage::Truncated)?;
     let length = envelope.length.get() as usize;
-    if length < ENVELOPE_BYTES || ![PAGE, RECORD, FRAME, ROOT].contains(&envelope.kind) {
+    if length < ENVELOPE_BYTES || !envelope.has_known_kind() {
         // A page or root comes alone. After a record's or frame's envelope, its neighbours follow.
         let own = match kind {
             PAGE | ROOT => bytes,

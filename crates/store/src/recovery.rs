@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, FileKind};
 
+use crate::envelope::Envelope;
 use crate::log::{self, Scan};
 use crate::map::{self, MapBuilder, MapImage};
 use crate::root::{self, Root};
@@ -171,11 +172,8 @@ async fn find_root(
         return Ok(Some(root));
     }
     if let Some(foreign) = with(|damage| *damage == Damage::Foreign)
-        && !(mode == OpenMode::Salvage && has_own_file(io, config).await?)
+        && (mode != OpenMode::Salvage || is_foreign_copy(io, config, &bad).await?)
     {
-        if let Some(unread) = bad.into_iter().find(Finding::is_read_error) {
-            return Err(StoreError::Unread(unread));
-        }
         return Err(refusal_of(io, foreign).await);
     }
     match (has_files || written.is_some(), mode) {
@@ -193,27 +191,32 @@ async fn find_root(
     }
 }
 
-/// Tells a stray root, which a misdirected write has left here, from another's whole copy.
-async fn has_own_file(io: &Io, config: &Config) -> Result<bool, StoreError> {
+/// Tells another's whole copy from a stray root, which a misdirected write has left here, perhaps
+/// out of a message body. Such a copy has nothing of ours, and more than that one root.
+async fn is_foreign_copy(io: &Io, config: &Config, roots: &[Finding]) -> Result<bool, StoreError> {
+    let mut foreign = (roots.iter().filter(|root| root.damage == Damage::Foreign)).count();
+    let mut unread = roots.iter().find(|root| root.is_read_error()).cloned();
     let starts = FileKind::ALL.map(|kind| (kind, 0));
-    let mut verdict = Ok(false);
     for (kind, offset) in starts
         .into_iter()
         .chain([(FileKind::Log, Position::START.0)])
     {
         match io.read(config.file(kind), offset, BLOCK_BYTES).await {
-            Ok((bytes, _)) if envelope::is_ours(&bytes, config.identity) => return Ok(true),
-            Ok(_) => {}
-            Err(finding) => verdict = Err(StoreError::Unread(finding)),
+            Ok((bytes, _)) if envelope::is_ours(&bytes, config.identity) => return Ok(false),
+            Ok((bytes, _)) => {
+                let has_envelope = envelope::peek(&bytes).is_some_and(Envelope::has_known_kind);
+                foreign += usize::from(has_envelope && kind != FileKind::Root);
+            }
+            Err(finding) => unread = Some(finding),
         }
     }
-    verdict
+    unread.map_or(Ok(foreign > 1), |finding| Err(StoreError::Unread(finding)))
 }
 
 /// The files of an old format have no tag of ours either. Then the format is the reason to give.
 async fn refusal_of(io: &Io, foreign: Finding) -> StoreError {
     if let Ok((bytes, _)) = io.read(foreign.file, foreign.offset, BLOCK_BYTES).await
-        && let Some(found) = envelope::peek(&bytes).map(envelope::Envelope::format)
+        && let Some(found) = envelope::peek(&bytes).map(Envelope::format)
         && found != envelope::FORMAT
     {
         let file = foreign.file;

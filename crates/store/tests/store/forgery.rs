@@ -146,6 +146,19 @@ fn roots_that_a_misdirected_body_leaves_in_both_slots_are_salvaged() {
 }
 
 #[test]
+fn a_forged_root_does_not_keep_an_empty_copy_from_opening() {
+    for format in [FORMAT - 1, FORMAT, FORMAT + 1] {
+        let mut node = Node::follower();
+        let mut root = node.contents(FileKind::Root);
+        put(&mut root, 20, &format.to_le_bytes());
+        reseal(&mut root, GUESS);
+        node.replace(FileKind::Root, &root);
+        node.reopen(OpenMode::Salvage).unwrap();
+        assert_eq!(node.findings()[0].damage, Damage::Foreign);
+    }
+}
+
+#[test]
 fn a_page_that_is_right_but_for_the_secret_is_refused() {
     let mut node = Node::leader();
     let mut pages = node.contents(FileKind::Pages);
