@@ -96,3 +96,7 @@ overlap, and the old case is in a new test that expects the violation.
 **Why.** I11. Both judges excused the loss.
 
 **As strict.** They accept fewer histories, and no new ones.
+## `passives_leave_a_leader_that_has_reopened_...` loses frames for longer
+
+As first written it passed without its fix: the network healed while the copy was still closed, so a repeated `Closed`
+got through. Frames are now lost until the copy has reopened. The limit for the takeover is the same.

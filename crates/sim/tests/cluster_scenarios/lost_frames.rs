@@ -2,16 +2,21 @@
 
 use candor_disk::{Fault, FaultRates, FileKind, Rule};
 use candor_replica::NodeId;
-use candor_sim::cluster::Cluster;
+use candor_sim::cluster::{Cluster, Path};
 
 use crate::{SECOND, assert_delivers_within, scenario};
 
-/// The active's copy closes, and its word of that does not reach the `deaf` passives.
-fn close_unheard(cluster: &mut Cluster, active: NodeId, deaf: &[NodeId]) {
+/// What the active sends to the `deaf` passives is lost until `is_over`, too briefly to end the links.
+fn close_unheard(
+    cluster: &mut Cluster,
+    active: NodeId,
+    deaf: &[NodeId],
+    is_over: impl Fn(&Cluster) -> bool,
+) {
     for &node in deaf {
         cluster.block(active, node);
     }
-    assert!(cluster.run_until(SECOND / 2, |it| it.active().is_none()));
+    assert!(cluster.run_until(SECOND * 3 / 4, is_over));
     cluster.heal_network();
     cluster.set_load(false);
     let is_back = cluster.run_until(2 * SECOND, |it| it.active().is_some());
@@ -24,7 +29,9 @@ fn passives_that_miss_closed_still_leave_their_dead_leader() {
         scenario(|cluster, [active, passives @ ..]| {
             let rates = FaultRates::default().with(Fault::SyncError, 1.0);
             cluster.disk(active).set_rates(rates).unwrap();
-            close_unheard(cluster, active, &passives[..deaf]);
+            close_unheard(cluster, active, &passives[..deaf], |it| {
+                it.active().is_none()
+            });
         });
     }
 }
@@ -35,7 +42,9 @@ fn passives_leave_a_leader_that_has_reopened_and_cannot_reach_the_coordinator() 
         cluster.cut_off_coordinator(active);
         let rule = Rule::new(Fault::SyncError, cluster.file(FileKind::Log));
         cluster.disk(active).script(rule);
-        close_unheard(cluster, active, &passives);
+        let has_reopened =
+            |it: &Cluster| it.count(Path::CopyReopened) > 0 && it.status(active).is_some();
+        close_unheard(cluster, active, &passives, has_reopened);
     });
 }
 
