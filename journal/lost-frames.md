@@ -18,7 +18,7 @@ acknowledgements, and it ended every fault before its verdict, so the closed cop
 | `Fenced`, `Superseded`, `Resume`, `Diverged` | The request is repeated |
 | `Lost`, or the `Leaderless` of a passive that is fenced again | **New:** a copy that is fenced and not greeted for 1 s offers to follow |
 | `Append`, `Ack` | The active probes a passive that owes an answer for 250 ms |
-| An `Ack` that only says that the disk works again | **New:** an active that needs a successor probes every 2 s |
+| An `Ack` that only says that the disk works, or has room, again | **New:** an active that cannot take mail probes every 2 s |
 | `CoordinatorBehind` | **New:** repeated until `WillCheckCoordinator` |
 | `TakeOver`, `Switchover` | Asked again every 2 s |
 | `Seed`, `SeedTaken` | The seed starts again after 5 s |

@@ -209,8 +209,11 @@ impl Active {
             (self.alone_since).is_some_and(|since| cx.since(since) >= HAND_OVER_EVERY);
         let is_cramped = self.should_yield_for_room(cx);
         self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(cx.now));
-        if is_stranded || !cx.disk_works() {
+        let is_stuck = is_stranded || !cx.disk_works();
+        if is_stuck || self.is_out_of_room(cx) {
             self.refresh_acks(cx);
+        }
+        if is_stuck {
             self.seek_successor(cx, |ack| ack.disk_works);
         } else if is_cramped {
             self.seek_successor(cx, |ack| ack.disk_works && is_ample(ack.room));

@@ -23,6 +23,10 @@ impl Active {
         }
     }
 
+    pub(super) fn is_out_of_room(&self, cx: &Context) -> bool {
+        matches!(self.room(cx), Ok(0) | Err(_))
+    }
+
     /// A successor gains nothing unless another copy with room can acknowledge for it.
     pub(super) fn should_yield_for_room(&self, cx: &Context) -> bool {
         matches!(cx.room(), Ok(0) | Err(_))

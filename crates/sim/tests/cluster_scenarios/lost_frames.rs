@@ -74,3 +74,26 @@ fn an_active_with_a_hung_disk_learns_that_a_passives_disk_works_again() {
         assert_delivers_within(cluster, passives[0], SECOND);
     });
 }
+
+#[test]
+fn an_active_that_refuses_mail_learns_that_its_passives_have_room_again() {
+    scenario(|cluster, [active, passives @ ..]| {
+        cluster.set_load(false);
+        cluster.run_for(SECOND);
+        for node in passives {
+            cluster.leave_free(node, 0);
+        }
+        let has_room = |it: &Cluster| it.replica(active).room().is_ok();
+        assert!(cluster.run_until(SECOND, |it| !has_room(it)));
+        cluster.run_for(15 * SECOND);
+
+        for node in passives {
+            cluster.block(node, active);
+            cluster.leave_free(node, 1 << 30);
+        }
+        cluster.run_for(SECOND * 3 / 4);
+        cluster.heal_network();
+        assert!(cluster.run_until(3 * SECOND, has_room));
+        assert_delivers_within(cluster, active, SECOND);
+    });
+}
