@@ -96,7 +96,15 @@ overlap, and the old case is in a new test that expects the violation.
 **Why.** I11. Both judges excused the loss.
 
 **As strict.** They accept fewer histories, and no new ones.
+
 ## `passives_leave_a_leader_that_has_reopened_...` loses frames for longer
 
 As first written it passed without its fix: the network healed while the copy was still closed, so a repeated `Closed`
 got through. Frames are now lost until the copy has reopened. The limit for the takeover is the same.
+
+## `an_active_with_a_hung_disk_learns_...` arranges its premise
+
+- **What.** It now runs on an idle database, makes each of the three copies use its hung disk, and asserts that each has noticed.
+- **Why.** It left that to the load. In one seed the active first touched its disk 11 s after the network had healed, and
+  so rightly kept the database until then.
+- **As strict.** Same seeds, same lost frames, same 4 s for the handover. It fails without `refresh_acks`.

@@ -51,15 +51,15 @@ fn passives_leave_a_leader_that_has_reopened_and_cannot_reach_the_coordinator() 
 #[test]
 fn an_active_with_a_hung_disk_learns_that_a_passives_disk_works_again() {
     scenario(|cluster, [active, passives @ ..]| {
-        for node in passives {
-            cluster.hang_file(node, FileKind::Pages);
-        }
-        let has_trouble = |it: &Cluster, node| it.status(node).unwrap().disk_trouble.is_some();
-        let all_hang = |it: &Cluster| passives.iter().all(|&node| has_trouble(it, node));
-        assert!(cluster.run_until(30 * SECOND, all_hang));
-        cluster.hang_disk(active);
-        cluster.run_for(SECOND);
+        // Idle, so that no later acknowledgement brings the news.
         cluster.set_load(false);
+        cluster.run_for(SECOND);
+        for node in passives.into_iter().chain([active]) {
+            cluster.hang_file(node, FileKind::Pages);
+            cluster.start_verification(node);
+            let has_trouble = |it: &Cluster| it.status(node).unwrap().disk_trouble.is_some();
+            assert!(cluster.run_until(3 * SECOND, has_trouble));
+        }
         cluster.run_for(15 * SECOND);
         assert_eq!(cluster.active(), Some(active));
 
