@@ -24,6 +24,8 @@ Wrong guesses:
 - Topping up the reserves four times a second was enough. The simulator sent a burst, filled the disks at once, and
   no checkpoint could end. Now a burst asks for a sample.
 - Free pages would be reused. The allocator preferred a longer file to a broken-up body. On a tight disk it no longer does.
+- The margin could be a hundredth of the disk. A shared disk of 252 GB with 1 GB free then refused a new cluster its
+  first account. It is a hundredth of what the copies store.
 - A refusal with "try again" needs no receipt. In the middle of a long change it would have left the mailbox closed.
 
 Rings count for three quarters of a disk at most, so that a disk that is too small for them takes mail at first. It stops

@@ -30,6 +30,10 @@ const MIB: u64 = 1 << 20;
 const MIN_GROWTH_BYTES: u64 = 2 * MIB;
 /// No single change needs more.
 const MAX_GROWTH_BYTES: u64 = 64 << 30;
+/// On all but the smallest disks, the margin has this much, and more for each copy.
+const MIN_MARGIN_BYTES: u64 = 64 * MIB;
+/// The most pages that a copy's uncommitted changes can add.
+const UNCOMMITTED_BYTES: u64 = 16 * MIB;
 /// The reserves of all copies on a disk, and the limits for one file.
 const MAX_RESERVES_BYTES: u64 = 128 * MIB;
 const MIN_RESERVE_BYTES: u64 = MIB / 4;
@@ -224,6 +228,13 @@ impl State {
         each.clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
     }
 
+    /// A hundredth of what the copies store. Not of the disk, which may be mostly another program's.
+    fn margin_bytes(&self, disk: DiskSpace) -> u64 {
+        let stored: u64 = self.copies.values().map(|it| it.page_bytes).sum();
+        let least = MIN_MARGIN_BYTES + self.copies.len() as u64 * UNCOMMITTED_BYTES;
+        least.min(disk.total_bytes / 16).max(stored / 100)
+    }
+
     fn holding(&self, file: FileId) -> Holding {
         self.files.get(&file).copied().unwrap_or_default()
     }
@@ -232,7 +243,7 @@ impl State {
     fn shortfalls(&self, disk: DiskSpace) -> Vec<(FileId, Holding, u64)> {
         let reserve = self.reserve_bytes(disk);
         // Reserving makes the file's writers wait, so it is done in steps, unless space is running out.
-        let is_running_out = disk.free_bytes < margin_bytes(disk);
+        let is_running_out = disk.free_bytes < self.margin_bytes(disk);
         let mut shortfalls = Vec::new();
         for (&database, footprint) in &self.copies {
             for kind in FileKind::ALL {
@@ -254,7 +265,7 @@ impl State {
         let Some(disk) = self.disk else {
             return;
         };
-        let (reserve, margin) = (self.reserve_bytes(disk), margin_bytes(disk));
+        let (reserve, margin) = (self.reserve_bytes(disk), self.margin_bytes(disk));
         let (mut lacking, mut rings, mut rings_held) = (0, 0, 0);
         for (&database, footprint) in &self.copies {
             rings += footprint.ring_bytes;
@@ -293,11 +304,4 @@ impl State {
             fullness,
         });
     }
-}
-
-/// A sixteenth of a small disk, and a hundredth of a large one.
-fn margin_bytes(disk: DiskSpace) -> u64 {
-    (disk.total_bytes / 16)
-        .min(256 * MIB)
-        .max(disk.total_bytes / 100)
 }

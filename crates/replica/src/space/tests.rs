@@ -52,7 +52,7 @@ fn a_large_disk_takes_mail_until_a_hundredth_is_left_and_recovers_without_flappi
     };
     use Fullness::*;
     assert_eq!(
-        [110, 100, 110, 55, 50, 55, 70, 120].map(fullness_at),
+        [105, 95, 105, 52, 47, 52, 70, 120].map(fullness_at),
         [
             Normal, NearlyFull, NearlyFull, NearlyFull, Full, Full, NearlyFull, Normal
         ]
@@ -71,6 +71,18 @@ fn rings_that_have_yet_to_grow_count_but_never_close_an_empty_disk() {
         let spare = gauge.spare_bytes().unwrap() / MIB;
         assert!(spare_mib.contains(&spare), "{spare} of {total_mib} MiB");
     }
+}
+
+#[test]
+fn a_large_disk_that_another_program_has_mostly_filled_takes_mail() {
+    let disk = Unreserving {
+        space: DiskSpace {
+            total_bytes: 10_000 * GIB,
+            free_bytes: GIB,
+        },
+        footprint: new_copy(64 * MIB),
+    };
+    assert_eq!(disk.assess(&SpaceGauge::default(), 6), Fullness::Normal);
 }
 
 #[test]
