@@ -119,6 +119,28 @@ class Accounts(ClusterCase):
             self.assertEqual(len(node.imap(user, "new").bodies()), 1)
         bystander.ok("SELECT INBOX")
 
+    def test_every_spelling_of_an_international_address_is_one_account(self):
+        node = self.start(databases=4, users=1).nodes[0]
+        spellings = [
+            ["jos\u00e9@example.test", "jose\u0301@example.test", "JOSE\u0301@EXAMPLE.TEST"],
+            ["νικος.παπας@example.test", "ΝΙΚΟΣ.ΠΑΠΑΣ@example.test"],
+            ["anna@bücher.test", "anna@BU\u0308CHER.test", "anna@xn--bcher-kva.test"],
+        ]
+        for same in spellings:
+            node.admin("POST", "/v1/users", {"address": same[0], "password": PASSWORD})
+            lmtp = node.lmtp()
+            for spelling in same:
+                self.assertEqual(lmtp.code_for(b"MAIL FROM:<a@client.test> SMTPUTF8"), 250)
+                self.assertEqual(lmtp.code_for(f"RCPT TO:<{spelling}>".encode()), 250, spelling)
+                self.assertEqual(lmtp.code_for(b"DATA"), 354)
+                lmtp.finish(mail.message("hello"))
+            for spelling in same:
+                session = node.imap()
+                self.assertEqual(authenticate(session, spelling, PASSWORD), "OK", spelling)
+                self.assertEqual(session.status("INBOX")["MESSAGES"], len(same))
+        session.ok("SELECT INBOX")
+        self.assertIn(b"Delivered-To: anna@xn--bcher-kva.test\r\n", session.body(3))
+
     def test_details_reach_the_right_account_and_quotas_refuse_only_theirs(self):
         first, second, third = self.start().nodes
         reconfigure(first, detail_folders=True)

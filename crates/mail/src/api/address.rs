@@ -2,13 +2,16 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
 const MAX_ADDRESS_BYTES: usize = 320;
+const PUNYCODE_PREFIX: &str = "xn--";
 /// The signs for kelvin, angstrom and ohm. In lower case they are ordinary letters, so an address
 /// that another system holds to be new would name an existing account here.
 const FALSE_CAPITALS: [char; 3] = ['\u{212a}', '\u{212b}', '\u{2126}'];
 
-/// Names an account. Case does not matter, so it is kept in lower case.
+/// Names an account. Case, Unicode form and the encoding of an international domain do not matter.
+/// Parsing is the only way to make one, and gives the one spelling that is hashed, stored and compared.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Address(String);
@@ -44,16 +47,46 @@ impl FromStr for Address {
     type Err = BadAddress;
 
     fn from_str(text: &str) -> Result<Self, BadAddress> {
-        let lower = text.to_lowercase();
-        let (user, domain) = lower.rsplit_once('@').ok_or(BadAddress)?;
+        if text.len() > MAX_ADDRESS_BYTES || text.contains(FALSE_CAPITALS) {
+            return Err(BadAddress);
+        }
+        let address = canonical(text).ok_or(BadAddress)?;
         let is_odd = |c: char| c.is_control() || c.is_whitespace() || c == '<' || c == '>';
-        let is_sound = !user.is_empty()
-            && !domain.is_empty()
-            && lower.len() <= MAX_ADDRESS_BYTES
-            && !lower.contains(is_odd)
-            && !text.contains(FALSE_CAPITALS);
-        is_sound.then_some(Self(lower)).ok_or(BadAddress)
+        // It is parsed again whenever it is read from a page or a link, and must not change then.
+        let is_stable = address == text || canonical(&address).as_ref() == Some(&address);
+        let is_sound = is_stable && address.len() <= MAX_ADDRESS_BYTES && !address.contains(is_odd);
+        is_sound.then_some(Self(address)).ok_or(BadAddress)
     }
+}
+
+/// `None` unless the text has a user and a domain.
+fn canonical(text: &str) -> Option<String> {
+    let (user, domain) = text.rsplit_once('@')?;
+    if user.is_empty() || domain.is_empty() {
+        return None;
+    }
+    let lower = text.to_ascii_lowercase();
+    if text.is_ascii() && !lower.contains(PUNYCODE_PREFIX) {
+        return Some(lower);
+    }
+    // A domain that IDNA rejects is only folded, so that its accounts can still be named.
+    let (decoded, validity) = idna::domain_to_unicode(domain);
+    let domain = validity.map_or(domain, |()| &decoded);
+    Some(format!("{}@{}", fold(user), fold(domain)))
+}
+
+/// Lower case, in Unicode's composed form. A capital sigma has two lower cases, and writers and
+/// libraries disagree on where each belongs. So all become one, which is the final form at a word's end.
+fn fold(text: &str) -> String {
+    let mut chars = Vec::from_iter(text.nfd().flat_map(char::to_lowercase).nfc());
+    for at in 0..chars.len() {
+        if matches!(chars[at], 'σ' | 'ς') {
+            let is_letter = |c: Option<&char>| c.is_some_and(|c| c.is_alphabetic());
+            let ends_word = is_letter(chars[..at].last()) && !is_letter(chars.get(at + 1));
+            chars[at] = if ends_word { 'ς' } else { 'σ' };
+        }
+    }
+    String::from_iter(chars)
 }
 
 impl TryFrom<String> for Address {

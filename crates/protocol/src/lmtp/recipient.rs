@@ -9,8 +9,8 @@ use crate::MailService;
 pub(super) struct Recipient {
     pub account: Address,
     pub folder: String,
-    /// The account's address with the detail put back, if there was one.
-    detailed: Option<String>,
+    /// For the trace fields: the account's address, with the detail put back if there was one.
+    name: String,
 }
 
 impl Recipient {
@@ -27,34 +27,43 @@ impl Recipient {
         let whole = address.parse().or(Err(Refusal::NoSuchAccount))?;
         if exists_with_room(service, &whole, message_bytes).await? {
             return Ok(Self {
+                name: spell(&whole, address),
                 account: whole,
                 folder: INBOX.into(),
-                detailed: None,
             });
         }
         let (local, domain) = address.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
         for (at, delimiter) in local.rmatch_indices(|it| settings.delimiters.contains(it)) {
-            let Ok(account) = format!("{}@{domain}", &local[..at]).parse() else {
+            let given = format!("{}@{domain}", &local[..at]);
+            let Ok(account) = given.parse() else {
                 continue;
             };
             if exists_with_room(service, &account, message_bytes).await? {
                 let detail = &local[at + delimiter.len()..];
                 let is_folder =
                     settings.detail_folders && has_folder(service, &account, detail).await?;
-                let (user, domain) = (local[..at].to_lowercase(), domain.to_lowercase());
+                let name = spell(&account, &given);
+                let (user, domain) = name.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
                 return Ok(Self {
                     account,
                     folder: if is_folder { detail } else { INBOX }.into(),
-                    detailed: Some(format!("{user}{delimiter}{detail}@{domain}")),
+                    name: format!("{user}{delimiter}{detail}@{domain}"),
                 });
             }
         }
         Err(Refusal::NoSuchAccount)
     }
 
-    /// For the trace fields.
     pub fn name(&self) -> &str {
-        self.detailed.as_deref().unwrap_or(self.account.as_str())
+        &self.name
+    }
+}
+
+/// A domain that was given in Punycode stays so, since the message may not allow UTF-8 in its header.
+fn spell(account: &Address, given: &str) -> String {
+    match given.is_ascii() {
+        true => given.to_ascii_lowercase(),
+        false => account.to_string(),
     }
 }
 

@@ -105,7 +105,62 @@ fn a_new_password_ends_logins_and_a_rehash_neither_ends_them_nor_undoes_it() {
 }
 
 #[test]
-fn only_case_makes_two_spellings_one_address() {
+fn spellings_that_differ_in_case_form_sigma_or_punycode_are_one_address() {
+    let spellings: [&[&str]; 6] = [
+        &[
+            "jos\u{e9}@x",
+            "jose\u{301}@x",
+            "JOSE\u{301}@X",
+            "JOS\u{c9}@x",
+        ],
+        &["νικος.παπας@x", "ΝΙΚΟΣ.ΠΑΠΑΣ@x", "νικοσ.παπασ@x"],
+        &["\u{1ec7}@x", "e\u{323}\u{302}@x", "E\u{302}\u{323}@x"],
+        &["\u{d55c}@x", "\u{1112}\u{1161}\u{11ab}@x"],
+        &[
+            "a@bücher.test",
+            "A@XN--BCHER-KVA.test",
+            "a@BU\u{308}CHER。test",
+        ],
+        &[
+            "a@οδος.test",
+            "a@ΟΔΟΣ.TEST",
+            "a@xn--pxavbm.test",
+            "a@xn--pxavbq.test",
+        ],
+    ];
+    for same in spellings {
+        for text in same {
+            assert_eq!(address(text).as_str(), same[0], "{text:?}");
+        }
+    }
+}
+
+#[test]
+fn addresses_that_may_have_different_owners_stay_apart() {
+    for [one, other] in [
+        ["jose@x", "josé@x"],
+        ["a@straße.test", "a@strasse.test"],
+        ["ışık@x", "işik@x"],
+        ["xn--bcher-kva@x", "bücher@x"],
+        ["a@xn--example-.test", "a@example.test"],
+    ] {
+        assert_ne!(address(one), address(other));
+    }
+}
+
+#[test]
+fn an_address_reads_back_as_itself_whatever_character_it_holds() {
+    for c in ('\0'..'\u{20000}').map(String::from) {
+        for text in [format!("σ{c}σ@x"), format!("a@σ{c}.test")] {
+            if let Ok(parsed) = text.parse::<Address>() {
+                assert_eq!(address(parsed.as_str()), parsed, "{text:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn false_capitals_and_control_characters_are_no_part_of_an_address() {
     assert_eq!(address("KÅRE@Example.org"), address("kåre@example.org"));
     for text in [
         "\u{212a}im@x",
