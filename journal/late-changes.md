@@ -1,0 +1,35 @@
+# Changes that arrive after their sender gave up
+
+**Problem.** A DELETE waited behind a long change, and its client was told to try again. Another client saved a message
+in the folder. Then the DELETE ran. Receipts refuse a call that was given up, but only once the same node has sent a later
+change, which a quiet or dead node never does. STORE, EXPUNGE, MOVE, RENAME, subscriptions, passwords, quotas and
+deleting an account could all overwrite later work in the same way.
+
+| option | why not |
+|---|---|
+| A deadline in the call | It needs clocks that agree, and a paused active defeats it |
+| The sender cancels | A dead one can't, and the cancellation can be late too |
+| Each command names what it saw (UIDNEXT, MODSEQ) | Nine mechanisms. DELETE of a folder that keeps getting mail would never end |
+| The active always asks whether the sender still waits | One more round trip for every STORE |
+| **Name a commit position, and confirm only if the mailbox has changed since** | Chosen |
+
+**Choice.** Every reply carries the active's epoch and commit position, and every call the latest that its node has seen.
+The active remembers where each mailbox last changed, in a table of 32 KiB. An overtaken change is sent back, and its mailbox
+is held until it returns, or for a second. So a quiet mailbox pays nothing, and a busy one pays one round trip.
+Nothing is stored, and the timeout decides only who waits. A long change is checked at its first step, since its
+mailbox is closed from then on.
+
+A closed connection also means "try again", and a paused node can read a command long after its client has left.
+So a session asks the kernel whether the client has hung up before each sending. That refuses a client that closes
+its sending half and then waits for the answer. We chose that over guessing which kind of close it was.
+
+**Wrong guesses.**
+- That any racer could join a hold. One that joins after a member has been answered may have begun after that member's
+  sender died.
+- That the position alone confirms a hold. A retry from before the hold can carry the same one. Holds now have numbers.
+- That the simulator would find the fault as it was. In seven minutes of seeds it did not. With a node that dies as it
+  sends a destructive change, seed 61 did.
+
+**Left.** Two changes to messages that share a hold may overwrite each other in either order, as racers always could.
+A sender that dies while it confirms delays that one mailbox's changes by a second. A node that is cut off from its
+client can't know that the client has left. A late APPEND or CREATE may still add something.
