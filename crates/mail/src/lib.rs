@@ -12,7 +12,7 @@ mod testing;
 
 pub use api::*;
 pub use database::{Clock, Database, Output, Ticket};
-pub use model::Stride;
+pub use model::{BrokenInvariant, Leaks, Stride, check_invariants};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(any(test, feature = "testing"))]
 pub use testing::LocalMail;

@@ -176,3 +176,16 @@ fn without_the_secret_hostile_bodies_stop_the_database() {
 fn running_a_change_that_was_given_up_destroys_what_was_saved_later() {
     assert_caught(Sabotage::RunLateChanges, |_| {}, "impossible");
 }
+
+/// The simulated accounts have no quota, so no client would ever notice this or the next.
+#[test]
+fn usage_that_outlives_its_folder_is_seen_by_mails_own_check() {
+    let verdict = "broken invariant: mail: an account's usage";
+    assert_caught(Sabotage::KeepDeletedUsage, |_| {}, verdict);
+}
+
+#[test]
+fn leaked_pages_are_seen_by_mails_own_check() {
+    let verdict = "broken invariant: mail: an allocated page";
+    assert_caught(Sabotage::LeakBodyPages, |_| {}, verdict);
+}

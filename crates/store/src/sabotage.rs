@@ -35,6 +35,10 @@ pub enum Sabotage {
     CountDroppedAcker,
     /// A destructive change runs whatever has been saved since its sender last looked.
     RunLateChanges,
+    /// Deleting a folder leaves its bytes counted against the quota.
+    KeepDeletedUsage,
+    /// A large value's pages are not freed with it.
+    LeakBodyPages,
     /// A page from the disk is taken as it comes. The benchmarks learn from this what checking costs.
     NoPageCheck,
     /// The log is recycled without its pages being read back. It is for the benchmarks too.

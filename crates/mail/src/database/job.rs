@@ -53,6 +53,14 @@ impl Job {
             reply_bytes: 0,
         }
     }
+
+    /// The answer that it has found, and may not give yet.
+    pub fn answer(&self) -> Option<&Result<Reply, Refusal>> {
+        match &self.stage {
+            Stage::Answered(result) => Some(result),
+            _ => None,
+        }
+    }
 }
 
 impl Database {

@@ -18,7 +18,7 @@ use crate::{MAX_DESCRIBED, canonical_name};
 /// It bounds the bitmaps, which one job must be able to read.
 pub(super) const MAX_FOLDER_MESSAGES: u64 = 1_000_000;
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct FolderState {
     pub id: FolderId,
     pub uid_next: Uid,

@@ -170,6 +170,43 @@ pub(super) fn stored(id: StoredId, part: Part) -> Key {
     join(&[&[STORED], &id.0.to_be_bytes()[..], &[part as u8]])
 }
 
+/// The keys of a whole mailbox that are of one kind, for a check of all of it.
+pub(super) mod every {
+    use candor_tree::KeyRange;
+
+    pub fn folder() -> KeyRange {
+        KeyRange::prefix(&[super::FOLDER])
+    }
+
+    pub fn stored() -> KeyRange {
+        KeyRange::prefix(&[super::STORED])
+    }
+
+    /// What belongs to a folder. After its first byte, each key has the folder's id.
+    pub fn part_of_a_folder() -> [KeyRange; 5] {
+        use super::{ENTRY, History, KEYWORDS, MARKS};
+        [
+            MARKS,
+            KEYWORDS,
+            History::Expunges as u8,
+            History::Changes as u8,
+            ENTRY,
+        ]
+        .map(|tag| KeyRange::prefix(&[tag]))
+    }
+}
+
+/// The id that follows a key's first byte.
+pub(super) fn parse_id<const BYTES: usize>(key: &[u8]) -> Result<[u8; BYTES]> {
+    let id = key.get(1..).and_then(<[u8]>::first_chunk);
+    id.copied()
+        .ok_or_else(|| Stop::broken("a key is cut short"))
+}
+
+pub(super) fn parse_uid(entry_key: &[u8]) -> Result<Uid> {
+    Ok(Uid(u32::from_be_bytes(tail(entry_key)?.1)))
+}
+
 pub(super) fn upload_users(id: UploadId) -> Key {
     join(&[&[UPLOAD], &id.0[..], &[0]])
 }
@@ -189,5 +226,14 @@ pub(super) fn value_of(key: &[u8]) -> Option<&[u8]> {
     match (*value.first()?, value.len()) {
         (STORED, 10) | (UPLOAD, 18) | (SPILLED, _) => Some(value),
         _ => None,
+    }
+}
+
+/// The key of the record that a large value belongs to.
+pub(super) fn record_of(value: &[u8]) -> Vec<u8> {
+    match value {
+        [SPILLED, record @ ..] => record.to_vec(),
+        [owner @ .., _] => [owner, &[Part::Record as u8]].concat(),
+        [] => Vec::new(),
     }
 }

@@ -15,6 +15,7 @@ mod flags;
 mod folder_edit;
 mod folders;
 mod graveyard;
+mod invariants;
 mod keys;
 pub(crate) mod ledger;
 mod limits;
@@ -47,6 +48,7 @@ use candor_tree::Progress;
 
 use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request};
 use bulk::Plan;
+pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 use long_change::Task;
 use mailbox::Mailbox;
 use marks::Mark;

@@ -29,7 +29,7 @@ pub(super) struct Named {
 }
 
 /// The size of a list of names.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Tally {
     names: u64,
     bytes: u64,

@@ -115,6 +115,14 @@ impl Claims {
         });
     }
 
+    /// The jobs whose replies hold a claim.
+    pub fn untold(&self) -> impl Iterator<Item = JobId> {
+        self.0.iter().filter_map(|claim| match claim.stage {
+            Stage::Untold(job) => Some(job),
+            Stage::Told | Stage::Saved(_) => None,
+        })
+    }
+
     pub fn has_unsaved(&self) -> bool {
         self.0.iter().any(|claim| claim.stage == Stage::Told)
     }

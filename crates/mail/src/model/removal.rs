@@ -1,6 +1,7 @@
 //! Deleting a folder, however many messages it holds.
 
 use candor_store::WritePages;
+use candor_store::sabotage::Sabotage;
 use candor_tree::{Progress, Tree};
 
 use super::folders::FolderState;
@@ -30,7 +31,9 @@ impl Mailbox<'_> {
         let (tree, folder) = (self.tree()?, self.folder(pages, named.id)?);
         records::delete(pages, tree, &NameList::Folders.key(&name))?;
         self.header.folders.remove(&name)?;
-        self.header.recount(&folder, &FolderState::new(folder.id))?;
+        if !Sabotage::KeepDeletedUsage.is_on() {
+            self.header.recount(&folder, &FolderState::new(folder.id))?;
+        }
         self.save(pages)?;
         Ok(Task::Remove(folder.id))
     }

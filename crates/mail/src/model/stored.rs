@@ -21,11 +21,11 @@ use crate::{MAX_PREFIX_BYTES, NewMessage, UploadId};
 pub(super) struct StoredId(pub u64);
 
 #[derive(Serialize, Deserialize)]
-struct StoredMessage {
-    references: u64,
-    prefix: Bytes,
-    uploaded: Option<(UploadId, u64)>,
-    blocks: Vec<Block>,
+pub(super) struct StoredMessage {
+    pub references: u64,
+    pub prefix: Bytes,
+    pub uploaded: Option<(UploadId, u64)>,
+    pub blocks: Vec<Block>,
 }
 
 pub(super) fn create(

@@ -64,6 +64,7 @@ impl Cluster {
             self.totals
                 .add_ledger(self.nodes[node].device.disk.ledger());
         }
+        self.mail_state.check();
         let timelines = &self.logs.timelines;
         for (number, account) in self.workload.accounts.iter().enumerate() {
             for timeline in timelines.all() {

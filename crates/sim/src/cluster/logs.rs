@@ -32,6 +32,7 @@ impl Cluster {
     /// Leaves the clients' history as the only judge, to show what it can find alone.
     pub fn judge_by_clients_alone(&mut self) {
         self.logs.is_blind = true;
+        self.mail_state.stop();
     }
 }
 

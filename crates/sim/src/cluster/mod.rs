@@ -29,6 +29,7 @@ mod liars;
 mod logs;
 mod lost_frames;
 mod mail;
+mod mail_state;
 mod mailbox;
 mod network;
 mod node;

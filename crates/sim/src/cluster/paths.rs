@@ -15,6 +15,7 @@ crate::totals::paths! {
     /// A destructive change was sent back, since its mailbox had changed.
     ChangeOvertaken,
     ChangeStranded,
+    MailStateChecked,
     ChangeGivenUp,
     /// The history makes sense only if a change that was given up took effect.
     GivenUpChangeHappened,

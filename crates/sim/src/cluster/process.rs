@@ -278,7 +278,10 @@ impl Cluster {
                     self.respond(node, attempt.expect("a call gets one reply"), Some(result));
                 }
                 Output::Changed(_) => {}
-                Output::Renewed(page, _) => self.story(format_args!("page {page} is made anew")),
+                Output::Renewed(page, _) => {
+                    self.story(format_args!("page {page} is made anew"));
+                    self.mail_state.allow_leaks();
+                }
                 Output::Broken(problem) => panic!("broken mailbox: on node {node}: {problem}"),
             }
         }
@@ -289,6 +292,9 @@ impl Cluster {
             return;
         };
         database.replica().check_invariants();
+        database.check_invariants();
+        let checks = self.mail_state.follow(database.replica());
+        self.totals.add(Path::MailStateChecked, checks);
         let store = database.replica().store();
         self.logs.inspect(node, store, self.now);
         machine.logged_version = store.applied().mark;

@@ -14,6 +14,7 @@ use super::coordinator::Coordinator;
 use super::faults::Relief;
 use super::liars::Liars;
 use super::logs::Logs;
+use super::mail_state::MailState;
 use super::network::Network;
 use super::node::Node;
 use super::operator::Operator;
@@ -80,6 +81,7 @@ pub struct Cluster {
     pub(super) coordinator: Coordinator,
     pub(super) workload: Workload,
     pub(super) logs: Logs,
+    pub(super) mail_state: MailState,
     pub(super) liars: Liars,
     pub(super) operator: Operator,
     pub(super) incidents: Vec<(NodeId, Incident)>,
@@ -139,6 +141,7 @@ impl Cluster {
             coordinator: Coordinator::new(),
             workload: Workload::new(),
             logs: Logs::new(),
+            mail_state: MailState::new(),
             liars: Liars::default(),
             operator: Operator::default(),
             incidents: Vec::new(),

@@ -8,10 +8,13 @@
 //! The envelope's checksum is the link of the hash chain. A record without changes opens an epoch,
 //! or sets the mark.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::PAYLOAD_BYTES;
 use crate::change::Change;
 use crate::envelope::{self, Checksum, Envelope};
 use crate::map::Digest;
@@ -132,6 +135,18 @@ impl Record {
     /// The pages that the record changes.
     pub fn pages(&self) -> impl Iterator<Item = PageId> {
         self.changes().map(|change| change.page)
+    }
+
+    /// Applies the record to plain payloads, for a check that keeps its own copy of the pages.
+    pub fn redo(&self, pages: &mut BTreeMap<PageId, Box<Payload>>) {
+        for change in self.changes() {
+            let payload =
+                (pages.entry(change.page)).or_insert_with(|| Box::new([0; PAYLOAD_BYTES]));
+            if change.fresh {
+                payload.fill(0);
+            }
+            change.apply(payload);
+        }
     }
 
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change> + use<> {

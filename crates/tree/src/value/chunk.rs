@@ -8,6 +8,7 @@
 //!
 //! A body page holds nothing but bytes of the value, and the last one is padded with zeros.
 
+use candor_store::sabotage::Sabotage;
 use candor_store::{PAYLOAD_BYTES, PageId, ReadPages, WritePages};
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -159,7 +160,7 @@ impl Value<'_> {
         pages: &mut (impl WritePages + ?Sized),
         chunk: &Chunk,
     ) -> Result<()> {
-        for &extent in &chunk.extents {
+        for &extent in (chunk.extents.iter()).filter(|_| !Sabotage::LeakBodyPages.is_on()) {
             space::free(pages, extent)?;
         }
         if !self.tree.delete(pages, &self.chunk_key(chunk.offset))? {

@@ -193,6 +193,19 @@ impl LateChanges {
         }
     }
 
+    /// The jobs that wait for a hold, or have just ceased to. Some may have ended meanwhile.
+    pub fn waiting(&self) -> impl Iterator<Item = JobId> {
+        let lists =
+            (self.holds.values()).flat_map(|it| [&it.waiting_to_add, &it.waiting_to_destroy]);
+        lists.chain([&self.released]).flatten().copied()
+    }
+
+    /// Whether each hold will end: it has members, and a running timeout or an answer still to give.
+    pub fn will_all_end(&self, is_unanswered: impl Fn(HoldId) -> bool) -> bool {
+        let will_end = |hold: &Hold| hold.has_answered || is_unanswered(hold.id);
+        (self.holds.values()).all(|hold| !hold.members.is_empty() && will_end(hold))
+    }
+
     pub fn take_released(&mut self) -> Vec<JobId> {
         std::mem::take(&mut self.released)
     }

@@ -61,7 +61,10 @@ fn the_pages_agree_with_a_plain_model() {
             world.grow();
         }
         let choices = if reshapes { 120 } else { 100 };
-        (0..4 * choices).for_each(|_| world.step(choices));
+        for _ in 0..4 {
+            (0..choices).for_each(|_| world.step(choices));
+            world.check_invariants();
+        }
         world.finish();
     }
     println!("{reached:?}");
@@ -328,6 +331,11 @@ impl<'r> World<'r> {
         }
     }
 
+    fn check_invariants(&mut self) {
+        let checked = (self.lone).read(|pages| model::invariants::check(pages, Leaks::Forbidden));
+        checked.unwrap();
+    }
+
     /// Ann expunges everything, and Bob is deleted.
     fn finish(mut self) {
         (0..2).for_each(|person| self.delete_extra_folders(person));
@@ -341,6 +349,7 @@ impl<'r> World<'r> {
             (self.lone).expunge(ANN, self.accounts[0].folders[name].id, set(EVERY));
         }
         self.lone.must(BOB, Change::DeleteAccount);
+        self.check_invariants();
         for number in (self.sent.len() as u64..).take(20) {
             let change = Operation::Change(Change::SetQuota { bytes: None });
             let mut call = self.lone.new_call(ANN, change);

@@ -1,0 +1,85 @@
+//! Checks the calls that a database has in memory against its queues and budgets.
+
+use std::collections::BTreeSet;
+
+use super::{Database, MAX_CALLS};
+use crate::Refusal;
+
+impl Database {
+    /// For the simulator, after [`Database::poll`] has returned `None`. The pages have a check of
+    /// their own, [`crate::check_invariants`].
+    ///
+    /// # Panics
+    /// If an invariant is broken.
+    pub fn check_invariants(&self) {
+        let check = |holds: bool, rule: &str| assert!(holds, "broken invariant: mail: {rule}");
+        let (jobs, store) = (|| self.jobs.values(), self.replica.store());
+        check(self.epoch == self.replica.serving(), "it knows its role");
+        check(
+            self.ready.is_empty() && self.outputs.is_empty(),
+            "all that is ready has run",
+        );
+        check(self.jobs.len() <= MAX_CALLS, "calls are bounded");
+        let is_idle =
+            self.jobs.is_empty() && self.changing.is_empty() && !self.late_changes.has_holds();
+        check(self.epoch.is_some() || is_idle, "only an active has calls");
+
+        let change_bytes = jobs().map(|job| job.change_bytes).sum();
+        check(
+            self.change_bytes == change_bytes,
+            "changes' bytes are counted",
+        );
+        let reply_bytes = jobs().map(|job| job.reply_bytes).sum();
+        check(
+            self.reply_bytes == reply_bytes,
+            "replies' bytes are counted",
+        );
+
+        let uncommitted = store.applied().position + 1..=store.end().position;
+        let ends = self.changing.iter().map(|&(end, _)| end);
+        check(
+            ends.clone().is_sorted() && ends.clone().all(|end| uncommitted.contains(&end)),
+            "unannounced changes are uncommitted, and in the log's order",
+        );
+        let ends = self.awaiting_commit.iter().map(|&(end, _)| end);
+        check(
+            ends.clone().is_sorted() && ends.clone().all(|end| uncommitted.contains(&end)),
+            "jobs await commits that are to come, in the log's order",
+        );
+
+        let committing = self.awaiting_commit.iter().map(|&(_, id)| id);
+        let answering = committing.chain(self.awaiting_proof.values().flatten().copied());
+        let parked = (self.awaiting_memory.iter().chain(&self.awaiting_quarantine)).copied();
+        check(
+            (parked.clone().chain(self.claims.untold())).all(|id| self.jobs.contains_key(&id)),
+            "a job that has ended leaves nothing behind",
+        );
+        let mut waiting = (answering
+            .clone()
+            .chain(parked)
+            .chain(self.late_changes.waiting()))
+        .filter(|id| self.jobs.contains_key(id));
+        let mut seen = BTreeSet::new();
+        check(
+            waiting.all(|id| seen.insert(id)),
+            "a job waits for one thing",
+        );
+        let answering = BTreeSet::from_iter(answering);
+        check(
+            (self.jobs.iter()).all(|(id, job)| job.answer().is_none() || answering.contains(id)),
+            "an answer is held back only for a commit or a proof",
+        );
+        check(
+            self.awaiting_quarantine.is_empty() || !self.quarantine.is_loaded(),
+            "no job waits for a list that is loaded",
+        );
+        let is_unanswered = |hold| {
+            let mut answers = jobs().filter_map(|job| job.answer());
+            answers.any(|it| matches!(it, Err(Refusal::Overtaken(_, id)) if *id == hold))
+        };
+        check(
+            self.late_changes.will_all_end(is_unanswered),
+            "every hold ends",
+        );
+    }
+}
