@@ -139,7 +139,9 @@ impl SpaceGauge {
         for (file, holding, wanted) in shortfalls {
             // A seed can want more than the disk has, and a failed call keeps what it got.
             let most = (free_bytes / 2).max(2 * MAX_RESERVE_BYTES);
-            let length = disk.length(file).unwrap_or(0);
+            let Ok(length) = disk.length(file) else {
+                continue;
+            };
             let held_bytes = holding.held_bytes.max(length);
             let end = wanted.min(held_bytes + most);
             let reserved_bytes = match disk.reserve(file, holding.reserved_bytes..end) {
@@ -203,8 +205,10 @@ impl SpaceGauge {
         };
         let half_reserve = state.reserve_bytes(disk) / 2;
         [FileKind::Pages, FileKind::Log].into_iter().any(|kind| {
-            let reserved = state.holding(FileId { database, kind }).reserved_bytes;
-            (1..footprint.wanted_bytes(kind, half_reserve)).contains(&reserved)
+            // Asking again is of no use where the file system has reserved nothing.
+            let short = 1..footprint.wanted_bytes(kind, half_reserve);
+            let holding = state.files.get(&FileId { database, kind });
+            holding.is_none_or(|holding| short.contains(&holding.reserved_bytes))
         })
     }
 
@@ -270,8 +274,10 @@ impl State {
         for (&database, footprint) in &self.copies {
             rings += footprint.ring_bytes;
             for kind in FileKind::ALL {
-                let held = self.holding(FileId { database, kind }).held_bytes;
                 let wanted = footprint.wanted_bytes(kind, reserve);
+                // The files of a copy that has just been opened are on the disk already.
+                let holding = self.files.get(&FileId { database, kind });
+                let held = holding.map_or(wanted, |holding| holding.held_bytes);
                 lacking += wanted.saturating_sub(held);
                 if kind == FileKind::Log {
                     rings_held += wanted.max(held).min(footprint.ring_bytes);

@@ -86,6 +86,19 @@ fn a_large_disk_that_another_program_has_mostly_filled_takes_mail() {
 }
 
 #[test]
+fn opening_a_large_copy_does_not_make_its_disk_look_full() {
+    let (gauge, disk) = (SpaceGauge::default(), MemoryDisk::new());
+    disk.set_capacity(Some(GIB));
+    gauge.sample(&disk);
+    let footprint = Footprint {
+        page_bytes: 2 * GIB,
+        ..new_copy(64 * MIB)
+    };
+    assert!(gauge.note_footprint(DatabaseId(0), footprint));
+    assert!(is_ample(gauge.room()));
+}
+
+#[test]
 fn pages_count_before_they_are_written_and_before_the_next_sample() {
     let (gauge, disk) = (SpaceGauge::default(), MemoryDisk::new());
     disk.set_capacity(Some(64 * MIB));
