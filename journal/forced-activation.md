@@ -36,6 +36,8 @@ and copying 200 GB needs room that they may not have. They save their log, and j
   that record, an acknowledged message, would have been cut as a mere tail. Any log beyond the fork now counts.
 - That a diverged copy could supply pages while it waits. It reads none until the fate of its tail is settled, so it
   now drops that tail from memory when the leader lacks pages.
+- That the hash chain shows a divergence within one epoch. If the copy's end is no record boundary at the leader, the
+  leader takes that for a hole in its own log, and seeded over the evidence. A copy now compares a seed's map with its own.
 - A timeout after which it is set aside anyway. Time is no reason to give up the last source of a page (I9).
 
 **Checks.** `--example forced` is the cluster simulation with a hasty operator. Each timeline's clients are judged

@@ -104,11 +104,9 @@ impl Host {
 
 /// The alarm lasts across restarts, until an operator takes the entries away.
 pub(crate) async fn watch_set_aside(host: Host) {
-    let mut is_known = false;
     loop {
-        if !is_known || !host.0.set_aside.entries().is_empty() {
-            is_known = host.on_disk(|folder, _| folder.refresh()).await.is_ok();
-        }
+        // After an error the last list stands.
+        _ = host.on_disk(|folder, _| folder.refresh()).await;
         tokio::time::sleep(LIST_SET_ASIDE_EVERY).await;
     }
 }

@@ -62,6 +62,7 @@ impl SetAside {
 
     /// Moves the files of a closed copy, so that it opens as a new one.
     pub fn move_copy(&self, disk: &dyn Disk, database: DatabaseId) -> io::Result<PathBuf> {
+        self.refresh()?;
         let entries = self.entries();
         let last = entries.iter().rfind(|(id, _)| *id == database);
         // An earlier attempt may have failed after its rename.
@@ -92,16 +93,16 @@ impl SetAside {
             // What an interrupted attempt left here is all still in the copy.
             let partial = self.folder().join(format!("partial-db{database}"));
             fs::create_dir_all(&partial)?;
-            for entry in fs::read_dir(self.copy_folder(database))? {
-                let entry = entry?;
-                if entry.file_name() != FileKind::Pages.name() {
-                    let target = partial.join(entry.file_name());
-                    fs::copy(entry.path(), &target)?;
-                    sync(&target)?;
-                }
+            let segments = disk.segments(database).map_err(io::Error::other)?;
+            let segments = segments.into_iter().map(FileKind::Segment);
+            for kind in FileKind::ALL.into_iter().chain(segments) {
+                let is_wanted = |piece: &[u8]| match kind {
+                    FileKind::Pages => claimed_version(piece)
+                        .is_some_and(|version| version.position >= kept.position || version > kept),
+                    _ => piece.iter().any(|&byte| byte != 0),
+                };
+                copy_pieces(disk, FileId { database, kind }, &partial, is_wanted)?;
             }
-            let pages = File::create(partial.join(FileKind::Pages.name()))?;
-            copy_newer_pages(disk, database, kept, &pages)?;
             sync(&partial)?;
             Ok(partial)
         });
@@ -129,9 +130,7 @@ impl SetAside {
         let time = Timestamp::now().strftime("%Y%m%dT%H%M%S%.3fZ");
         let entry = folder.join(format!("db{database}-{time}-{kind}"));
         fs::rename(prepare()?, &entry)?;
-        self.entries
-            .lock()
-            .push((database, entry.display().to_string()));
+        self.refresh()?;
         sync(&folder)?;
         sync(&self.data_folder)?;
         Ok(entry)
@@ -155,27 +154,24 @@ fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-/// Each goes to its own offset, so `target` is mostly holes.
-fn copy_newer_pages(
+/// Copies a file into `folder` in pieces of a page. Those that are not wanted, or cannot be read,
+/// become holes: a database may be waiting because of just such an error.
+fn copy_pieces(
     disk: &dyn Disk,
-    database: DatabaseId,
-    kept: Lsn,
-    target: &File,
+    file: FileId,
+    folder: &Path,
+    is_wanted: impl Fn(&[u8]) -> bool,
 ) -> io::Result<()> {
-    let kind = FileKind::Pages;
-    let file = FileId { database, kind };
+    let path = PathBuf::from(file.to_string());
+    let target = File::create(folder.join(path.file_name().expect("a file has a name")))?;
     let length = disk.length(file).map_err(io::Error::other)?;
-    let is_newer = |version: Lsn| version.position >= kept.position || version > kept;
     for start in (0..length).step_by(PAGES_A_READ * PAGE_BYTES) {
         let batch = disk.read_new(file, start, PAGES_A_READ, PAGE_BYTES).ok();
-        let mut batch = batch.into_iter().flat_map(|(pages, _)| pages);
+        let mut batch = batch.into_iter().flat_map(|(pieces, _)| pieces);
         for offset in (start..length).step_by(PAGE_BYTES).take(PAGES_A_READ) {
-            // One unreadable page must cost neither its neighbours nor the activation.
             let alone = || disk.read_new(file, offset, 1, PAGE_BYTES).ok()?.0.pop();
-            if let Some(page) = batch.next().or_else(alone)
-                && claimed_version(&page).is_some_and(is_newer)
-            {
-                target.write_all_at(&page, offset)?;
+            if let Some(piece) = batch.next().or_else(alone).filter(|it| is_wanted(it)) {
+                target.write_all_at(&piece, offset)?;
             }
         }
     }
@@ -186,9 +182,27 @@ fn copy_newer_pages(
 mod tests {
     use std::sync::Arc;
 
-    use candor_disk::{Buffer, FileDisk};
+    use candor_disk::{Buffer, Fault, FaultOptions, FaultyDisk, FileDisk, MemoryDisk, Rule};
 
     use super::*;
+
+    #[test]
+    fn evidence_is_kept_of_all_that_can_be_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FaultyDisk::new(MemoryDisk::new(), FaultOptions::simulation(0));
+        let (database, kind) = (DatabaseId(7), FileKind::Log);
+        let log = FileId { database, kind };
+        let written = vec![1; 3 * PAGE_BYTES];
+        disk.write(log, 0, &[Arc::new(Buffer::padded(&written))])
+            .unwrap();
+        // The whole batch fails, and then its first piece.
+        disk.script(Rule::new(Fault::ReadError, log).times(2));
+        let entry = SetAside::new(folder.path()).keep_evidence(&disk, database, Lsn::NEVER);
+        let kept = fs::read(entry.unwrap().unwrap().join("log")).unwrap();
+        assert!(
+            kept[..PAGE_BYTES] == [0; PAGE_BYTES] && kept[PAGE_BYTES..] == written[PAGE_BYTES..]
+        );
+    }
 
     #[test]
     fn copies_are_kept_whole_up_to_a_bound_and_then_left_in_place() {

@@ -26,8 +26,8 @@ pub(crate) struct Passive {
     pub claimant: InstanceId,
     pub began: Duration,
     stage: Stage,
-    /// The leader's log has contradicted this copy's committed log.
-    has_diverged: bool,
+    /// The leader's log has contradicted this copy's committed log, in an epoch that both have.
+    pub has_diverged: bool,
     /// When the leader asked this copy to replace it.
     pub asked_to_take_over: Option<Duration>,
     /// When it last told the leader that the coordinator is behind, if no answer has come.
@@ -243,7 +243,10 @@ impl Passive {
         };
         // The seed may replace records that this copy once acknowledged.
         cx.trusted = false;
-        if lacks_pages && cx.store.align_with(&image).is_ok() {
+        if cx.store.contradicts(&image) {
+            self.has_diverged = true;
+            self.lose(cx, session);
+        } else if lacks_pages && cx.store.align_with(&image).is_ok() {
             self.stage = Stage::Bridging(session, Box::new(Bridge::new(cx, image)));
         } else {
             self.take_seed(cx, session, image);

@@ -108,7 +108,14 @@ impl Replica {
 
     fn receive(&mut self, from: NodeId, message: Message) {
         let cx = &mut self.cx;
+        // After an epoch was used twice, a version here may name other bytes than at the peer.
+        let is_misleading = matches!(&self.role, Role::Passive(passive) if passive.has_diverged);
         match message {
+            Message::FetchPages { id, .. } if is_misleading => {
+                let (images, lag) = (Vec::new(), Duration::ZERO);
+                cx.send(from, Message::Pages { id, images, lag });
+            }
+            Message::FetchOldLog { .. } if is_misleading => {}
             Message::FetchPages { id, pages, through } => {
                 self.repair.source.asked(cx, from, id, pages, through)
             }

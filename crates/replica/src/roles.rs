@@ -16,7 +16,7 @@ use crate::coordinator::Answer;
 use crate::failover::{Candidate, Canvass, Outcome};
 use crate::invariant::invariant;
 use crate::passive::Passive;
-use crate::{Assignment, Force, InstanceId, Loss, Message, NodeId, Notice, WaitReason};
+use crate::{Assignment, Force, InstanceId, Message, NodeId, Notice};
 
 /// After a failed activation, the other copies get this long to try.
 const UNWILLING_FOR: Duration = Duration::from_secs(2);
@@ -88,17 +88,6 @@ impl Role {
     fn give_up(&mut self, cx: &mut Context, reason: &'static str) {
         cx.unwilling_until = cx.now + UNWILLING_FOR;
         self.resign(cx, reason);
-    }
-
-    /// What it would cost to force the database on, if it waits.
-    pub fn loss(&self, cx: &Context) -> Option<Loss> {
-        let (waiting, heard) = match self {
-            Self::Leaderless(canvass) => (canvass.waiting.clone()?, canvass.standings(cx)),
-            Self::Candidate(candidate) => (candidate.waiting.clone()?, candidate.heard.clone()),
-            Self::Active(active) => (active.waiting(cx)?, active.standings(cx)),
-            Self::Passive(_) => return None,
-        };
-        Loss::new(cx, &heard).filter(|_| waiting.reason != WaitReason::NoCoordinator)
     }
 
     pub fn force(&mut self, cx: &mut Context, order: Force) {

@@ -69,7 +69,12 @@ async fn assess(host: &Host, database: DatabaseId) -> Result<ForceReport, ApiErr
     };
     let losses = (survey.open_copies(database)).filter_map(|(_, copy)| copy.loss.as_deref());
     let best = losses.max_by_key(|loss| (loss.answering.len(), loss.kept_epoch, loss.kept));
-    let loss = best.ok_or_else(|| refuse(format!("cannot be forced, since {reason}")))?;
+    let loss = best.ok_or_else(|| {
+        refuse(format!(
+            "waits because {reason}. Forcing it would not help: it needs the coordinator, and a \
+ second copy, for which an empty data folder will do"
+        ))
+    })?;
     if let [node] = loss.answering[..] {
         return Err(refuse(format!(
             "has only the copy on node {node} left, and mail is saved only once two copies have \

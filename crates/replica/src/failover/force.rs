@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Heard, Permit, WaitReason, Waiting, chain, rule};
 use crate::context::Context;
+use crate::roles::Role;
 use crate::{Assignment, NodeId, NotedCommit};
 
 /// An order is good for a few attempts. After that the operator must look again.
@@ -41,7 +42,7 @@ pub struct Loss {
 }
 
 impl Loss {
-    pub(crate) fn new(cx: &Context, heard: &Heard) -> Option<Self> {
+    fn new(cx: &Context, heard: &Heard) -> Option<Self> {
         let (known, noted) = (cx.coordinator.known.as_ref()?, cx.coordinator.noted_commit);
         let mut unbroken = heard.clone();
         unbroken.values_mut().for_each(|its| its.islands.clear());
@@ -49,9 +50,9 @@ impl Loss {
         let (kept_epoch, kept) = rank(&best, known.published_epoch);
         let known_commit = rule::known_commit(&best, noted, heard);
         // A trusted copy holds all that it ever had.
-        let with_evidence = heard
-            .iter()
-            .filter(|(_, its)| !its.islands.is_empty() || (!its.trusted && known_commit > kept));
+        let with_evidence = heard.iter().filter(|(_, its)| {
+            its.has_unread || !its.islands.is_empty() || (!its.trusted && known_commit > kept)
+        });
         let missing = known.copies.iter().filter(|it| !heard.contains_key(it));
         Some(Self {
             answering: heard.keys().copied().collect(),
@@ -171,5 +172,22 @@ impl Context {
     pub(super) fn force_behind(&self, claim: &Assignment) -> Option<Force> {
         let pending = self.force.as_ref()?;
         (pending.claimed == Some(claim.epoch)).then_some(pending.order)
+    }
+}
+
+impl Role {
+    /// What it would cost to force the database on, if it waits.
+    pub fn loss(&self, cx: &Context) -> Option<Loss> {
+        let (waiting, heard) = match self {
+            Self::Leaderless(canvass) => (canvass.waiting.clone()?, canvass.standings(cx)),
+            Self::Candidate(candidate) => (candidate.waiting.clone()?, candidate.heard.clone()),
+            Self::Active(active) => {
+                // Any other wait of an active ends by itself once a second copy can be had.
+                let in_doubt = |it: &Waiting| it.reason == WaitReason::CoordinatorRestored;
+                (active.waiting(cx).filter(in_doubt)?, active.standings(cx))
+            }
+            Self::Passive(_) => return None,
+        };
+        Loss::new(cx, &heard).filter(|_| waiting.reason != WaitReason::NoCoordinator)
     }
 }

@@ -5,8 +5,8 @@ use std::panic;
 use candor_disk::{Disk, FileKind};
 use candor_replica::{Loss, NodeId};
 use candor_sim::cluster::{Cluster, NODES, Path};
-use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, Position};
 
 use crate::{PROMPT, SECOND, SEEDS, assert_delivers_within};
 
@@ -146,6 +146,23 @@ fn a_coordinator_restored_to_before_does_not_bring_the_old_timeline_back() {
         NODES.into_iter().for_each(|node| cluster.start(node));
         cluster.await_health();
         assert_eq!(cluster.replica(dead).store().timeline(), timeline);
+    });
+}
+
+#[test]
+fn an_active_that_doubts_a_restored_coordinator_goes_on_with_all_its_mail() {
+    scenario(|cluster, [_, restarted, dead]| {
+        cluster.back_up_coordinator();
+        cluster.kill(dead);
+        assert!(cluster.run_until(5 * SECOND, |it| it.assignment().ackers == [restarted]));
+        cluster.kill(restarted);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.loss(), None);
+        cluster.restore_coordinator();
+        cluster.start(restarted);
+        let loss = await_loss(cluster);
+        assert!(loss.kept >= loss.known_commit);
+        force(cluster, &loss);
     });
 }
 
@@ -311,5 +328,51 @@ fn a_copy_that_diverged_unforced_is_set_aside_only_when_two_others_agree() {
         cluster.start(passive);
         cluster.await_health();
         assert!(is_set_aside(&cluster, honest));
+    }
+}
+
+/// The same, but the forgotten epoch is used again. Only the hash chain shows the difference.
+#[test]
+fn a_copy_that_diverged_within_one_epoch_is_set_aside() {
+    for seed in 0..SEEDS {
+        let (mut cluster, [first, second, honest]) = start(seed);
+        cluster.judge_by_clients_alone();
+        cluster.set_load(false);
+        cluster.kill(honest);
+        cluster.deliver(first).unwrap();
+        cluster.run_for(5 * SECOND);
+        cluster.back_up_coordinator();
+        for node in [first, second] {
+            cluster.back_up_disk(node);
+        }
+        let mut epochs = Vec::new();
+        for bytes in [1_000, 50_000] {
+            NODES.into_iter().for_each(|node| cluster.kill(node));
+            for node in [first, second] {
+                cluster.roll_back_disk(node);
+            }
+            cluster.restore_coordinator();
+            for node in [first, second] {
+                cluster.start(node);
+            }
+            cluster.deliver_to(first, 0, bytes).unwrap();
+            epochs.push(
+                cluster
+                    .replica(first)
+                    .store()
+                    .runs_from(Position::START)
+                    .pop()
+                    .unwrap(),
+            );
+            cluster.start(honest);
+            cluster.await_health();
+            cluster.run_for(SECOND);
+            cluster.save(&NODES);
+        }
+        assert_eq!(
+            (epochs[0].epoch, epochs[0].start),
+            (epochs[1].epoch, epochs[1].start)
+        );
+        assert_eq!(cluster.set_aside(honest).count(), 1);
     }
 }

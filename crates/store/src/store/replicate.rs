@@ -9,7 +9,7 @@ use crate::outbox::Event;
 use crate::pager::Pager;
 use crate::routine::Routine;
 use crate::{
-    Damage, Epoch, Finding, LogError, MapImage, Position, ReadId, Record, Run, StoreError,
+    Damage, Epoch, Finding, LogError, MapImage, PageId, Position, ReadId, Record, Run, StoreError,
 };
 
 impl Store {
@@ -219,6 +219,18 @@ impl Store {
         self.seed = Some(image);
         self.waiting.wake_all(&mut self.out);
         Ok(())
+    }
+
+    /// Whether a seed comes from another history than the applied log. A page that the seed has not
+    /// changed since the applied position must have the same version here. This shows a divergence
+    /// that the epochs hide, as long as one such page is left.
+    pub fn contradicts(&self, seed: &MapImage) -> bool {
+        let (ours, theirs, applied) = (&self.pager.map, &seed.map, self.applied().position);
+        let mut written = ours.entries(PageId(0)).chain(theirs.entries(PageId(0)));
+        seed.point.position >= applied
+            && written.any(|(page, _)| {
+                theirs.position(page) < applied && theirs.version(page) != ours.version(page)
+            })
     }
 
     /// A seed is committed, and so is as much of this log as led to it. The rest is cut.
