@@ -73,7 +73,8 @@ pub fn judge(
     // An instance vouches only for its own acknowledgements. Another process of the same node may
     // have given later ones, unless the record names this one.
     let is_trusted = |node: &NodeId| {
-        (heard.get(node)).is_some_and(|its| its.trusted && assignment.names(*node, its.instance))
+        let is_named = |it| assignment.names(*node, it) || Sabotage::TrustRestartedDisk.is_on();
+        (heard.get(node)).is_some_and(|its| its.trusted && is_named(its.instance))
     };
     let pairs = assignment
         .ackers
