@@ -108,3 +108,12 @@ got through. Frames are now lost until the copy has reopened. The limit for the 
 - **Why.** It left that to the load. In one seed the active first touched its disk 11 s after the network had healed, and
   so rightly kept the database until then.
 - **As strict.** Same seeds, same lost frames, same 4 s for the handover. It fails without `refresh_acks`.
+
+## "Never quiet" counts from the reclaiming of an abandoned upload
+
+- **What.** If something is committed while the simulator waits for quiet, the wait starts again, once.
+- **Why.** The verdict took the clients' last change for the last. But an upload's lease now ends 31 s after an activation, and
+  reclaiming it is a change. In seed 735 that commit came 36.6 s after a failover, on a slow clock. Its checkpoint followed in time, and
+  the database had been silent for 8 s of the 10 required when the limit ran out.
+- **As strict.** The limits are the same, counted from the true last change. A database that ticks, speaks or uses its disk without
+  committing fails as before, and one that keeps committing fails in the second wait.
