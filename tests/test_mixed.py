@@ -4,7 +4,7 @@ import unittest
 from collections import Counter
 
 from harness.case import ClusterCase
-from harness.mixed.plan import KINDS, Liar, Plan
+from harness.mixed.plan import KINDS, Liar, Plan, kinds_for_block_devices
 from harness.mixed.run import Run
 
 SECONDS = 20
@@ -22,6 +22,23 @@ class Mixes(ClusterCase):
 
 for seed in range(RUNS):
     setattr(Mixes, f"test_seed_{seed}", lambda self, seed=seed: self.mix(seed))
+
+
+class MixesBelowTheRing(ClusterCase):
+    """The faults of disks are dealt out over the two file systems."""
+
+    def mix(self, seed, file_system):
+        names = [name for name in kinds_for_block_devices() if KINDS[name].needs == "fuse"]
+        names = [*names[seed::2], "kill"]
+        result = Run(self.folder, seed, SECONDS, names=names, file_system=file_system).perform()
+        print(f"{result['plan']}\n{dict(result['requests'])} in {result.get('seconds', 0):.0f} s")
+        self.assertFalse(result["failures"], "\n".join(result["failures"]))
+
+    def test_on_ext4(self):
+        self.mix(0, "ext4")
+
+    def test_on_xfs(self):
+        self.mix(1, "xfs")
 
 
 class Plans(unittest.TestCase):

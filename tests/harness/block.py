@@ -10,6 +10,7 @@ It needs root. The mounts are in a namespace of the test's own, so they and thei
 with its last process, however that ends.
 """
 
+import contextlib
 import ctypes
 import fcntl
 import functools
@@ -139,7 +140,8 @@ class BlockDisk(Disk):
 
     def aim(self):
         """Tells the device where the files lie now. Blocks that they gain later are spared."""
-        with self.lock:
+        # Another thread may have cut the power, and then the files cannot be opened.
+        with self.lock, contextlib.suppress(OSError):
             paths = [path for pattern in LASTING_FILES for path in self.data.glob(pattern)]
             extents = [
                 {"file": str(path.relative_to(self.data)), "start": start, "end": start + length}
@@ -151,6 +153,7 @@ class BlockDisk(Disk):
     def lie(self, fault, files=COPIES, rate=1.0, **options):
         if fault in DELAYS:
             return super().lie(fault, IMAGE, rate, **options)
+        files = COPIES if files == "*" else files
         assert files.startswith("db"), "the file system's own blocks must be spared"
         self.aim()
         super().lie(fault, files, rate, **options)
@@ -162,12 +165,25 @@ class BlockDisk(Disk):
     def lose_cache(self, files=COPIES, survivors="none"):
         super().lose_cache(files, survivors)
 
-    def power_on(self):
+    def power_on(self, aim=True):
         """The node must be dead. The file system forgets all that it had in memory, as in a reboot."""
         with self.lock:
             self.unmount()
             super().power_on()
+            self.request("extents", image=IMAGE, extents=[])
             self.mount()
+            if aim:
+                self.aim()
+
+    @contextlib.contextmanager
+    def taken_out(self):
+        """Lets a test delete files. No lie strikes meanwhile, and none is left waiting to land."""
+        with self.lock:
+            self.power_off()
+            self.power_on(aim=False)
+            yield self.data
+            run("sync", "--file-system", self.data)
+            self.aim()
 
     def close(self):
         try:

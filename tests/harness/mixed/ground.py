@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 from types import SimpleNamespace
 
+from ..block import BlockDisks
 from ..cluster import Cluster
 from ..disk import LOG_BYTES
 from ..fuse import Disks
@@ -30,14 +31,18 @@ class Ground:
         plan = self.plan
         options = {"nodes": plan.nodes, "databases": plan.databases, "cache_mib": plan.cache_mib}
         options |= {"users": USERS, "faulty_disks": True}
+        if plan.file_system:
+            del options["faulty_disks"]
         if "network" in plan.needs:
             self.log_bytes = plan.log_mib << 20
             self.cluster = NetworkCluster(self.folder, log_mib=plan.log_mib, clocks=True, **options)
         else:
             self.cluster = Cluster(self.folder, **options)
         with contextlib.ExitStack() as stack:
-            if "fuse" in plan.needs:
-                owner = SimpleNamespace(addCleanup=stack.callback)
+            owner = SimpleNamespace(addCleanup=stack.callback)
+            if plan.file_system:
+                self.disks = BlockDisks(owner, self.cluster, plan.file_system, seed=plan.seed)
+            elif "fuse" in plan.needs:
                 self.disks = Disks(owner, self.cluster, plan.seed)
             else:
                 stack.callback(self.cluster.destroy)
@@ -63,6 +68,10 @@ class Ground:
 
     @contextlib.contextmanager
     def disk_taken_out(self, node):
+        if self.plan.file_system:
+            with self.disks[node].taken_out() as files:
+                yield files
+            return
         if self.disks:
             self.disks[node].power_off()
         yield self.files_of(node)

@@ -59,6 +59,17 @@ def kind(reach, liar=None, needs=None):
     return register
 
 
+def kinds_for_block_devices():
+    """The others need the node's injector, or read its files from beneath the faults.
+
+    A sync that fails is left out too: the file system would shut itself down.
+    """
+    modules = ("processes", "surroundings", "outer_disks")
+    names = {name for name, kind in KINDS.items() if kind.act.__module__.endswith(modules)}
+    names |= {"empty_disk", "empty_disk_then_death", "lost_files"}
+    return sorted(names - {"fuse_sync_error"})
+
+
 @dataclass(frozen=True)
 class Step:
     kind: Kind
@@ -93,9 +104,13 @@ class Episode:
 
 
 class Plan:
-    def __init__(self, seed, names=None, most_kinds=16):
-        """With `names`, the run has exactly those kinds."""
+    def __init__(self, seed, names=None, most_kinds=16, file_system=None):
+        """With `names`, the run has exactly those kinds.
+
+        With `file_system`, its disks are block devices under that, and the nodes use io_uring.
+        """
         self.seed = seed
+        self.file_system = file_system
         self.dice = dice = random.Random(seed)
         self.nodes = dice.choice([3, 3, 3, 5])
         self.databases = 3 if self.nodes == 5 else dice.choice([1, 2, 2, 3])
@@ -105,6 +120,8 @@ class Plan:
         if not names:
             offered = {None} | {need for need, share in NEEDS.items() if dice.random() < share}
             possible = sorted(name for name, kind in KINDS.items() if kind.needs in offered)
+            if file_system:
+                possible = kinds_for_block_devices()
             names = dice.sample(possible, dice.randint(most_kinds // 2, most_kinds))
         self.kinds = [KINDS[name] for name in names]
         self.needs = {kind.needs for kind in self.kinds} - {None}
@@ -117,6 +134,7 @@ class Plan:
     def __str__(self):
         shape = f"{self.nodes} nodes, {self.databases} databases, cache of {self.cache_mib} MiB"
         shape += "" if self.scrubs else ", no scrubber"
+        shape += f", on {self.file_system}" if self.file_system else ""
         return f"{shape}: {' '.join(sorted(kind.name for kind in self.kinds))}"
 
     def next_episode(self):
