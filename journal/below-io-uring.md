@@ -20,6 +20,9 @@ its thread sent to the device, from `/proc`. The sabotage `no-ring-sync` loses m
 
 So the README recommends `lazytime`, and the tests mount with it. Older kernels may decline those writes even then.
 
+**Other missing syncs.** We also skipped the sync of the pages, the map, the root and the folders, one at a time. Twelve power cuts under load
+showed none of them, since recovery and repair made up for it. `test_power.AtRest` asks the disks what they lost, and catches each.
+
 **Cleaning up.** A test mounts in a namespace of its own, so its mounts and loop devices go even after `SIGKILL`. The FUSE
 process stays outside it, and one idle process inside outlives the test. Otherwise the last to leave could wait for a disk that waits for it.
 

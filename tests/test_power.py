@@ -6,6 +6,10 @@ import threading
 import time
 from pathlib import Path
 
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.fuse import Disks
 from harness.mounted import MountedCase
 from harness.network_cluster import NetworkCluster
 from harness.system import in_parallel, wait_until
@@ -150,3 +154,29 @@ class Power(Blackouts, MountedCase):
         self.start_nodes(self.victim)
         self.assert_logs_lost_writes()
         self.finish()
+
+
+class AtRest(ClusterCase):
+    """Repair would hide a missing sync from clients. So this asks the disks what they lost."""
+
+    def test_after_a_checkpoint_every_write_and_every_name_is_durable(self):
+        disks = Disks(self, self.new_cluster(databases=1, users=1))
+        self.cluster.start()
+
+        def last_changes():
+            return {path: path.stat().st_mtime_ns for d in disks for path in d.backing.rglob("*")}
+
+        def is_at_rest():
+            before = last_changes()
+            time.sleep(1)
+            return last_changes() == before
+
+        # First with new files, and then with files that an earlier process made.
+        for turn in range(2):
+            self.cluster.wait_healthy()
+            self.cluster.living().lmtp().deliver(address(0), mail.message(f"mail-{turn}", 100_000))
+            self.cluster.checkpoint()
+            wait_until(is_at_rest, "the nodes to stop writing")
+            disks.cut_power(*self.cluster.nodes, survivors="none", stall_seconds=0)
+            self.assertEqual([disk.ledger().get("power_loss") for disk in disks], [None] * 3)
+            in_parallel(lambda node: node.start(), self.cluster.nodes)
