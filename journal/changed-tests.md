@@ -117,3 +117,8 @@ got through. Frames are now lost until the copy has reopened. The limit for the 
   the database had been silent for 8 s of the 10 required when the limit ran out.
 - **As strict.** The limits are the same, counted from the true last change. A database that ticks, speaks or uses its disk without
   committing fails as before, and one that keeps committing fails in the second wait.
+## `test_power.AtRest` lets an empty file go
+
+Reserving space creates `map-b` before anything is written to it, and does not sync its name. The test counted that name as lost.
+To Candor an empty file and an absent one are the same, and the reserve is taken again at each start. So the test now excuses
+files that were empty just before the cut. Any byte, folder, or name of a file with bytes in it still fails it.

@@ -4,6 +4,7 @@ import random
 import subprocess
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 from harness import mail
@@ -177,6 +178,11 @@ class AtRest(ClusterCase):
             self.cluster.living().lmtp().deliver(address(0), mail.message(f"mail-{turn}", 100_000))
             self.cluster.checkpoint()
             wait_until(is_at_rest, "the nodes to stop writing")
+            before = {disk: Counter(disk.ledger().get("power_loss")) for disk in disks}
+            # An empty file only reserves space, and reads the same as one that is absent.
+            empty = {path for path in last_changes() if path.is_file() and not path.stat().st_size}
             disks.cut_power(*self.cluster.nodes, survivors="none", stall_seconds=0)
-            self.assertEqual([disk.ledger().get("power_loss") for disk in disks], [None] * 3)
+            for disk in disks:
+                lost = Counter(disk.ledger().get("power_loss")) - before[disk]
+                self.assertEqual([name for name in lost if disk.backing / name not in empty], [])
             in_parallel(lambda node: node.start(), self.cluster.nodes)
