@@ -9,6 +9,7 @@ from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import LOG_BYTES, PAGE_BYTES, Pages
 from harness.fuse import Disk, Disks
+from harness.mounted import MountedCase
 from harness.system import wait_until
 
 PAGES = "db0/pages"
@@ -109,6 +110,28 @@ class JournalledData(Cached, OnOneFileSystem):
     def place_of(self, byte):
         extents = extents_of(self.node.data / PAGES)
         return next(start + byte - at for at, start, length in extents if 0 <= byte - at < length)
+
+
+class JournalledDataUnderLoad(MountedCase):
+    def new_disks(self, cluster):
+        return BlockDisks(self, cluster, "ext4", "data=journal")
+
+    def test_dropped_writes_are_found_and_all_nodes_lose_power(self):
+        def write_and_verify():
+            self.disk.aim()
+            self.cluster.checkpoint()
+            self.verify_all()
+
+        self.lie("drop", "db*/pages", rate=0.5)
+        self.await_hits("drop", "db*/pages", 50, write_and_verify)
+        self.heal()
+        self.verify_all()
+        self.assertGreater(self.victim.count("pages_detected"), 0)
+        self.recover()
+        # The device must have the right bytes by now, or the restarted nodes would find damage.
+        self.cut_power(*self.cluster.nodes)
+        self.start_nodes(*self.cluster.nodes)
+        self.check_history(served_by=self.victim)
 
 
 class DirectIoRefused(Cached, OnOneFileSystem):
