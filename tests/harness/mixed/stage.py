@@ -123,6 +123,9 @@ class Stage:
         """Makes a node write its pages and read them again, without waiting for it."""
 
         def calls():
+            if self.ground.plan.file_system:
+                # The node may have made new files since a fault was aimed.
+                self.ground.disks[node].aim()
             for database in self.shifts.databases:
                 self.ask(node, "POST", f"/v1/databases/{database}/checkpoint")
             self.ask(node, "POST", "/v1/faults", {"action": "drop-page-cache"})
