@@ -27,9 +27,11 @@ its sending half and then waits for the answer. We chose that over guessing whic
 - That any racer could join a hold. One that joins after a member has been answered may have begun after that member's
   sender died.
 - That the position alone confirms a hold. A retry from before the hold can carry the same one. Holds now have numbers.
+- That a dead sender's hold could simply run out. Killing a node then kept mail from some mailboxes for 1.09 s, against 0.1 s.
+  Now a hold ends when its sender's link goes down.
 - That the simulator would find the fault as it was. In seven minutes of seeds it did not. With a node that dies as it
   sends a destructive change, seed 61 did.
 
 **Left.** Two changes to messages that share a hold may overwrite each other in either order, as racers always could.
-A sender that dies while it confirms delays that one mailbox's changes by a second. A node that is cut off from its
+A sender that falls silent while it confirms delays that one mailbox's changes by a second. A node that is cut off from its
 client can't know that the client has left. A late APPEND or CREATE may still add something.

@@ -135,6 +135,9 @@ impl Database {
 
     pub fn handle(&mut self, now: Clock, input: Input) {
         let is_tick = matches!(input, Input::Tick);
+        if let Input::PeerDown(node) = input {
+            self.late_changes.forget_sender(node);
+        }
         self.served.advance(now.monotonic);
         if matches!(input, Input::Patrol) {
             self.upkeep.patrol(self.served.elapsed());

@@ -30,7 +30,7 @@ use candor_store::{Epoch, JobId, Position};
 
 use crate::{AccountKey, Call, CallId, Change, HoldId, Operation, Refusal, Reply};
 
-/// The longest that a dead sender delays its mailbox's changes. It must exceed a round trip.
+/// The longest that a silent sender delays its mailbox's changes. It must exceed a round trip.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// Mailboxes share the slots of a fixed table. A collision costs a needless round trip.
 const SLOTS: usize = 4096;
@@ -180,6 +180,17 @@ impl LateChanges {
             }
         } else {
             self.leave_hold(call);
+        }
+    }
+
+    /// The node's link is down, so its confirmations are not worth waiting for.
+    pub fn forget_sender(&mut self, node: NodeId) {
+        let emptied = self.holds.iter_mut().filter_map(|(&account, hold)| {
+            hold.members.retain(|&ChangeId(origin, ..)| origin != node);
+            hold.members.is_empty().then_some(account)
+        });
+        for account in Vec::from_iter(emptied) {
+            self.end_hold(account);
         }
     }
 

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use candor_replica::TICK;
+use candor_replica::{NodeId, TICK};
 
 use super::HOLD_TIMEOUT;
 use crate::model::tests::support::*;
@@ -143,6 +143,20 @@ fn a_sender_that_never_confirms_delays_only_its_own_mailbox_and_not_for_long() {
     // The second sending was under way all this time.
     assert!(matches!(trio.send(delete), Err(Refusal::Overtaken(..))));
     assert_eq!(work(&mut trio).messages, 3);
+}
+
+#[test]
+fn a_hold_ends_when_its_senders_link_goes_down() {
+    let (mut trio, _) = with_a_folder();
+    let [before, mut delete, after] =
+        [deliver(), delete_folder(WORK), deliver()].map(|it| prepare(&mut trio, it));
+    // It has no copy, so that commits go on as before.
+    delete.id.origin = NodeId(7);
+    trio.submit_together(&[&before, &delete, &after]);
+    assert_eq!(trio.take_answer(&after), None);
+    trio.kill(delete.id.origin);
+    trio.run_for(TICK);
+    assert!(trio.take_answer(&after).unwrap().is_ok());
 }
 
 #[test]
