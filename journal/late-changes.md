@@ -23,6 +23,16 @@ A closed connection also means "try again", and a paused node can read a command
 So a session asks the kernel whether the client has hung up before each sending. That refuses a client that closes
 its sending half and then waits for the answer. We chose that over guessing which kind of close it was.
 
+**Measured** on a busy machine, with clients on three nodes that flag one message, in STOREs a second:
+
+| | one client | six clients |
+|---|---|---|
+| before, 5 runs | 650-1,140 | 2,650-3,940 |
+| sent back after the last change has committed, 2 runs | 750-850 | 1,860-2,150 |
+| sent back at once, 3 runs | 870-920 | 3,140-3,820 |
+
+So STORE, EXPUNGE and MOVE are sent back at once. The rarer changes wait for the commit.
+
 **Wrong guesses.**
 - That any racer could join a hold. One that joins after a member has been answered may have begun after that member's
   sender died.
@@ -32,6 +42,7 @@ its sending half and then waits for the answer. We chose that over guessing whic
 - That the simulator would find the fault as it was. In seven minutes of seeds it did not. With a node that dies as it
   sends a destructive change, seed 61 did.
 
-**Left.** Two changes to messages that share a hold may overwrite each other in either order, as racers always could.
+**Left.** A STORE may overwrite one that reached the active before its own sender last confirmed, even if that one's
+`OK` comes later. The two were racing then.
 A sender that falls silent while it confirms delays that one mailbox's changes by a second. A node that is cut off from its
 client can't know that the client has left. A late APPEND or CREATE may still add something.

@@ -6,7 +6,7 @@ use candor_replica::Proof;
 use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
 
-use super::late_changes::Turn;
+use super::late_changes::{Turn, is_about_messages};
 use super::sizes::reply_bytes;
 use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
 use crate::model::{self, Stop};
@@ -75,7 +75,7 @@ impl Database {
         job.awaited_repair = None;
         let (call, replica) = (&job.call, &mut self.replica);
         let is_quarantined = self.quarantine.holds(&call.request.account);
-        let mut wrote = true;
+        let mut awaits_commit = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => return self.answer(id),
             (Stage::Run, Operation::Query(_)) if self.reply_bytes >= MAX_REPLY_BYTES => {
@@ -84,7 +84,7 @@ impl Database {
                 return;
             }
             (Stage::Run, Operation::Query(query)) => {
-                wrote = false;
+                awaits_commit = false;
                 let reply = replica.read(id, |pages| {
                     let mut reply =
                         model::query(pages, &call.request, query, time.timeline, is_quarantined)?;
@@ -116,7 +116,8 @@ impl Database {
                     }
                     Ok(None) => {
                         let hold = self.late_changes.hold_for(call, change);
-                        // Its position is filled in once the mailbox's last change has committed.
+                        awaits_commit = !is_about_messages(change);
+                        // Its position is filled in when it is given.
                         Err(Refusal::Overtaken(CommitPoint::default(), hold).into())
                     }
                     Ok(Some(stage)) => {
@@ -140,7 +141,7 @@ impl Database {
                 .write(id, |pages| model::refuse(pages, call, refusal))
                 .map(|()| Stage::Run),
         };
-        let must_record = wrote && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
+        let must_record = awaits_commit && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
         job.stage = match next {
             Ok(stage) => stage,
             Err(Stop::Interrupted(Interrupt::Wait)) => return,
@@ -216,7 +217,7 @@ impl Database {
         if expunged {
             self.start_tidy(now.monotonic);
         }
-        if wrote && !goes_on {
+        if awaits_commit && !goes_on {
             self.awaiting_commit.push_back((new_end, id));
         } else {
             self.ready.push_back(id);

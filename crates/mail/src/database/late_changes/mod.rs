@@ -13,8 +13,8 @@
 //! | a hold for this change | | runs if it quotes the hold, or else is answered again |
 //! | another hold | waits | joins it or waits |
 //!
-//! Racing changes to messages share a hold, so that they still share a commit. They may overwrite
-//! each other, which is safe because all were here before any of their senders was answered.
+//! Racing changes to messages share a hold and are answered at once, so that they still share a
+//! commit. One may overwrite another, but only one that was here before its own sender confirmed.
 //!
 //! Nothing here is stored. A position of another epoch is always overtaken.
 
@@ -112,7 +112,7 @@ impl LateChanges {
             Some(hold) if hold.members.contains(&call.id.into()) => {
                 run_if(call.id.hold == Some(hold.id))
             }
-            Some(hold) if hold.is_shared && !hold.has_answered && may_share(change) => {
+            Some(hold) if hold.is_shared && !hold.has_answered && is_about_messages(change) => {
                 Turn::Confirm
             }
             Some(_) => Turn::Wait,
@@ -126,7 +126,7 @@ impl LateChanges {
         let hold = hold.or_insert_with(|| Hold {
             id: self.last_hold,
             members: Vec::new(),
-            is_shared: may_share(change),
+            is_shared: is_about_messages(change),
             has_answered: false,
             expires: None,
             waiting_to_add: Vec::new(),
@@ -260,8 +260,9 @@ fn slot(account: AccountKey) -> usize {
     (account.0 % SLOTS as u64) as usize
 }
 
-/// Deleting a folder or an account is left out, so that it never takes mail that a member moved.
-fn may_share(change: &Change) -> bool {
+/// Whether it may race with others. Deleting a folder or an account may not: it is answered only
+/// once all before it has committed, and has its hold to itself.
+pub(super) fn is_about_messages(change: &Change) -> bool {
     matches!(
         change,
         Change::Store { .. } | Change::Expunge { .. } | Change::Copy { remove: true, .. }
