@@ -186,7 +186,8 @@ class OneAccount(ClusterCase):
             session.close()
         self.set_quota(4 * MIB)
         wait_until(lambda: delivery_code(self.node, HOG, 2_000_000) == 250, "the uploads to go", 5)
-        session = self.open_batch(self.node, 12, 2_000_000)
+        # Refused near its start, and longer than what is skipped of other commands.
+        session = self.open_batch(self.node, 80, 2_000_000)
         session.socket.sendall(b"\r\n")
         self.assertIn(b"a NO [OVERQUOTA]", session.line())
 

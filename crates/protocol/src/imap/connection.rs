@@ -54,6 +54,8 @@ pub struct Connection<T> {
     input: Input,
     /// A literal that was announced, and of which this much has not been read.
     unread: Option<Literal>,
+    /// The command that is being refused may go on for this long, even beyond the usual limit.
+    pub excused_bytes: u64,
     pub out: Output,
     /// What the command holds besides its output.
     held_bytes: usize,
@@ -67,6 +69,7 @@ impl<T: Transport> Connection<T> {
             stream,
             input: Input::default(),
             unread: None,
+            excused_bytes: 0,
             out: Output::default(),
             held_bytes: 0,
             reader: None,
@@ -164,7 +167,7 @@ impl<T: Transport> Connection<T> {
 
     /// Passes over what the client has yet to send of a command that was refused.
     async fn skip_rest_of_command(&mut self, limits: Limits) -> Result<(), Failure> {
-        let mut allowance = limits.skipped_bytes;
+        let mut allowance = (limits.skipped_bytes).max(std::mem::take(&mut self.excused_bytes));
         while let Some(Literal {
             bytes: mut left,
             waits: false,

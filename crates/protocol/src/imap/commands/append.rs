@@ -1,7 +1,7 @@
 //! APPEND, of one message or of several at once (RFC 3502).
 
 use bytes::Bytes;
-use candor_mail::InternalDate;
+use candor_mail::{InternalDate, MAX_BATCH_BYTES, Refusal};
 use candor_mime::Encoder;
 
 use crate::imap::connection::Connection;
@@ -42,7 +42,13 @@ pub async fn append(
         let mut batch = Batch::new(user.service.clone(), budget, target, intake);
         loop {
             let date = message.date.unwrap_or(now);
-            batch.end_message(message.flags, date).await?;
+            if let Err(refusal) = batch.end_message(message.flags, date).await {
+                // A client that keeps to the limits must get to hear why, however early this is.
+                if !matches!(refusal, Refusal::OverLimit(_)) {
+                    connection.excused_bytes = MAX_BATCH_BYTES;
+                }
+                return Err(refusal.into());
+            }
             let Some(announced) = next else { break };
             message = announced;
             let intake = batch.begin_message(message.literal.bytes, &message.flags);
