@@ -189,3 +189,23 @@ fn leaked_pages_are_seen_by_mails_own_check() {
     let verdict = "broken invariant: mail: an allocated page";
     assert_caught(Sabotage::LeakBodyPages, |_| {}, verdict);
 }
+
+#[test]
+fn telling_processes_by_their_node_lets_twins_win_one_epoch() {
+    assert_caught(Sabotage::IdentifyByName, |_| {}, "two leaders");
+}
+
+#[test]
+fn telling_processes_by_their_node_lets_twins_fork_the_log() {
+    assert_caught(Sabotage::IdentifyByName, |_| {}, "forked log");
+}
+
+#[test]
+fn taking_the_answers_of_two_new_folders_forks_the_log() {
+    assert_caught(Sabotage::IgnoreNewFolders, |_| {}, "forked log");
+}
+
+#[test]
+fn promising_one_epoch_to_two_leaders_is_seen_in_the_messages() {
+    assert_caught(Sabotage::PromiseTwice, |_| {}, "broken promise");
+}

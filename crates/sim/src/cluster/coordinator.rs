@@ -106,6 +106,7 @@ impl Cluster {
     }
 
     pub(super) fn ask_coordinator(&mut self, run: Run, request: CoordinatorRequest) {
+        self.note_request(run, &request);
         self.process(run.node).requests += 1;
         let number = self.process(run.node).requests;
         let is_cut_off = self.coordinator.is_cut_off[run.node];

@@ -43,6 +43,15 @@ impl Device {
         }
     }
 
+    /// The same folder, as a snapshot of it would be.
+    pub fn duplicate(&self, random: &mut Random) -> Self {
+        Self {
+            disk: faulty(self.disk.inner().clone(), random),
+            folder: self.folder,
+            ..Self::new(random)
+        }
+    }
+
     pub fn set_rates(&self, rates: FaultRates) {
         self.disk.set_rates(rates).expect("the rates are valid");
     }

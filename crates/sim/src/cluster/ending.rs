@@ -32,6 +32,7 @@ impl Cluster {
         let lull = millis(&mut self.random, 1, 4_000);
         self.run_for(lull);
         self.end_faults();
+        self.expect("a spare stays", |it| !it.identities.has_spares());
         self.set_load(heals_under_load);
         if heals_under_load {
             self.expect("not healthy under load", Self::is_healthy);

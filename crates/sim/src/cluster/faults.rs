@@ -53,6 +53,8 @@ pub(super) enum Harm {
     RotAheadOfLaggard,
     LostDisk,
     Ambush,
+    NodeTwice,
+    UnmountedDisks,
     LogHoles,
     SameWritesLost,
     SamePageRots,
@@ -75,7 +77,7 @@ impl Harm {
     }
 
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 44] = [
         Self::Kill,
         Self::StrandedChange,
         Self::PowerCut,
@@ -103,6 +105,8 @@ impl Harm {
         Self::DiskLies,
         Self::LostDisk,
         Self::Ambush,
+        Self::NodeTwice,
+        Self::UnmountedDisks,
         Self::LogHoles,
         Self::SameWritesLost,
         Self::SamePageRots,
@@ -312,6 +316,8 @@ impl Cluster {
             Harm::LogHoles => return self.lie_with_log_holes(),
             Harm::SameWritesLost => return self.lose_same_writes(node, peer),
             Harm::SamePageRots => return self.rot_same_page(node),
+            Harm::NodeTwice => return self.run_twice(node),
+            Harm::UnmountedDisks => return self.unmount(node, peer),
             Harm::Ambush => return self.lay_ambush(peer),
             Harm::RestoreBehindPausedActive => {
                 return self.pause_until_restore(self.assignment().candidate);

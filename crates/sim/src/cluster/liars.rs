@@ -69,7 +69,7 @@ impl Liars {
         }
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.restore.is_none() && self.suspects.is_empty()
     }
 }
@@ -97,6 +97,7 @@ impl Cluster {
     pub(super) fn may_lose_data(&self, node: NodeId) -> bool {
         let is_whole = |it| !self.liars.suspects.contains_key(&it) && !self.nodes[it].lacked_pages;
         others(node).into_iter().all(is_whole)
+            && !self.identities.has_spares()
             && (self.liars.restore).is_none_or(|restore| self.others_would_notice(node, restore))
     }
 
@@ -239,7 +240,7 @@ impl Cluster {
             [&suspect] => self.others_would_notice(suspect, restore),
             _ => false,
         };
-        if is_survivable && self.liars.restore.is_none() {
+        if is_survivable && self.liars.restore.is_none() && !self.identities.has_spares() {
             self.totals
                 .add(Path::RestoreMetLyingDisk, self.liars.suspects.len());
             self.liars.restore = Some(restore);
@@ -287,6 +288,7 @@ impl Cluster {
             let waiting = self.status(node).and_then(|status| status.waiting);
             match waiting.map(|waiting| waiting.reason) {
                 Some(WaitReason::MayHoldNewestMail) => self.totals.hit(Path::WaitedForNewestMail),
+                Some(WaitReason::NewFolders) => self.totals.hit(Path::WaitedForFolders),
                 Some(WaitReason::CoordinatorRestored) => self.totals.hit(Path::WaitedForEveryCopy),
                 _ => {}
             }

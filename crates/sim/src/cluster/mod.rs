@@ -25,6 +25,7 @@ mod ending;
 mod faults;
 mod forgery;
 mod history;
+mod identity;
 mod liars;
 mod logs;
 mod lost_frames;

@@ -117,6 +117,7 @@ impl Cluster {
     }
 
     pub(super) fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
+        self.check_promise(from, to, &message);
         if self.loses_frame(from, to, &message) {
             return;
         }

@@ -32,6 +32,10 @@ crate::totals::paths! {
     /// One of the last two, while the third copy is stale and the other dies.
     Ambush,
     DiskLostInPowerCut,
+    TwinStarted,
+    TwinsSwitched,
+    NewFolder,
+    FolderReturned,
     /// A disk lies or is lost while the coordinator lacks what its restore took.
     RestoreMetLyingDisk,
     LogHoles,
@@ -89,6 +93,7 @@ crate::totals::paths! {
     CopyReopened,
     WaitedForNewestMail,
     WaitedForEveryCopy,
+    WaitedForFolders,
     LiarRedeemed,
 
     /// These three take an operator.

@@ -347,6 +347,7 @@ impl Cluster {
     fn notice(&mut self, node: NodeId, notice: &Notice) {
         self.story(format_args!("{node}: {notice}"));
         let path = match notice {
+            Notice::Claimed(epoch) => return self.check_claim(node, *epoch),
             Notice::Published(_) => Path::Activation,
             Notice::SteppedDown { .. } => Path::SteppedDown,
             Notice::Ackers(_) => Path::AckersChanged,

@@ -12,6 +12,7 @@ use rand::SeedableRng;
 
 use super::coordinator::Coordinator;
 use super::faults::Relief;
+use super::identity::{self, Identities};
 use super::liars::Liars;
 use super::logs::Logs;
 use super::mail_state::MailState;
@@ -68,6 +69,7 @@ pub(super) enum Event {
     ReviewLiars,
     Operator,
     Harm,
+    Identity(identity::Step),
     Relief(Relief),
 }
 
@@ -84,6 +86,7 @@ pub struct Cluster {
     pub(super) mail_state: MailState,
     pub(super) liars: Liars,
     pub(super) operator: Operator,
+    pub(super) identities: Identities,
     pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
     /// When a copy last took a tick, used its disk, or spoke.
@@ -144,6 +147,7 @@ impl Cluster {
             mail_state: MailState::new(),
             liars: Liars::default(),
             operator: Operator::default(),
+            identities: Identities::default(),
             incidents: Vec::new(),
             totals: Totals::default(),
             stirred_at: Duration::ZERO,
@@ -232,6 +236,9 @@ impl Cluster {
     }
 
     fn dispatch(&mut self, event: Event) {
+        let Some(event) = self.unless_hidden(event) else {
+            return;
+        };
         match event {
             Event::Local(run, local) => self.receive(run, local),
             Event::Disk(run, id, request) => self.execute(run, id, request),
@@ -242,6 +249,7 @@ impl Cluster {
             Event::ReviewLiars => self.review_liars(),
             Event::Operator => self.look_as_operator(),
             Event::Harm => self.harm(),
+            Event::Identity(step) => self.take_identity_step(step),
             Event::Relief(relief) => self.relieve(relief),
         }
     }

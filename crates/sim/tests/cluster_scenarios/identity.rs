@@ -1,0 +1,90 @@
+//! A node runs twice, or starts without its disk.
+
+use candor_replica::WaitReason;
+use candor_sim::cluster::NODES;
+
+use crate::{SECOND, assert_delivers_within, assert_nothing_is_answered, scenario};
+
+#[test]
+fn a_twin_that_caught_up_once_does_not_vouch_for_what_the_other_acknowledged_since() {
+    scenario(|cluster, [active, acker, stale]| {
+        cluster.start_twin(acker, true);
+        cluster.run_for(SECOND);
+        cluster.await_health();
+        cluster.switch_twins();
+        cluster.run_for(SECOND);
+        cluster.await_health();
+        cluster.isolate(stale);
+        assert_delivers_within(cluster, active, SECOND);
+        cluster.kill(active);
+        cluster.switch_twins();
+        cluster.heal_network();
+        assert_nothing_is_answered(cluster, stale);
+        cluster.switch_twins();
+        assert_delivers_within(cluster, stale, 4 * SECOND);
+        cluster.discard_spares();
+    });
+}
+
+#[test]
+fn two_new_folders_wait_across_restarts_until_one_disk_is_back() {
+    scenario(|cluster, [active, acker, third]| {
+        NODES.into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.change_folder(active);
+        cluster.change_folder(acker);
+        for _ in 0..2 {
+            NODES.into_iter().for_each(|node| cluster.kill(node));
+            NODES.into_iter().for_each(|node| cluster.start(node));
+            assert_nothing_is_answered(cluster, third);
+            let waiting = cluster.status(third).unwrap().waiting.unwrap();
+            assert_eq!(waiting.reason, WaitReason::NewFolders);
+        }
+        cluster.change_folder(acker);
+        cluster.start(acker);
+        assert_delivers_within(cluster, third, 4 * SECOND);
+        cluster.await_health();
+        cluster.discard_spares();
+    });
+}
+
+#[test]
+fn mail_saved_on_two_new_folders_beside_a_running_active_survives_the_disks_return() {
+    scenario(|cluster, [active, first, second]| {
+        for node in [first, second] {
+            cluster.change_folder(node);
+            cluster.start(node);
+        }
+        assert_delivers_within(cluster, active, 8 * SECOND);
+        cluster.await_health();
+        cluster.kill(active);
+        cluster.change_folder(first);
+        cluster.change_folder(second);
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        assert_delivers_within(cluster, active, 8 * SECOND);
+        cluster.await_health();
+        cluster.discard_spares();
+    });
+}
+
+#[test]
+fn two_former_folders_wait_if_the_newest_mail_may_be_on_their_successors_alone() {
+    scenario(|cluster, [third, first, second]| {
+        for node in [first, second] {
+            cluster.change_folder(node);
+            cluster.start(node);
+            cluster.run_for(SECOND);
+            cluster.await_health();
+        }
+        cluster.kill(third);
+        assert_delivers_within(cluster, first, 4 * SECOND);
+        cluster.change_folder(first);
+        cluster.change_folder(second);
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        assert_nothing_is_answered(cluster, third);
+        cluster.change_folder(second);
+        cluster.start(second);
+        assert_delivers_within(cluster, third, 8 * SECOND);
+        cluster.await_health();
+        cluster.discard_spares();
+    });
+}
