@@ -45,7 +45,7 @@ impl World {
             .map(|entry| entry.commit);
         self[me] = Replica {
             identity: Identity {
-                instance: self.next_instance(me),
+                instance: self.next_instance(scenario, me),
                 ..self[me].identity
             },
             disk,

@@ -41,12 +41,12 @@ impl World {
         }
     }
 
-    pub fn next_instance(&self, me: Node) -> u8 {
+    pub fn next_instance(&self, scenario: &Scenario, me: Node) -> u8 {
         let twin = match &self.spares[me.index()] {
             Some(Spare::Twin(twin)) => twin.identity.instance,
             _ => 0,
         };
-        self[me].identity.instance.max(twin) + 1
+        self[me].identity.instance.max(twin) + u8::from(scenario.tells_instances_apart)
     }
 
     pub fn has_twins(&self) -> bool {

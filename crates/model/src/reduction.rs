@@ -33,12 +33,16 @@ impl World {
             let may_revise =
                 may_revise || (scenario.moves_a_copy && active.record.stage < Stage::After);
             for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
-                let may_revise = may_revise || !active.record.names(node, feed.follower);
+                let is_unnamed = !active.record.names(node, feed.follower);
+                let may_revise = may_revise || (is_unnamed && active.record.ackers.has(node));
                 let ack = &mut feed.ack;
                 // Whatever it could commit, it has.
                 let is_spent = active.record.is_published() && !may_revise && !ack.echoes;
                 if is_spent || ack.durable < active.opened {
                     *ack = Ack::default();
+                }
+                if !feed.is_streaming && feed.ack == Ack::default() {
+                    feed.follower = active.record.members[node.index()].identity;
                 }
             }
         }
@@ -122,6 +126,8 @@ impl World {
                 copy.committed,
                 copy.log().epoch(),
                 copy.log().end(),
+                copy.identity.instance,
+                record.members[node.index()].identity.instance,
             )
         };
         let mut order: [Node; NODES] = std::array::from_fn(|index| Node(index as u8));

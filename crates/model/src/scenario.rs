@@ -63,6 +63,9 @@ pub struct Scenario {
     /// Nodes note their commit positions in the coordinator.
     pub notes_commits: bool,
     pub moves_a_copy: bool,
+    /// A restart makes a new instance, which counts only after a swap, as in the product. Without
+    /// this it counts at once. That allows more, and takes about a tenth of the states.
+    pub tells_instances_apart: bool,
     /// A swap that was sent before a restore may be applied after it.
     pub swaps_outlive_restores: bool,
     /// While service resumes, frames are lost, and the copy that stays away has closed, not died.
@@ -134,6 +137,7 @@ impl Scenario {
         third_answers: false,
         notes_commits: false,
         moves_a_copy: false,
+        tells_instances_apart: false,
         swaps_outlive_restores: false,
         loses_frames: false,
         coordinator_fills: false,

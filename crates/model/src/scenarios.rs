@@ -11,6 +11,7 @@ pub const TWO_FAILOVERS_AND_RESTART: Scenario = Scenario {
         restarts: 1,
         ..Budget::NONE
     },
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive, TwoActivesServe, StaleReadWaits],
     ..Scenario::PLAIN
 };
@@ -24,6 +25,7 @@ pub const ACKER_CHANGE_AND_LIAR: Scenario = Scenario {
         lies: 1,
         ..Budget::NONE
     },
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive, SwapOutcomeUnknown],
     ..Scenario::PLAIN
 };
@@ -38,6 +40,7 @@ pub const LATE_SWAP_AND_LIAR: Scenario = Scenario {
         coordinator_delays: 1,
         ..Budget::NONE
     },
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive, SwapOutcomeUnknown],
     ..Scenario::PLAIN
 };
@@ -51,6 +54,7 @@ pub const LATE_MESSAGE_AND_LIAR: Scenario = Scenario {
         delays: 1,
         ..Budget::NONE
     },
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive, MessageOutlivesItsSession],
     ..Scenario::PLAIN
 };
@@ -64,6 +68,7 @@ pub const POWER_CUT_AND_LIAR: Scenario = Scenario {
         lies: 1,
         ..Budget::NONE
     },
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive],
     ..Scenario::PLAIN
 };
@@ -176,6 +181,7 @@ pub const RESTORE_AND_LIAR_IN_TURN: Scenario = Scenario {
         restores: 1,
         ..Budget::NONE
     },
+    tells_instances_apart: true,
     sights: &[ActivePutsRecordBack, MailOutlivesItsActive],
     ..Scenario::PLAIN
 };
@@ -230,6 +236,7 @@ pub const TWINS_AND_FAILOVER: Scenario = Scenario {
         ..Budget::NONE
     },
     is_coarse: true,
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive, TwinReplacesAnAcker],
     ..Scenario::PLAIN
 };
@@ -244,6 +251,7 @@ pub const TWO_NEW_FOLDERS: Scenario = Scenario {
         ..Budget::NONE
     },
     is_coarse: true,
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive, NewFolderServes],
     ..Scenario::PLAIN
 };

@@ -192,20 +192,41 @@ fn leaked_pages_are_seen_by_mails_own_check() {
 
 #[test]
 fn telling_processes_by_their_node_lets_twins_win_one_epoch() {
-    assert_caught(Sabotage::IdentifyByName, |_| {}, "two leaders");
+    assert_caught(
+        Sabotage::IdentifyByName,
+        Cluster::favour_identity_faults,
+        "two leaders",
+    );
 }
 
 #[test]
 fn telling_processes_by_their_node_lets_twins_fork_the_log() {
-    assert_caught(Sabotage::IdentifyByName, |_| {}, "forked log");
+    assert_caught(
+        Sabotage::IdentifyByName,
+        Cluster::favour_identity_faults,
+        "forked log",
+    );
 }
 
 #[test]
 fn taking_the_answers_of_two_new_folders_forks_the_log() {
-    assert_caught(Sabotage::IgnoreNewFolders, |_| {}, "forked log");
+    assert_caught(
+        Sabotage::IgnoreNewFolders,
+        Cluster::favour_identity_faults,
+        "forked log",
+    );
 }
 
 #[test]
 fn promising_one_epoch_to_two_leaders_is_seen_in_the_messages() {
     assert_caught(Sabotage::PromiseTwice, |_| {}, "broken promise");
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_when_identity_faults_come_often() {
+    for seed in 0..60 {
+        let mut cluster = Cluster::stormy(seed);
+        cluster.favour_identity_faults();
+        cluster.weather();
+    }
 }

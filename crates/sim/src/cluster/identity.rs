@@ -13,7 +13,7 @@ use candor_store::Epoch;
 use rand::RngExt;
 
 use super::Path;
-use super::faults::Relief;
+use super::faults::{Harm, Relief};
 use super::node::Node;
 use super::swarm::millis;
 use super::world::{Cluster, Event, NODES, PerNode, Run, others};
@@ -103,6 +103,16 @@ impl Cluster {
             self.totals.add_ledger(spare.machine.device.disk.ledger());
             self.liars.suspect(node);
         }
+    }
+
+    /// Leaves out of a stormy run the faults that take turns with these, so that these come often.
+    pub fn favour_identity_faults(&mut self) {
+        let harms = [
+            Harm::NodeTwice,
+            Harm::UnmountedDisks,
+            Harm::RestoreBehindPausedActive,
+        ];
+        self.swarm.harms = [&harms[..], &[Harm::Kill, Harm::Switchover]].concat();
     }
 
     fn add_spare(&mut self, node: NodeId, is_clone: bool) {
