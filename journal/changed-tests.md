@@ -19,8 +19,8 @@ a call that only the 3 s timer would have saved now fails. `RetryWithoutId` is s
 ## The model: `taking_the_epoch_from_the_disk_loses_mail`
 
 A restarted acker now counts only after a swap has named it, and a deposed active's swap fails. So the mutation
-alone no longer loses mail. It now also counts ackers by name, as the product did before, and the test adds that
-counting by name alone loses nothing in that scenario. So the loss is still shown to come from the epoch.
+alone no longer loses mail. The test now searches with `tells_instances_apart` off, which is the very search that it
+made before, and adds that this search is clean without the mutation.
 
 The model's check that two trusted copies resume service now means copies whose instance the record names, if it
 lists them at all. The product no longer takes the word of any other.
@@ -122,3 +122,8 @@ got through. Frames are now lost until the copy has reopened. The limit for the 
 Reserving space creates `map-b` before anything is written to it, and does not sync its name. The test counted that name as lost.
 To Candor an empty file and an absent one are the same, and the reserve is taken again at each start. So the test now excuses
 files that were empty just before the cut. Any byte, folder, or name of a file with bytes in it still fails it.
+## The simulator: twins and new folders
+
+Two harms are new, so each seed draws other faults than before. While a node has a twin or a second folder, no
+other disk loses data and the coordinator is not restored: the spare's disk takes the one liar's turn. No verdict
+is looser. Two are new: "two leaders" and "broken promise".

@@ -83,8 +83,7 @@ pub enum Mutation {
     AckBeforePassive,
     AckBeforeSync,
     TrustRestartedDisk,
-    /// A restarted copy does not take the epoch from the coordinator. It implies `CountByName`, since
-    /// the swap that names a restarted acker would depose the old active too.
+    /// A restarted copy does not take the epoch from the coordinator.
     EpochFromDisk,
     ReadWithoutProof,
     /// An acker counts until the coordinator confirms that it is dropped.
@@ -154,6 +153,5 @@ impl Scenario {
 
     pub(crate) fn has(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
-            || (self.mutation, mutation) == (Some(Mutation::EpochFromDisk), Mutation::CountByName)
     }
 }

@@ -201,10 +201,13 @@ fn trusting_a_restarted_disk_loses_mail() {
 
 #[test]
 fn taking_the_epoch_from_the_disk_loses_mail() {
-    assert_breaks(OneHistory, ACKER_CHANGE_AND_LIAR.mutated(EpochFromDisk));
-    // Without twins, the part of that mutation which counts by name is harmless.
-    let by_name = ACKER_CHANGE_AND_LIAR.mutated(CountByName);
-    assert!(search(&by_name, &[OneHistory]).broken.is_none());
+    // The swap that names a restarted acker is a second defence, so it is taken out too.
+    let by_name = Scenario {
+        tells_instances_apart: false,
+        ..ACKER_CHANGE_AND_LIAR
+    };
+    assert_holds(by_name.clone());
+    assert_breaks(OneHistory, by_name.mutated(EpochFromDisk));
 }
 
 #[test]
