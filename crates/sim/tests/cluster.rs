@@ -218,11 +218,6 @@ fn taking_the_answers_of_two_new_folders_forks_the_log() {
 }
 
 #[test]
-fn promising_one_epoch_to_two_leaders_is_seen_in_the_messages() {
-    assert_caught(Sabotage::PromiseTwice, |_| {}, "broken promise");
-}
-
-#[test]
 fn the_cluster_keeps_its_promises_when_identity_faults_come_often() {
     for seed in 0..60 {
         let mut cluster = Cluster::stormy(seed);

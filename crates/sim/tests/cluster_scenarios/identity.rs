@@ -1,9 +1,12 @@
-//! A node runs twice, or starts without its disk.
+//! A node runs twice, or starts without its disk; and two leaders claim one epoch.
 
-use candor_replica::WaitReason;
-use candor_sim::cluster::NODES;
+use std::panic;
 
-use crate::{SECOND, assert_delivers_within, assert_nothing_is_answered, scenario};
+use candor_replica::{NodeId, WaitReason};
+use candor_sim::cluster::{Cluster, NODES};
+use candor_store::sabotage::Sabotage;
+
+use crate::{PROMPT, SECOND, assert_delivers_within, assert_nothing_is_answered, scenario};
 
 #[test]
 fn a_twin_that_caught_up_once_does_not_vouch_for_what_the_other_acknowledged_since() {
@@ -87,4 +90,44 @@ fn two_former_folders_wait_if_the_newest_mail_may_be_on_their_successors_alone()
         cluster.await_health();
         cluster.discard_spares();
     });
+}
+
+/// Both passives are asked to take over, and a restore between their claims gives them one epoch.
+fn fence_the_active_twice_in_one_epoch(cluster: &mut Cluster, [_, first, second]: [NodeId; 3]) {
+    let epoch = cluster.assignment().epoch;
+    cluster.back_up_coordinator();
+    cluster.cut_off_coordinator(second);
+    cluster.sever(first, second);
+    cluster.switch_over(second);
+    cluster.switch_over(first);
+    assert!(cluster.run_until(SECOND, |it| it.active() == Some(first)));
+    cluster.pause(first);
+    cluster.restore_coordinator();
+    cluster.reconnect_coordinator();
+    assert!(cluster.run_until(2 * SECOND, |it| it.assignment().epoch > epoch));
+    assert_eq!(cluster.assignment().candidate, second);
+    assert_eq!(
+        cluster.assignment().epoch,
+        cluster.status(first).unwrap().epoch
+    );
+    cluster.run_for(PROMPT);
+}
+
+#[test]
+fn a_copy_obeys_only_the_first_of_two_leaders_of_one_epoch() {
+    scenario(fence_the_active_twice_in_one_epoch);
+}
+
+#[test]
+fn promising_one_epoch_to_two_leaders_is_seen_in_the_messages() {
+    Sabotage::set(Some(Sabotage::PromiseTwice));
+    let run = panic::catch_unwind(|| {
+        let mut cluster = Cluster::calm(0);
+        let mut nodes = NODES;
+        nodes.rotate_left(cluster.active().unwrap().0 as usize);
+        fence_the_active_twice_in_one_epoch(&mut cluster, nodes);
+    });
+    Sabotage::set(None);
+    let verdict = run.unwrap_err().downcast::<String>().unwrap();
+    assert!(verdict.starts_with("broken promise"), "{verdict}");
 }
