@@ -28,17 +28,18 @@ Each scenario has one delivery and one failover unless it says otherwise; a move
 says so. Each must also reach states that show it is not vacuous, such as a stale read that waits, or an
 epoch given out twice. A *liar* restarts with an old or empty disk, a lost tail or a hole. In a *coarse*
 search (c) a passive gets all that it lacks at once, and answers between copies are never lost.
+Searches marked (i) tell instances apart. In the others a restarted acker counts without a swap, which allows more.
 Symmetry is only partly removed, so counts vary a little from run to run.
 
-`cargo test -p candor-model` takes about 140 CPU-seconds:
+`cargo test -p candor-model` takes about 280 CPU-seconds:
 
 | scenario | states |
 |---|---|
-| two failovers and a restart | 251,000 |
-| an acker change and a liar | 104,000 |
-| a late swap and a liar | 929,000 |
-| a late message and a liar | 461,000 |
-| a power cut and a liar | 97,000 |
+| two failovers and a restart (i) | 1.3 M |
+| an acker change and a liar (i) | 228,000 |
+| a late swap and a liar (i) | 2.1 M |
+| a late message and a liar (i) | 1.3 M |
+| a power cut and a liar (i) | 1.2 M |
 | two liars in turn | 50,000 |
 | two liars and an answering third | 156,000 |
 | two liars and noted commits | 584,000 |
@@ -46,9 +47,11 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a restore and two failovers (c) | 2.8 M |
 | a restore and an acker change (c) | 1.1 M |
 | a restore and a late swap (c) | 1.3 M |
-| a restore and a liar in turn | 115,000 |
+| a restore and a liar in turn (i) | 673,000 |
 | lost frames and a restart | 153,000 |
 | a full coordinator and a liar (c) | 226,000 |
+| twins and a failover (c, i) | 382,000 |
+| two new folders, and one return (c, i) | 788,000 |
 | a move and a liar (c) | 624,000 |
 | a move, mail and a liar (c) | 625,000 |
 | a move and a restore (c) | 3.6 M |

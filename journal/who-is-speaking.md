@@ -1,0 +1,38 @@
+# Who is speaking
+
+**Problem.** A node's id was taken to mean one process on one disk. When a replaced host booted again, logs diverged
+and mail was lost. Two unmounted disks were taken for two honest empty ones. The model, given twins, shows three causes:
+
+1. Twins wrote the same bytes to claim an epoch. Each read the record back, and took the swap for its own.
+2. An active counted whichever twin acknowledged, so a commit could be on a disk that no failover would hear from.
+3. A twin that had once caught up stayed *trusted*, and vouched for commits that only the other had acknowledged.
+
+**The protocol.** Each opening of a copy draws an *instance* id. Claims, fences and promises carry it. The record names
+the instance of the active and of each acker, and only that one counts or is trusted. So a restarted acker costs one swap
+and one log record before it counts. That swap replaced an older special case for restored coordinators. Nothing is
+added to a commit. We rejected naming the folder's lock instead, which would spare that swap: safety would rest on a boot id.
+
+**Folders.** The same entry holds the folder's random id, and the one before it. So *new* needs no flag on a disk that
+may lie, and lasts across restarts. Two new folders wait, unless a trusted copy vouches for every commit. They wait even
+when the intact third copy would do: mail would go on in the bare mount points, and be out of reach after the mount.
+A *former* folder is only an old disk, but an active and its acker may not both be in one. With etcd wiped, an empty log means new.
+
+**Admission** keeps twins from deposing each other for ever. The coordinator holds each node's address and process.
+
+| option | why not |
+|---|---|
+| A lease | Every restart after a crash waits it out, and every node writes to etcd all day |
+| The config's address | A twin has the same, or 0.0.0.0 |
+| The machine id | Clones share it, and containers change it |
+
+The address is the one that the host really has. A restart on the same kernel holds the same port, which proves the
+last process dead: it is admitted by one read. After a reboot it *challenges* the recorded process, and takes over after
+2 s of silence. Peers compare the record at each new link and at each change, so the loser need not reach etcd.
+
+**The layout** is stored in the folder and the coordinator only once a commit has proved it. Storing it at the first start
+let one wrong config shut out the right one.
+
+**Wrong guesses.** Promising one epoch to two leaders lost no mail in the model's 9 M states, since only one of them can
+publish; the simulator checks the promise itself. Telling instances apart made the largest search 90 times larger, so the
+large ones do not. And a restarted acker at first waited 1.2 s behind a lost request to the coordinator, which is now
+sent again as soon as the watch reconnects.
