@@ -134,3 +134,11 @@ is looser. Two are new: "two leaders" and "broken promise".
   have a lease of 30 s, the active rightly makes one more that long after the clients stop. Its checkpoint then came too late.
 - **As strict.** A run with no upload left is as before. One with an upload has a new verdict: `an upload stays`, if it
   is not freed when its lease ends.
+
+## A change that was given up ends with its timeline
+
+- **What.** The judge of histories no longer lets such a change take effect after a call of a later timeline. Nor may
+  a change survive a forced activation if no active of the kept log was ever sent it.
+- **Why.** Seed 198 of `forced` failed as `undecided history`. The kept log ended in a deposed active's late tail, so
+  every change of the 17 s before counted as open.
+- **As strict.** It allows fewer orders than before, within the same number of steps. Runs with one timeline are unchanged.

@@ -19,6 +19,7 @@ const MAX_STEPS: usize = 2_000_000;
 
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
+    pub errand: u64,
     /// Of the login that it was made under.
     pub timeline: Epoch,
     pub place: Place,
@@ -53,7 +54,7 @@ struct Partial {
     youngest_saved: Duration,
 }
 
-/// Returns how many of the changes that were given up took effect.
+/// Returns how many of the changes that were given up took effect, or ended with their timeline.
 pub(super) fn check(account: usize, entries: &mut [Entry]) -> usize {
     entries.sort_by_key(|entry| entry.began);
     let start = Partial {
@@ -136,6 +137,10 @@ impl Partial {
                 next.youngest_saved = next.youngest_saved.max(entry.began);
             }
             next.unplaced.remove(index);
+            // A change that was given up cannot take effect in a later timeline.
+            let is_over = |it: &Entry| it.ended.is_none() && it.timeline < entry.timeline;
+            next.unplaced.retain(|&other| !is_over(&entries[other]));
+            let ends_others = next.unplaced.len() + 1 < self.unplaced.len();
             let told = next.mailbox.apply(entry.place, entry.selected, &entry.deed);
             let is_valid = (entry.validity).is_none_or(|(at, told)| next.mailbox.confirm(at, told));
             match &entry.ended {
@@ -144,6 +149,7 @@ impl Partial {
                 // a UIDVALIDITY: that may be a later folder's.
                 Some(_)
                     if !entry.deed.is_change()
+                        && !ends_others
                         && next.mailbox.validities_told() == self.mailbox.validities_told() =>
                 {
                     return stack.push(next);

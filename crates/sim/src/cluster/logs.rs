@@ -129,8 +129,9 @@ impl Logs {
                 point = self.find(point).expect("every record was seen").parent;
             }
             let written = self.find(point).map_or(Duration::ZERO, |it| it.written);
+            let last = (point.last.epoch, written);
             self.timelines.check_accepted(point);
-            while !self.timelines.fork(timeline, point, written) {
+            while !self.timelines.fork(timeline, point, last) {
                 point = self.find(point).expect("every record was seen").parent;
             }
         }

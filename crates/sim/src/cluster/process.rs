@@ -236,6 +236,9 @@ impl Cluster {
     }
 
     fn take_call(&mut self, node: NodeId, attempt: Attempt, call: Call, witness: Option<Witness>) {
+        if let Some(epoch) = self.nodes[node].replica().and_then(Replica::serving) {
+            self.logs.timelines.note_call(attempt.errand, epoch);
+        }
         let clock = self.nodes[node].clock.read(self.now);
         let process = self.process(node);
         let Copy::Open(database) = &mut process.copy else {

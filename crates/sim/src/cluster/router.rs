@@ -22,6 +22,7 @@ use super::world::{Cluster, Event, NODES, Run};
 pub(super) struct Attempt {
     origin: Run,
     client: usize,
+    pub errand: u64,
     number: u64,
     /// The process that passed it on, and that the answer goes back through.
     relay: Option<Run>,
@@ -85,7 +86,7 @@ impl Router {
 
 impl Cluster {
     pub(super) fn call(&mut self, errand: Errand, request: Request) {
-        let (node, client) = (errand.node, errand.client);
+        let (node, client, number) = (errand.node, errand.client, errand.number);
         let (now, first_epoch) = (self.monotonic(node), self.assignment().epoch);
         let process = self.process(node);
         let (call, step) = process.router.route.begin(now, &request);
@@ -96,6 +97,7 @@ impl Cluster {
             attempt: Attempt {
                 origin: process.run,
                 client,
+                errand: number,
                 number: 0,
                 relay: None,
             },

@@ -23,8 +23,8 @@ pub(super) struct Chain {
 struct Fork {
     parent: Epoch,
     at: Position,
-    /// When the last record that the new timeline took over was written.
-    written: Duration,
+    /// The epoch of the last record that the new timeline took over, and when that was written.
+    last: (Epoch, Duration),
 }
 
 #[derive(Default)]
@@ -34,12 +34,19 @@ pub(super) struct Timelines {
     pub current: Epoch,
     forks: BTreeMap<Epoch, Fork>,
     committed_at: BTreeMap<(Epoch, Position), Duration>,
+    /// For each errand, the earliest epoch in which an active took one of its calls.
+    first_taken: BTreeMap<u64, Epoch>,
     accepted: Vec<(Epoch, Position)>,
 }
 
 impl Timelines {
     pub fn accept(&mut self, loss: &Loss) {
         self.accepted.push((loss.kept_epoch, loss.kept));
+    }
+
+    pub fn note_call(&mut self, errand: u64, epoch: Epoch) {
+        let first = self.first_taken.entry(errand).or_insert(epoch);
+        *first = epoch.min(*first);
     }
 
     pub fn note_commit(&mut self, position: Position, now: Duration) {
@@ -68,7 +75,7 @@ impl Timelines {
     }
 
     /// Starts `timeline` from `tip`, unless no timeline has committed that.
-    pub fn fork(&mut self, timeline: Epoch, tip: LogPoint, written: Duration) -> bool {
+    pub fn fork(&mut self, timeline: Epoch, tip: LogPoint, last: (Epoch, Duration)) -> bool {
         let holds_tip = |(_, chain): &(_, &Chain)| chain.history.get(&tip.position) == Some(&tip);
         let Some((&parent, chain)) = self.chains.iter().find(holds_tip) else {
             return false;
@@ -76,14 +83,7 @@ impl Timelines {
         let (at, mut history) = (tip.position, chain.history.clone());
         history.retain(|&position, _| position <= at);
         self.chains.insert(timeline, Chain { history, tip });
-        self.forks.insert(
-            timeline,
-            Fork {
-                parent,
-                at,
-                written,
-            },
-        );
+        self.forks.insert(timeline, Fork { parent, at, last });
         true
     }
 
@@ -99,10 +99,13 @@ impl Timelines {
         while let Some(fork) = self.forks.get(&timeline) {
             timeline = fork.parent;
             let lost_from = self.first_loss(fork).unwrap_or(Duration::MAX);
+            let (epoch, written) = fork.last;
             for entry in of(timeline) {
+                let was_taken =
+                    (self.first_taken.get(&entry.errand)).is_some_and(|&it| it <= epoch);
                 if entry.ended.as_ref().is_some_and(|(at, _)| *at < lost_from) {
                     lineage.push(entry.clone());
-                } else if entry.deed.is_change() && entry.began <= fork.written {
+                } else if entry.deed.is_change() && was_taken && entry.began <= written {
                     // It was under way at the fork, and so may lie on either side.
                     lineage.push(Entry {
                         ended: None,

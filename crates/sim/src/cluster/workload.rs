@@ -30,6 +30,7 @@ const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// One deed, which takes several calls if its message goes in pieces.
 pub(super) struct Errand {
+    pub number: u64,
     pub node: NodeId,
     pub client: usize,
     /// `None` while it creates the accounts.
@@ -58,6 +59,7 @@ pub(super) struct Workload {
     /// Only with an operator.
     login: Option<Incarnation>,
     messages: u64,
+    errands: u64,
     /// How the scripted errand ended, once it has.
     scripted: Option<Option<Told>>,
 }
@@ -71,6 +73,7 @@ impl Workload {
             is_hostile: false,
             login: None,
             messages: 0,
+            errands: 0,
             scripted: None,
         }
     }
@@ -278,7 +281,9 @@ impl Cluster {
             account.open_changes += usize::from(deed.is_change());
             selected = deed.needs_selection().then(|| account.selected(place));
         }
+        self.workload.errands += 1;
         self.proceed(Errand {
+            number: self.workload.errands,
             node,
             client,
             account,
@@ -393,6 +398,7 @@ impl Cluster {
         {
             let ended = told.map(|told| (self.now, told));
             self.workload.accounts[account].history.push(Entry {
+                errand: errand.number,
                 timeline,
                 place,
                 selected,
