@@ -142,3 +142,13 @@ is looser. Two are new: "two leaders" and "broken promise".
 - **Why.** Seed 198 of `forced` failed as `undecided history`. The kept log ended in a deposed active's late tail, so
   every change of the 17 s before counted as open.
 - **As strict.** It allows fewer orders than before, within the same number of steps. Runs with one timeline are unchanged.
+
+## `a_patch_that_is_itself_lost_is_found_and_fetched_again` empties the cache
+
+**What.** After rotting the page, the test drops the active's page cache. Its seeds, limits and assertions are the same.
+
+**Why.** It assumed that a lap of the ring evicts the page. When the clients' timing changed, seed 3 chose a reused page
+that stayed cached. The read was answered rightly from memory, and with the scrubber off nothing read the disk, so no
+patch was ever fetched or lost.
+
+**As strict.** The read now reaches the disk on every seed, which is the case that the test is for.

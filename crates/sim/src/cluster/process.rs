@@ -250,6 +250,11 @@ impl Cluster {
         self.drive(node);
     }
 
+    /// So that the node's next reads reach its disk.
+    pub fn drop_page_cache(&mut self, node: NodeId) {
+        self.process(node).cache.clear();
+    }
+
     /// Has the copy write out its whole log, and then read everything back.
     pub fn start_verification(&mut self, node: NodeId) {
         self.start_chore(node, true);

@@ -113,6 +113,7 @@ fn a_patch_that_is_itself_lost_is_found_and_fetched_again() {
         let page = new_body_page(cluster, COLD);
         lap_the_ring(cluster);
         rot_page(cluster, active, page);
+        cluster.drop_page_cache(active);
         let lost = Rule::new(Fault::Drop, cluster.file(FileKind::Pages));
         cluster.disk(active).script(lost.touching(bytes_of(page)));
         cluster.read_inbox(active, COLD).unwrap();
