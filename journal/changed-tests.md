@@ -127,14 +127,6 @@ files that were empty just before the cut. Any byte, folder, or name of a file w
 Two harms are new, so each seed draws other faults than before. While a node has a twin or a second folder, no
 other disk loses data and the coordinator is not restored: the spare's disk takes the one liar's turn. No verdict
 is looser. Two are new: "two leaders" and "broken promise".
-## The simulator waits for abandoned uploads before it expects quiet
-
-- **What.** If an upload is left at the end of a run, `await_quiet` first waits until it is freed. Its limits are unchanged.
-- **Why.** Seeds 450 and 735 of `forced` failed as `never quiet`. The limits run from the last change, and since uploads
-  have a lease of 30 s, the active rightly makes one more that long after the clients stop. Its checkpoint then came too late.
-- **As strict.** A run with no upload left is as before. One with an upload has a new verdict: `an upload stays`, if it
-  is not freed when its lease ends.
-
 ## A change that was given up ends with its timeline
 
 - **What.** The judge of histories no longer lets such a change take effect after a call of a later timeline. Nor may
