@@ -144,3 +144,9 @@ that stayed cached. The read was answered rightly from memory, and with the scru
 patch was ever fetched or lost.
 
 **As strict.** The read now reaches the disk on every seed, which is the case that the test is for.
+
+## The model's read errors tell instances apart again
+
+The two scenarios were written when every restart made a new instance, as in the product. When that became a setting, they
+fell to its default, and one broke `ServiceResumes`: a node in a new folder passed for its old instance. They now set
+`tells_instances_apart`, so they search what they searched before, with the same budgets and promises.

@@ -295,6 +295,7 @@ pub const READ_ERRORS_AND_NEW_FOLDER: Scenario = Scenario {
         ..Budget::NONE
     },
     is_coarse: true,
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive, NewFolderServes],
     ..Scenario::PLAIN
 };
@@ -308,6 +309,7 @@ pub const READ_ERRORS_TWICE: Scenario = Scenario {
         ..Budget::NONE
     },
     is_coarse: true,
+    tells_instances_apart: true,
     sights: &[MailOutlivesItsActive],
     ..Scenario::PLAIN
 };
