@@ -150,3 +150,9 @@ patch was ever fetched or lost.
 The two scenarios were written when every restart made a new instance, as in the product. When that became a setting, they
 fell to its default, and one broke `ServiceResumes`: a node in a new folder passed for its old instance. They now set
 `tells_instances_apart`, so they search what they searched before, with the same budgets and promises.
+## `greater loss` is about commits
+
+- **What.** A timeline may start before the end that the operator was shown, if its parent never commits beyond that start.
+- **Why.** In seed 329 of `forced`, the missing node returned during the forced claim and won an ordinary activation. That cut
+  920 bytes which had been shown as kept, but which no acker had, so they were never committed.
+- **As strict.** Such a timeline fails if it loses even one commit, also one made later. A timeline that nobody forced fails as before.

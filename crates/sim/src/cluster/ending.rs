@@ -75,7 +75,7 @@ impl Cluster {
             }
         }
         self.totals
-            .add(Path::CommitsGivenUp, timelines.count_losses());
+            .add(Path::CommitsGivenUp, timelines.check_losses());
         let laps = self.logs.committed().0 / self.swarm.config.log_bytes;
         self.totals.add(Path::RingLap, laps as usize);
         self.totals.runs = 1;

@@ -130,7 +130,7 @@ impl Logs {
             }
             let written = self.find(point).map_or(Duration::ZERO, |it| it.written);
             let last = (point.last.epoch, written);
-            self.timelines.check_accepted(point);
+            self.timelines.note_start(timeline, point);
             while !self.timelines.fork(timeline, point, last) {
                 point = self.find(point).expect("every record was seen").parent;
             }

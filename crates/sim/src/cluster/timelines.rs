@@ -1,5 +1,5 @@
 //! Judges a run with forced activations. Each starts a timeline, which shares its parent's log up
-//! to a fork. That fork may lie no earlier than the operator was shown.
+//! to a fork. If that gives up commits, it may lie no earlier than the operator was shown.
 //!
 //! A timeline's clients are judged together with those of its ancestors. An ancestor's calls count
 //! in full if they were answered before anything beyond the fork was committed.
@@ -36,6 +36,7 @@ pub(super) struct Timelines {
     committed_at: BTreeMap<(Epoch, Position), Duration>,
     /// For each errand, the earliest epoch in which an active took one of its calls.
     first_taken: BTreeMap<u64, Epoch>,
+    shorter_than_shown: Vec<Epoch>,
     accepted: Vec<(Epoch, Position)>,
 }
 
@@ -57,21 +58,31 @@ impl Timelines {
         [Epoch(0)].into_iter().chain(self.forks.keys().copied())
     }
 
-    /// How many timelines gave up commits of their parent.
-    pub fn count_losses(&self) -> usize {
-        let forks = self.forks.values();
-        forks.filter(|fork| self.first_loss(fork).is_some()).count()
+    /// Returns how many timelines gave up commits of their parent.
+    pub fn check_losses(&self) -> usize {
+        let losing = (self.forks.iter()).filter(|(_, fork)| self.first_loss(fork).is_some());
+        for (timeline, fork) in losing.clone() {
+            assert!(
+                !self.shorter_than_shown.contains(timeline),
+                "greater loss: commits are kept to {}, but the operator accepted {:?}",
+                fork.at,
+                self.accepted
+            );
+        }
+        losing.count()
     }
 
-    /// `end` is where the log ended when it was forced on.
-    pub fn check_accepted(&self, end: LogPoint) {
-        let is_kept = |&shown: &_| shown <= (end.last.epoch, end.position);
+    /// `end` is where the log ended when `timeline` began. An ordinary activation that overtakes a
+    /// forced one may keep less than was shown, but then must give up no commit at all.
+    pub fn note_start(&mut self, timeline: Epoch, end: LogPoint) {
         assert!(
-            self.accepted.iter().any(is_kept),
-            "greater loss: the log is kept to {}, but the operator accepted {:?}",
-            end.position,
-            self.accepted
+            !self.accepted.is_empty(),
+            "greater loss: nobody forced timeline {timeline}"
         );
+        let is_kept = |&shown: &_| shown <= (end.last.epoch, end.position);
+        if !self.accepted.iter().any(is_kept) {
+            self.shorter_than_shown.push(timeline);
+        }
     }
 
     /// Starts `timeline` from `tip`, unless no timeline has committed that.
