@@ -156,3 +156,7 @@ fell to its default, and one broke `ServiceResumes`: a node in a new folder pass
 - **Why.** In seed 329 of `forced`, the missing node returned during the forced claim and won an ordinary activation. That cut
   920 bytes which had been shown as kept, but which no acker had, so they were never committed.
 - **As strict.** Such a timeline fails if it loses even one commit, also one made later. A timeline that nobody forced fails as before.
+## The second wait for quiet is gone again
+
+Two changes mended "never quiet" for abandoned uploads. Waiting until they are freed is the stricter, so restarting the
+wait after a late commit is taken out.

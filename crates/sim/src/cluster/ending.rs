@@ -251,18 +251,8 @@ impl Cluster {
             ..RepairSettings::default()
         });
         // The last change waits this long for its checkpoint, on the slowest clock.
-        let checkpoint_wait = self.swarm.config.checkpoint_interval.mul_f64(1.25);
-        let is_quiet = |it: &Self| it.now > it.stirred_at + STRAGGLERS;
-        let committed = self.logs.committed();
-        self.run_for(checkpoint_wait);
-        // An abandoned upload is reclaimed when its lease ends, and that is then the last change.
-        self.expect("never quiet", |it| {
-            is_quiet(it) || it.logs.committed() > committed
-        });
-        if self.logs.committed() > committed {
-            self.run_for(checkpoint_wait);
-            self.expect("never quiet", is_quiet);
-        }
+        self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
+        self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
     }
 
     fn compare_page_files(&self) {
