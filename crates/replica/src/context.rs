@@ -50,6 +50,12 @@ pub(crate) struct Context {
     pub cases: Cases,
     /// As of the last patrol.
     pub disk_lies: bool,
+    /// The other two copies have the log up to here. It is zero unless both are known to be sound.
+    pub sound_through: Position,
+    /// A seed is about to discard the ring, whose log must be in segments first.
+    pub saves_ring: bool,
+    /// As of the last patrol.
+    pub cannot_keep_last_source: bool,
     pub now: Duration,
     pub up: BTreeSet<NodeId>,
     pub actions: VecDeque<Action>,
@@ -82,6 +88,9 @@ impl Context {
             pacer,
             cases: Cases::default(),
             disk_lies: false,
+            sound_through: Position(0),
+            saves_ring: false,
+            cannot_keep_last_source: false,
             me,
             instance: match Sabotage::IdentifyByName.is_on() {
                 true => InstanceId::default(),
@@ -206,10 +215,17 @@ impl Context {
             && oldest.is_none_or(|&started| self.since(started) < DISK_PATIENCE)
     }
 
+    /// Whether the other copies may count on this one for every page, if it is caught up (I9).
+    pub fn is_sound(&self) -> bool {
+        self.store.is_complete() && self.disk_works()
+    }
+
     /// Why this copy should be given no more data, whatever the gauge says.
     pub fn no_room(&self) -> Option<NoRoom> {
         let is_refused = |error: &DiskError| error.cause == Cause::NoSpace;
-        (self.store.refused_write().is_some_and(is_refused)).then_some(NoRoom::DiskFull)
+        (self.store.refused_write().is_some_and(is_refused))
+            .then_some(NoRoom::DiskFull)
+            .or(self.cannot_keep_last_source.then_some(NoRoom::LastSource))
     }
 
     pub fn room(&self) -> Room {

@@ -70,7 +70,8 @@ pub(crate) struct Coordinator {
     /// A swap whose outcome is not known yet.
     proposal: Option<(Assignment, Assignment)>,
     wants_read: bool,
-    last_hint: Option<u64>,
+    /// Two, since hints may pass each other.
+    last_hints: [Option<u64>; 2],
     in_flight: Option<CoordinatorRequest>,
     not_before: Duration,
     answered_at: Option<Duration>,
@@ -85,9 +86,10 @@ impl Coordinator {
 
     /// A watch has shown the record with this version. It shows one twice only after reconnecting.
     pub fn hinted(&mut self, version: u64) {
-        if self.last_hint.replace(version) == Some(version) {
+        if self.last_hints.contains(&Some(version)) {
             self.ask_again();
         }
+        self.last_hints = [Some(version), self.last_hints[0]];
         self.wants_read |= (self.known.as_ref()).is_none_or(|known| known.version != version);
     }
 

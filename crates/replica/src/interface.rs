@@ -6,8 +6,8 @@ use candor_disk::{DiskError, Outcome, Request};
 use candor_store::{Epoch, Finding, IoId, JobId, PageFault, Position, StoreError};
 
 use crate::{
-    Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Force, Incident, Message,
-    NodeId,
+    Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Force, Incident,
+    KeptLogAlarm, Message, NodeId,
 };
 
 /// How often a replica that wants ticks should get one.
@@ -100,6 +100,10 @@ pub enum Notice {
         "its disk is bad or full, or it cannot reach the coordinator; asking node {0} to take over"
     )]
     HandingOver(NodeId),
+    #[error("keeping log beyond the ring, until three copies have its pages for certain")]
+    KeepingLog,
+    #[error(transparent)]
+    KeptLog(KeptLogAlarm),
     #[error(transparent)]
     Fault(PageFault),
     #[error(transparent)]
@@ -118,6 +122,7 @@ impl Notice {
                 | Self::Cut { .. }
                 | Self::Seeding(_)
                 | Self::DiskWorksAgain
+                | Self::KeepingLog
         )
     }
 }

@@ -39,4 +39,4 @@ pub use message::{Message, Witness};
 pub use repair::{Incident, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure};
 pub use replica::Replica;
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};
-pub use status::{CopyStatus, PassiveStatus, RoleName};
+pub use status::{CopyStatus, KeptLog, KeptLogAlarm, PassiveStatus, RoleName};

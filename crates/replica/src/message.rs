@@ -148,6 +148,8 @@ pub struct Append {
     /// Every passive has the log up to here. The receiver keeps the rest in memory: it may have to
     /// feed the others next, and its disk may have lost what it acknowledged.
     pub(crate) everywhere: Position,
+    /// The other two copies are sound and have the log up to here, or it is zero (I9).
+    pub(crate) sound_through: Position,
     /// The end of the sender's log, once it is the published active. Reaching it earns trust.
     pub(crate) published_end: Option<Position>,
     /// Echoed at once, which proves that the passive had promised no later epoch by then.
@@ -164,6 +166,7 @@ pub struct Ack {
     pub(crate) disk_works: bool,
     pub(crate) disk_lies: bool,
     pub(crate) room: crate::Room,
+    pub(crate) is_sound: bool,
 }
 
 impl Message {

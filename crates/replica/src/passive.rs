@@ -168,6 +168,7 @@ impl Passive {
                 disk_works: true,
                 disk_lies: false,
                 room: cx.room(),
+                is_sound: false,
             },
             sent: None,
         });
@@ -196,6 +197,9 @@ impl Passive {
             }
         }
         cx.store.keep_in_memory_from(append.everywhere);
+        if append.probe >= stream.ack.probe {
+            cx.sound_through = append.sound_through;
+        }
         stream.commit = stream.commit.max(append.commit);
         stream.has_heard = true;
         stream.trusted_at = stream.trusted_at.or(append.published_end);
@@ -317,6 +321,7 @@ impl Passive {
         if matches!(self.stage, Stage::ToOffer) {
             cx.store.resume_checkpoints();
         }
+        cx.saves_ring = false;
         if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
             Canvass::take_over(cx);
         }
@@ -335,13 +340,17 @@ impl Passive {
                 self.send_offer(cx, session);
             }
             Stage::Bridging(session, bridge) => {
-                let is_done = bridge.advance(cx);
-                if is_done {
+                // The leader lacks pages, so this ring may be the last source of some (I9).
+                let has_all_log = bridge.advance(cx) && cx.store.applied() == cx.store.end();
+                cx.saves_ring = has_all_log && !cx.store.log_only_in_ring().is_empty();
+                if has_all_log && !cx.saves_ring {
                     let (session, image) = (*session, bridge.seed.clone());
                     self.take_seed(cx, session, image);
                 }
             }
             Stage::Streaming(stream) => {
+                // This may end a recovery, during which the store sets no limit on appending.
+                cx.store.commit(stream.commit);
                 if cx.append(&mut stream.inbox).is_err() {
                     let session = stream.ack.session;
                     return self.diverged(cx, session);
@@ -374,6 +383,7 @@ impl Stream {
         self.ack.disk_works = cx.disk_works();
         self.ack.disk_lies = cx.disk_lies;
         self.ack.room = cx.room();
+        self.ack.is_sound = cx.is_sound();
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {
             (cx.trusted, cx.force) = (true, None);

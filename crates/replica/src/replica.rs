@@ -74,6 +74,10 @@ impl Replica {
                     cx.notice(trouble.map_or(Notice::DiskWorksAgain, Notice::DiskTrouble));
                 }
                 self.repair.fetcher.patrol(cx);
+                self.repair.retention.patrol(cx);
+                if let Role::Active(active) = &mut self.role {
+                    active.patrol(cx);
+                }
                 self.repair.patrol.patrol(cx, &mut self.repair.log_patrol);
             }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
@@ -203,8 +207,17 @@ impl Replica {
             Event::Inspected(id) => {
                 self.repair.fetcher.inspected(cx, id);
                 self.repair.patrol.inspected(cx, id);
+                self.repair.retention.inspected(cx, id);
             }
-            Event::Rebuilt(id, images) => self.repair.fetcher.rebuilt(cx, id, images),
+            Event::Segment(outcome) => {
+                let repair = &mut self.repair;
+                (repair.retention).segment_done(cx, &mut repair.log_patrol, outcome);
+            }
+            Event::Rebuilt(id, images) => {
+                if let Some(images) = self.repair.source.rebuilt(cx, id, images) {
+                    self.repair.fetcher.rebuilt(cx, id, images);
+                }
+            }
             Event::Finding(finding) => cx.report(finding),
             Event::Checkpointed(sequence) => self.chores.checkpointed(sequence),
             Event::Checked(report) => {
@@ -358,11 +371,14 @@ impl Replica {
             applied: store.applied().position,
             counts: cx.cases.counts,
             pages_unrepairable: self.unrepairable().0.len() as u64,
+            pages_unconfirmed: store.unconfirmed().len(),
+            pages_rejected: store.rejected().len(),
+            kept_log: self.repair.retention.status().clone(),
             sweeping: self.repair.patrol.is_sweeping(),
             scrubbed: (store.bookmark().0, store.page_count()),
             verified: store.check_progress(),
             disk_lies: cx.disk_lies,
-            pages_pending: store.pending().len(),
+            pages_pending: store.pending().union_len(store.rejected()),
             waiting: None,
             loss: self.role.loss(cx).map(Box::new),
             diverged: Vec::new(),

@@ -77,6 +77,7 @@ impl Role {
             cx.coordinator.withdraw();
         }
         cx.store.follow();
+        (cx.sound_through, cx.saves_ring) = (Position(0), false);
         cx.store.write_log_through(Position(u64::MAX));
         *self = next;
     }

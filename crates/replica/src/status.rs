@@ -33,6 +33,11 @@ pub struct CopyStatus {
     pub pages_pending: u64,
     /// Pending pages that no source that is up can supply.
     pub pages_unrepairable: u64,
+    /// Pages that were bad or missing, and have not been read right from the disk since.
+    pub pages_unconfirmed: u64,
+    /// Those of them whose repair the disk has lost twice. They count as pending too.
+    pub pages_rejected: u64,
+    pub kept_log: KeptLog,
     /// More bad pages may be about to be found.
     pub sweeping: bool,
     /// The scrubber's place, and the number of pages.
@@ -62,4 +67,32 @@ pub struct PassiveStatus {
     pub lag: Duration,
     /// Trusted, answering, and listed in the coordinator's record.
     pub is_acker: bool,
+}
+
+/// The log that a copy keeps beyond its ring (I9).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct KeptLog {
+    pub bytes: u64,
+    /// The part that is known to be needed by a page that is not right on this disk.
+    pub last_source_bytes: u64,
+    pub alarm: Option<KeptLogAlarm>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum KeptLogAlarm {
+    #[error(
+        "it cannot keep all the log for a copy that is away or unsound, and gives up the oldest. \
+         No mail is lost, but less could be rebuilt if this disk lies. Restore the third copy, or make room"
+    )]
+    OutOfRoom,
+    #[error(
+        "it cannot save log that may be the last source of a page ({0}). Nothing is discarded, \
+         but it takes no new mail. Make room on the disk, or replace it"
+    )]
+    CannotSave(String),
+    #[error(
+        "its disk does not take pages, and the log that is kept for them fills its share of the disk. \
+         Nothing is discarded, but it takes no new mail. Replace the disk"
+    )]
+    LastSourcesFillBudget,
 }

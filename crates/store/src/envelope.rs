@@ -59,6 +59,7 @@ pub const PAGE: Kind = *b"CdPg";
 pub const RECORD: Kind = *b"CdLg";
 pub const FRAME: Kind = *b"CdMp";
 pub const ROOT: Kind = *b"CdRt";
+pub const SEGMENT: Kind = *b"CdSg";
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -76,7 +77,7 @@ impl Envelope {
     }
 
     pub fn has_known_kind(&self) -> bool {
-        [PAGE, RECORD, FRAME, ROOT].contains(&self.kind)
+        [PAGE, RECORD, FRAME, ROOT, SEGMENT].contains(&self.kind)
     }
 
     /// The tag that the owner of `identity` gives this envelope. `body` may run on, or be cut short.

@@ -31,11 +31,13 @@ pub use config::{Config, MIN_LOG_BYTES};
 pub use envelope::{FORMAT, reseal};
 pub use error::{Damage, Finding, LogError, PageFault, StoreError};
 pub use ids::{Epoch, Identity, IoId, JobId, LogPoint, Lsn, MAX_PAGES, PageId, Position, ReadId};
-pub use log::{Record, Run};
+pub use log::{Record, Run, SegmentError};
 pub use map::{MapBuilder, MapImage, MapPart, MapParts};
 pub use outbox::Event;
 pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage, claimed_version};
 pub use pager::Patched;
 pub use recovery::{OpenMode, Opening};
 pub use routine::{Routine, Step};
-pub use store::{CheckReport, OpeningRetries, ReadErrorTimer, Store};
+pub use store::{
+    CheckReport, Deleting, OpeningRetries, ReadErrorTimer, SegmentBytes, SegmentOutcome, Store,
+};

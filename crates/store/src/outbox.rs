@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use candor_disk::{Buffer, DiskError, FileId, Operation, Outcome, Request};
 use rustc_hash::FxHashMap;
 
-use crate::StoreError;
 use crate::pager::Purpose;
 use crate::routine::Routine;
 use crate::store::Finished;
 use crate::{CheckReport, Finding, IoId, JobId, PageFault, PageId, Position, ReadId, Record};
+use crate::{SegmentOutcome, StoreError};
 
 #[derive(Debug)]
 pub enum Event {
@@ -34,6 +34,7 @@ pub enum Event {
     /// Patches, still to be offered to the store.
     Rebuilt(ReadId, Vec<(PageId, Buffer)>),
     LogMended,
+    Segment(SegmentOutcome),
     /// The copy has stopped for good. Open it again once its requests have ended.
     Failed(StoreError),
 }
@@ -51,6 +52,7 @@ pub(crate) enum Then {
     },
     LogBlockRead(Position),
     LogWritten,
+    RepairsSynced,
     Resume(Routine<Finished>),
 }
 
@@ -84,7 +86,9 @@ impl Outbox {
     pub fn submit(&mut self, request: Request, then: Then) {
         self.next_id += 1;
         let id = IoId(self.next_id);
-        let write = matches!(request, Request::Write { .. }).then(|| request.clone());
+        // A segment that the disk refuses is given up whole, so that it frees its room.
+        let is_retried = matches!(request, Request::Write { file, .. } if !file.kind.is_segment());
+        let write = is_retried.then(|| request.clone());
         self.in_flight.insert(id, InFlight { then, write });
         self.push(Event::Io(id, request));
     }

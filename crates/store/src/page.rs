@@ -94,6 +94,19 @@ pub(crate) fn identify(image: &[u8], identity: Identity, page: PageId) -> Result
     }
 }
 
+/// A whole page of this database, with the number and version that it states.
+pub(crate) fn recognise(image: &[u8], identity: Identity) -> Option<(PageId, VerifiedPage)> {
+    let version = claimed_version(image).filter(|&version| version != Lsn::NEVER)?;
+    let page = PageId(header(image).page.get());
+    let stamp = Stamp {
+        identity,
+        page,
+        version,
+    };
+    let image = VerifiedPage::check(Buffer::padded(image), stamp).ok()?;
+    Some((page, image))
+}
+
 /// A page that is whole, in its own place, and of the version that was asked for.
 /// Bytes from a disk or a peer become one only through [`VerifiedPage::check`].
 #[derive(Clone, Debug)]

@@ -14,7 +14,10 @@ use crate::envelope::Checksum;
 use crate::log::History;
 use crate::page::{self, Stamp};
 use crate::routine::Io;
-use crate::{Config, Lsn, PAGE_BYTES, PAYLOAD_BYTES, PageId, Payload, Position, Record};
+use crate::sabotage::Sabotage;
+use crate::{
+    Config, Lsn, PAGE_BYTES, PAYLOAD_BYTES, PageId, Payload, Position, Record, VerifiedPage,
+};
 
 /// The bytes that a page's latest changes wrote. However many those are, it takes the same memory.
 pub(crate) struct Patchwork {
@@ -22,7 +25,7 @@ pub(crate) struct Patchwork {
     checksum: Option<Checksum>,
     bytes: Box<Payload>,
     is_known: Vec<bool>,
-    /// Images to start from: one from a peer, and what this disk holds.
+    /// Images to start from: one from a peer, one that was saved, and what the page file holds.
     bases: Vec<Buffer>,
     has_read_disk: bool,
     /// The newest of the bases that is whole and older than the wanted version.
@@ -48,15 +51,16 @@ impl Patchwork {
         patchwork
     }
 
-    fn add_base(&mut self, image: Buffer) {
+    pub fn add_base(&mut self, image: Buffer) {
         let version = page::identify(&image, self.wanted.identity, self.wanted.page);
-        if let Some(version) = version
-            .ok()
-            .filter(|&version| version <= self.wanted.version)
+        if let Ok(version) = version
+            && version <= self.wanted.version
         {
             self.newest_base = self.newest_base.max(version.position);
         }
-        self.bases.push(image);
+        if version.is_ok() || !Sabotage::NoRottenBase.is_on() {
+            self.bases.push(image);
+        }
     }
 
     fn add_earlier(&mut self, change: &Change) {
@@ -104,13 +108,15 @@ pub(crate) async fn rebuild(
     pages: Vec<Patchwork>,
 ) -> Vec<(PageId, Buffer)> {
     let mut waiting = BTreeMap::<Position, Vec<Patchwork>>::new();
-    for page in pages {
-        waiting
-            .entry(page.wanted.version.position)
-            .or_default()
-            .push(page);
-    }
     let mut rebuilt = Vec::new();
+    for page in pages {
+        let position = page.wanted.version.position;
+        let is_wanted = |base: &&Buffer| VerifiedPage::check((*base).clone(), page.wanted).is_ok();
+        match page.bases.iter().find(is_wanted) {
+            Some(image) => rebuilt.push((page.wanted.page, image.clone())),
+            None => waiting.entry(position).or_default().push(page),
+        }
+    }
     while let Some((position, pages)) = waiting.pop_last() {
         let record = history.record(io, config, position).await;
         let changes = record.iter().flat_map(Record::changes);

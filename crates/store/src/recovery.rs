@@ -12,6 +12,7 @@ use crate::map::{self, MapBuilder, MapImage};
 use crate::root::{self, Root};
 use crate::routine::{Io, Routine, Step};
 use crate::sabotage::Sabotage;
+use crate::store::Segments;
 use crate::{
     Config, Damage, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError, envelope,
 };
@@ -42,6 +43,7 @@ pub(crate) struct Recovered {
     pub read_error: Option<Finding>,
     /// The same, if it may hide committed records.
     pub unread: Option<Finding>,
+    pub segments: Segments,
 }
 
 impl Store {
@@ -108,6 +110,10 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     } else if known_commit > scan.end.position {
         findings.push(scan.hole(config));
     }
+    let segments = match config.reads_back {
+        true => Segments::load(io, config).await?,
+        false => Segments::default(),
+    };
     Ok(Recovered {
         root,
         image,
@@ -115,7 +121,8 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         known_commit,
         needs_snapshot,
         findings,
-        read_error,
+        read_error: read_error.or(segments.read_error.clone()),
+        segments,
         unread,
     })
 }

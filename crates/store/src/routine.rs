@@ -8,10 +8,10 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use candor_disk::{Buffer, Disk, DiskError, FileId, Outcome, Request};
+use candor_disk::{Buffer, Disk, DiskError, FileId, FileKind, Outcome, Request, SegmentName};
 use parking_lot::Mutex;
 
-use crate::{Damage, Finding};
+use crate::{Config, Damage, Finding};
 
 #[derive(Default)]
 struct Exchange {
@@ -116,10 +116,19 @@ impl Io {
     }
 
     pub async fn write(&self, file: FileId, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        (self.write_buffer(file, offset, Arc::new(Buffer::padded(bytes)))).await
+    }
+
+    pub async fn write_buffer(
+        &self,
+        file: FileId,
+        offset: u64,
+        buffer: Arc<Buffer>,
+    ) -> Result<(), DiskError> {
         let request = Request::Write {
             file,
             offset,
-            data: vec![Arc::new(Buffer::padded(bytes))],
+            data: vec![buffer],
             sync: false,
         };
         self.run(request).await.map(drop)
@@ -127,6 +136,18 @@ impl Io {
 
     pub async fn sync(&self, file: FileId) -> Result<(), DiskError> {
         self.run(Request::Sync { file }).await.map(drop)
+    }
+
+    pub async fn remove(&self, file: FileId) -> Result<(), DiskError> {
+        self.run(Request::Remove { file }).await.map(drop)
+    }
+
+    pub async fn segments(&self, config: &Config) -> Result<Vec<SegmentName>, DiskError> {
+        let log = config.file(FileKind::Log);
+        match self.run(Request::Segments { log }).await? {
+            Outcome::Segments(names) => Ok(names),
+            other => unreachable!("listing segments ended in {other:?}"),
+        }
     }
 
     pub async fn length(&self, file: FileId) -> Result<u64, DiskError> {

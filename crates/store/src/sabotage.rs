@@ -41,6 +41,12 @@ pub enum Sabotage {
     LeakBodyPages,
     /// A page from the disk is taken as it comes. The benchmarks learn from this what checking costs.
     NoPageCheck,
+    /// A rebuild will not start from an image that is torn or has rotted.
+    NoRottenBase,
+    /// The ring recycles the log of a page that was never read back right.
+    RecycleLastSource,
+    /// No log is kept for the sake of a copy that is away.
+    NoPrecaution,
     /// The log is recycled without its pages being read back. It is for the benchmarks too.
     NoReadBack,
     /// Tags are made with a key of zeros, which any sender of mail can use too.
@@ -77,7 +83,7 @@ mod switches {
     static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 15] = [
+        pub const NAMES: [(&str, Self); 18] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
             ("ack-before-passive", Self::AckBeforePassive),
@@ -89,6 +95,9 @@ mod switches {
             ("retry-without-id", Self::RetryWithoutId),
             ("run-late-changes", Self::RunLateChanges),
             ("no-page-check", Self::NoPageCheck),
+            ("no-rotten-base", Self::NoRottenBase),
+            ("recycle-last-source", Self::RecycleLastSource),
+            ("no-precaution", Self::NoPrecaution),
             ("no-read-back", Self::NoReadBack),
             ("no-secret", Self::NoSecret),
             ("zero-unreadable-block", Self::ZeroUnreadableBlock),

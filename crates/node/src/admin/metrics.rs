@@ -75,6 +75,31 @@ const COPY_GAUGES: &[CopyFigure] = &[
         "Pending pages that no source can supply",
         |copy| copy.pages_unrepairable,
     ),
+    (
+        "pages_unconfirmed",
+        "Repaired or seeded pages that have not been read back",
+        |copy| copy.pages_unconfirmed,
+    ),
+    (
+        "pages_rejected",
+        "Pages whose repair the disk keeps losing",
+        |copy| copy.pages_rejected,
+    ),
+    (
+        "copy_kept_log_bytes",
+        "Log that is kept beyond the ring",
+        |copy| copy.kept_log.bytes,
+    ),
+    (
+        "copy_last_source_bytes",
+        "Kept log that a page is known to need",
+        |copy| copy.kept_log.last_source_bytes,
+    ),
+    (
+        "copy_kept_log_alarm",
+        "Whether log that should be kept cannot be",
+        |copy| copy.kept_log.alarm.is_some().into(),
+    ),
     ("pages", "Pages that the copy has", |copy| {
         copy.scrubbed.1.into()
     }),

@@ -1,5 +1,8 @@
 //! The part of `candor status` that says what each node's disk has been up to.
 
+use std::collections::BTreeSet;
+
+use bytesize::ByteSize;
 use candor_replica::Fullness;
 
 use super::words::count;
@@ -50,6 +53,23 @@ fn sentences(copies: &[&CopySummary]) -> Vec<String> {
             count(unrepairable, "page")
         ));
     }
+    let rejected = sum(|it| it.pages_rejected);
+    if rejected > 0 {
+        sentences.push(format!(
+            "It DOES NOT TAKE {}, however often written. Their log is kept instead. Replace it.",
+            count(rejected, "page")
+        ));
+    }
+    let kept = sum(|it| it.kept_log_bytes);
+    if kept > 0 {
+        sentences.push(format!(
+            "It keeps {} of older log, until three sound copies have those pages.",
+            ByteSize(kept)
+        ));
+    }
+    let alarms = copies.iter().filter_map(|it| it.kept_log_alarm.as_ref());
+    let alarms: BTreeSet<_> = alarms.collect();
+    sentences.extend(alarms.iter().map(|alarm| format!("ALARM: {alarm}.")));
     let holes = sum(|it| it.counts.log_holes_found);
     if holes > 0 {
         let (holes, filled) = (count(holes, "hole"), sum(|it| it.counts.log_holes_filled));

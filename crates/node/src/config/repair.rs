@@ -10,6 +10,7 @@ use super::MIB;
 
 const SCRUB_MIB_PER_SECOND: RangeInclusive<u64> = 0..=100_000;
 const SCRUB_EVERY_SECONDS: RangeInclusive<u64> = 0..=366 * 24 * 3600;
+const KEPT_LOG_PERCENT: RangeInclusive<u64> = 1..=90;
 
 /// What is absent stays as it was.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -21,6 +22,7 @@ pub struct RepairTable {
     pub paced: Option<bool>,
     pub scrub_mib_per_second: Option<u64>,
     pub scrub_every_seconds: Option<u64>,
+    pub kept_log_percent: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +41,7 @@ impl RepairTable {
             paced: Some(settings.paced),
             scrub_mib_per_second: Some(settings.scrub_bytes_a_second / MIB),
             scrub_every_seconds: Some(settings.scrub_every.as_secs()),
+            kept_log_percent: Some(settings.kept_log_percent.into()),
         }
     }
 
@@ -58,6 +61,10 @@ impl RepairTable {
         if let Some(seconds) = self.scrub_every_seconds {
             let seconds = within("scrub_every_seconds", seconds, SCRUB_EVERY_SECONDS)?;
             settings.scrub_every = Duration::from_secs(seconds);
+        }
+        if let Some(percent) = self.kept_log_percent {
+            settings.kept_log_percent =
+                within("kept_log_percent", percent, KEPT_LOG_PERCENT)? as u8;
         }
         Ok(settings)
     }

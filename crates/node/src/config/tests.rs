@@ -48,6 +48,7 @@ fn example() -> Config {
             newer_patches: false,
             scrub_bytes_a_second: 3 * MIB,
             scrub_every: std::time::Duration::from_secs(9),
+            kept_log_percent: 7,
             ..RepairSettings::default()
         },
         cluster: Cluster {

@@ -58,6 +58,8 @@ paced = {paced}
 # whole disk, and 0 stops it. A pass over a copy starts no sooner than this after the last began.
 scrub_mib_per_second = {scrub_mib_per_second}
 scrub_every_seconds = {scrub_every_seconds}
+# While a database has fewer than three sound copies, the others keep its log, in this share of the disk.
+kept_log_percent = {kept_log_percent}
 
 # All that follows is the same on every node.
 
@@ -95,6 +97,7 @@ admin_token = {admin_token}
             log_rebuilds = repair.log_rebuilds,
             paced = repair.paced,
             scrub_mib_per_second = repair.scrub_bytes_a_second / MIB,
+            kept_log_percent = repair.kept_log_percent,
             scrub_every_seconds = repair.scrub_every.as_secs(),
             id = hex::encode(cluster.keys.cluster_id),
             databases = cluster.databases,

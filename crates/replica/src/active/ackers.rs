@@ -270,6 +270,7 @@ mod tests {
             disk_works: true,
             disk_lies: false,
             room: Ok(0),
+            is_sound: true,
         });
         let is_heard = |active: &Active, cx: &Context, node, session| {
             let proof = active.hear_witness(cx, Witness { node, session });

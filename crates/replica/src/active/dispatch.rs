@@ -145,6 +145,7 @@ mod tests {
             disk_works: true,
             disk_lies: false,
             room: Ok(0),
+            is_sound: true,
         }
     }
 

@@ -67,6 +67,8 @@ pub(super) struct News {
     pub commit: Position,
     /// Every passive has the log up to here.
     pub everywhere: Position,
+    /// The other two copies are sound, and have the log up to here.
+    pub sound_through: Position,
     pub published: bool,
     pub probe: u64,
     /// Later records wait for their group.
@@ -204,7 +206,7 @@ impl Feed {
                     session,
                     index: *index,
                     part,
-                    lacks_pages: !cx.store.pending().is_empty(),
+                    lacks_pages: !cx.store.pending().is_empty() || !cx.store.is_complete(),
                 },
             );
             *index += 1;
@@ -379,6 +381,7 @@ impl Stream {
             records,
             commit: news.commit,
             everywhere: news.everywhere,
+            sound_through: news.sound_through,
             published_end: news.published.then(|| cx.store.end().position),
             probe: news.probe,
         };

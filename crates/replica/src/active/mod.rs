@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, ReadId, Record};
+use smallvec::SmallVec;
 
 use ackers::Ackers;
 use dispatch::{Dispatch, Progress};
@@ -52,6 +53,8 @@ pub(crate) struct Active {
     /// The highest probe that a counted acker has echoed.
     proven: u64,
     pub tell_commit: bool,
+    /// One bit for each copy, as the passives were last told.
+    sound_copies: u32,
     /// The last passive that was asked to take over, and when.
     handed_over: Option<(NodeId, Duration)>,
     /// Since when no passive that counts has been there.
@@ -59,6 +62,15 @@ pub(crate) struct Active {
     acks_refreshed_at: Duration,
     /// Since when it has lacked room that its passives have.
     cramped_since: Option<Duration>,
+}
+
+/// How far all the copies but `node` are sound.
+fn sound_through(soundness: &[(NodeId, Position)], node: NodeId) -> Position {
+    let others = soundness.iter().filter(|&&(copy, _)| copy != node);
+    others
+        .map(|&(_, through)| through)
+        .min()
+        .unwrap_or_default()
 }
 
 impl Active {
@@ -76,6 +88,7 @@ impl Active {
             alarm: None,
             proven: 0,
             tell_commit: false,
+            sound_copies: 0,
             handed_over: None,
             alone_since: None,
             acks_refreshed_at: cx.now,
@@ -117,11 +130,31 @@ impl Active {
     fn news(&self, cx: &Context) -> News {
         let durable = (self.feeds.values()).map(|feed| feed.durable().unwrap_or_default());
         News {
+            sound_through: Position(0),
             commit: cx.store.committed(),
             everywhere: durable.min().unwrap_or_default(),
             published: self.is_published(),
             probe: self.dispatch.probe(),
             released: self.dispatch.released(),
+        }
+    }
+
+    /// How far each copy has the log, if it is sound, and otherwise zero (I9).
+    fn soundness(&self, cx: &Context) -> SmallVec<[(NodeId, Position); 3]> {
+        let passives = self.feeds.iter().map(|(&node, feed)| {
+            let ack = feed.ack.filter(|ack| ack.caught_up && ack.is_sound);
+            (node, ack.map(|ack| ack.durable))
+        });
+        let own = (cx.me, cx.is_sound().then(|| cx.store.durable()));
+        let all = passives.chain([own]);
+        all.map(|(node, durable)| (node, durable.unwrap_or_default()))
+            .collect()
+    }
+
+    /// A passive says only once that it is sound again, and that may be lost.
+    pub fn patrol(&mut self, cx: &Context) {
+        if (self.feeds.values()).any(|feed| feed.ack.is_some_and(|ack| !ack.is_sound)) {
+            self.refresh_acks(cx);
         }
     }
 
@@ -174,7 +207,10 @@ impl Active {
         id: ReadId,
         read: Option<Vec<Record>>,
     ) {
-        let news = self.news(cx);
+        let news = News {
+            sound_through: sound_through(&self.soundness(cx), node),
+            ..self.news(cx)
+        };
         if let Some(feed) = self.feeds.get_mut(&node) {
             feed.log_read(cx, id, read, news);
         }
@@ -270,7 +306,13 @@ impl Active {
         // A commit position that goes alone needs an answer too: nothing may come after it.
         let tells_commit = std::mem::take(&mut self.tell_commit)
             && self.feeds.values().any(|feed| feed.lacks_commit(news));
-        if is_overdue || tells_commit {
+        // So does a change in who is sound.
+        let soundness = self.soundness(cx);
+        let sound =
+            (soundness.iter()).fold(0, |bits, it| bits << 1 | u32::from(it.1 > Position(0)));
+        let has_changed = std::mem::replace(&mut self.sound_copies, sound) != sound;
+        cx.sound_through = sound_through(&soundness, cx.me);
+        if is_overdue || tells_commit || has_changed {
             self.dispatch.request_probe();
         }
         let progress = self.progress(cx);
@@ -282,6 +324,10 @@ impl Active {
         let mut holds_back = news.released < progress.end;
         for (&node, feed) in &mut self.feeds {
             let may_gather = !is_urgent && self.dispatch.is_standby(node);
+            let news = News {
+                sound_through: sound_through(&soundness, node),
+                ..news
+            };
             feed.advance(cx, self.assignment.epoch, news, may_gather);
             holds_back |= may_gather && feed.lacks_news(news);
         }

@@ -110,6 +110,7 @@ impl Attempts {
             return false;
         }
         attempt.failed_rounds = attempt.failed_rounds.saturating_add(1);
+        cx.store.mark_at_risk(page);
         if attempt.failed_rounds >= ROUNDS_TO_DESPAIR && self.unrepairable.insert(page) {
             self.changes += 1;
             cx.actions.extend(cx.cases.unsolved(page, cx.now));

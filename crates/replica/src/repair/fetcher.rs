@@ -183,10 +183,8 @@ impl Fetcher {
         }
         loop {
             let urgency = self.first_or_next(Urgency::FirstLogReuse, Urgency::LogReuse);
-            // From the end, where the list is trimmed.
             let due = holding_up_the_log
                 .iter()
-                .rev()
                 .copied()
                 .filter(|&page| self.is_due(cx, page));
             if !self.ask(cx, due.take(BATCH_PAGES).collect(), urgency) {
@@ -311,7 +309,7 @@ impl Fetcher {
             };
             suppliers.insert(place, Supplier::Log);
         }
-        let (log_start, rebuild_start) = (cx.store.log_start(), cx.store.rebuild_start());
+        let log_start = cx.store.log_start();
         let can_try = |attempts: &Attempts, cx: &Context, page, supplier| {
             let has_peer = || {
                 suppliers
@@ -321,7 +319,7 @@ impl Fetcher {
             let suits_the_log = || {
                 let position = cx.store.version(page).position;
                 let is_last_resort = position < log_start || attempts.needs_long_walk(page);
-                position >= rebuild_start && !(is_last_resort && has_peer())
+                cx.store.may_rebuild(page) && !(is_last_resort && has_peer())
             };
             attempts.may_try(page, supplier) && (supplier != Supplier::Log || suits_the_log())
         };

@@ -8,6 +8,8 @@ use crate::context::{BATCH_BYTES, Context};
 use crate::{Message, NodeId};
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+/// A question or its answer can be lost, so silence is not yet a no.
+const ASKS_PER_PEER: usize = 3;
 
 #[derive(Default)]
 enum Stage {
@@ -141,7 +143,7 @@ impl LogPatrol {
                 let mut untried = cx.peers();
                 untried.retain(|peer| cx.up.contains(peer));
                 self.stage = Stage::Asking {
-                    untried,
+                    untried: untried.repeat(ASKS_PER_PEER),
                     asked: None,
                     resume: cx.store.log_boundary_after(self.at),
                 };
@@ -158,10 +160,15 @@ impl LogPatrol {
         records: Vec<Record>,
         boundary: Position,
     ) {
-        if let Stage::Asking { asked, resume, .. } = &mut self.stage
+        if let Stage::Asking {
+            untried,
+            asked,
+            resume,
+        } = &mut self.stage
             && from == self.at
             && asked.take_if(|(asked, _)| *asked == peer).is_some()
         {
+            untried.retain(|&node| node != peer);
             // A peer that has not got this far knows none.
             if boundary > from {
                 *resume = boundary.min(*resume);

@@ -2,6 +2,7 @@
 //!
 //! - `patrol` looks for bad pages, and `log_patrol` for holes in the log, which it also fills.
 //! - `fetcher` gets each pending page from a peer or from the log; `source` supplies the peers'.
+//! - `retention` keeps the log beyond the ring for as long as repair may need it.
 //! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail.
 //! - `cases` turns what happened to each faulty page into a record.
 //!
@@ -12,7 +13,9 @@ mod cases;
 mod fetcher;
 mod log_patrol;
 mod pacer;
+mod pass;
 mod patrol;
+mod retention;
 mod source;
 
 use candor_store::{CheckReport, Finding, PageFault, PageId, Position};
@@ -23,6 +26,7 @@ use fetcher::Fetcher;
 use log_patrol::LogPatrol;
 pub use pacer::{Pacer, RepairSettings};
 use patrol::Patrol;
+use retention::Retention;
 use source::Source;
 
 use crate::context::Context;
@@ -36,6 +40,7 @@ pub(crate) struct Repair {
     pub source: Source,
     pub patrol: Patrol,
     pub log_patrol: LogPatrol,
+    pub retention: Retention,
     /// The log's end when the disk was last blamed. A fault beyond it shows that it still lies.
     blamed_at: Position,
     /// It was idle when last advanced. Calls, appends and acknowledgements, which are most of what
@@ -51,6 +56,7 @@ impl Repair {
             && self.source.is_idle()
             && self.patrol.is_idle()
             && self.log_patrol.is_idle()
+            && self.retention.is_idle()
     }
 
     pub fn wake(&mut self) {
@@ -66,10 +72,12 @@ impl Repair {
         if !cx.store.has_pages() {
             return false;
         }
-        self.patrol.advance(cx, &mut self.log_patrol, &self.fetcher);
+        self.patrol
+            .advance(cx, &mut self.log_patrol, &mut self.retention);
+        self.retention.advance(cx);
         self.log_patrol.advance(cx);
         self.seek_last_block(cx);
-        let has_asked = self.fetcher.advance(cx, self.patrol.holding_up_the_log());
+        let has_asked = self.fetcher.advance(cx, &Patrol::holding_up_the_log(cx));
         self.is_asleep = self.is_idle(cx);
         has_asked
     }
@@ -100,7 +108,6 @@ impl Repair {
 
     pub fn page_repaired(&mut self, cx: &mut Context, page: PageId) {
         self.fetcher.repaired(page);
-        self.patrol.repaired(page);
         cx.actions.extend(cx.cases.close(page, cx.now));
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
+use candor_store::SegmentBytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ pub struct RepairSettings {
     pub scrub_bytes_a_second: u64,
     /// The least time from the start of one pass over a copy to the next.
     pub scrub_every: Duration,
+    /// The share of the disk for log that is kept while a database has fewer than three sound copies.
+    pub kept_log_percent: u8,
 }
 
 impl Default for RepairSettings {
@@ -58,6 +61,7 @@ impl Default for RepairSettings {
             paced: true,
             scrub_bytes_a_second: 16 << 20,
             scrub_every: Duration::from_secs(30),
+            kept_log_percent: 25,
         }
     }
 }
@@ -94,6 +98,7 @@ struct State {
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
     space: SpaceGauge,
+    segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
     faults: u64,
     episodes: VecDeque<Duration>,
 }
@@ -172,6 +177,33 @@ impl Pacer {
     /// Each copy notes its lag when it starts, so this counts them.
     pub(crate) fn copies(&self) -> u64 {
         self.0.lock().lags.len().max(1) as u64
+    }
+
+    pub(crate) fn note_segment_bytes(&self, database: DatabaseId, bytes: SegmentBytes) {
+        let all = &mut self.0.lock().segment_bytes;
+        match bytes.all {
+            0 => all.remove(&database),
+            _ => all.insert(database, bytes),
+        };
+    }
+
+    /// Summed over the disk's copies.
+    pub(crate) fn segment_bytes(&self) -> SegmentBytes {
+        let state = self.0.lock();
+        let copies = || state.segment_bytes.values();
+        SegmentBytes {
+            all: copies().map(|bytes| bytes.all).sum(),
+            needed: copies().map(|bytes| bytes.needed).sum(),
+        }
+    }
+
+    /// Whether the copy keeps at least half as much as a precaution as any other on the disk.
+    /// Those are the ones that give some up when room is short.
+    pub(crate) fn keeps_much(&self, database: DatabaseId) -> bool {
+        let copies = &self.0.lock().segment_bytes;
+        let spare = |bytes: &SegmentBytes| bytes.all - bytes.needed;
+        let most = copies.values().map(spare).max().unwrap_or(0);
+        copies.get(&database).map_or(0, spare) >= most / 2
     }
 
     /// A new lie starts an episode, unless it is part of the last one.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_store::{Interrupt, JobId, PageId, Position, VerifiedPage};
+use candor_disk::Buffer;
+use candor_store::{Interrupt, JobId, PageId, Position, ReadId, VerifiedPage};
 
 use super::BATCH_PAGES;
 use crate::context::Context;
@@ -12,7 +13,10 @@ use crate::{Message, NodeId};
 
 const MAX_REQUESTS: usize = 128;
 /// How long a request waits for this copy's replay to reach the wanted versions.
-const REPLAY_PATIENCE: Duration = Duration::from_millis(100);
+const REPLAY_TIMEOUT: Duration = Duration::from_millis(100);
+const LINK_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Rebuilt = Vec<(PageId, Buffer)>;
 
 struct Request {
     from: NodeId,
@@ -26,6 +30,8 @@ struct Request {
 #[derive(Default)]
 pub(crate) struct Source {
     requests: BTreeMap<JobId, Request>,
+    /// With the images that the disk had.
+    rebuilding: BTreeMap<ReadId, (Request, Vec<Option<Bytes>>)>,
 }
 
 impl Source {
@@ -41,7 +47,8 @@ impl Source {
         pages: Vec<PageId>,
         through: Position,
     ) {
-        if pages.len() > BATCH_PAGES || self.requests.len() >= MAX_REQUESTS {
+        if pages.len() > BATCH_PAGES || self.requests.len() + self.rebuilding.len() >= MAX_REQUESTS
+        {
             let (images, lag) = (Vec::new(), cx.pacer.lag(cx.now));
             return cx.send(from, Message::Pages { id, images, lag });
         }
@@ -62,24 +69,69 @@ impl Source {
         request.map(|request| request.is_reading = false).is_some()
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
-        self.requests.retain(|&job, request| {
-            let is_behind = cx.store.applied().position < request.through;
-            if request.is_reading || (is_behind && cx.since(request.arrived) < REPLAY_PATIENCE) {
-                return true;
+    /// Returns the images, unless they were for one of these requests.
+    pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, rebuilt: Rebuilt) -> Option<Rebuilt> {
+        let Some((request, mut images)) = self.rebuilding.remove(&id) else {
+            return Some(rebuilt);
+        };
+        for (page, image) in rebuilt {
+            if let Some(index) = request.pages.iter().position(|&asked| asked == page) {
+                images[index] = Some(Bytes::from_owner(image));
             }
-            let images = match cx.store.read_images(job, &request.pages) {
-                Err(Interrupt::Wait) => {
-                    request.is_reading = true;
-                    return true;
-                }
-                Err(_) => Vec::new(),
-                Ok(images) => images.into_iter().map(|image| image.map(share)).collect(),
+        }
+        request.answer(cx, images);
+        None
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let mut read = Vec::new();
+        for (&job, request) in &mut self.requests {
+            let is_behind = cx.store.applied().position < request.through;
+            // A link comes up at each end in its own time, and an answer sent before that is lost.
+            let is_unlinked = !cx.up.contains(&request.from);
+            let waited = cx.since(request.arrived);
+            if request.is_reading
+                || (is_behind && waited < REPLAY_TIMEOUT)
+                || (is_unlinked && waited < LINK_UP_TIMEOUT)
+            {
+                continue;
+            }
+            match cx.store.read_images(job, &request.pages) {
+                Err(Interrupt::Wait) => request.is_reading = true,
+                images => read.push((job, images.unwrap_or_default())),
+            }
+        }
+        for (job, images) in read {
+            let request = self.requests.remove(&job).expect("it was just read");
+            let images: Vec<_> = images.into_iter().map(|image| image.map(share)).collect();
+            // A page that this disk does not take is bad again before anybody asks a second time.
+            let store = &cx.store;
+            let is_only_in_log = |page: &&PageId| {
+                store.damage(**page).is_some()
+                    && store.rejected().contains(page.0)
+                    && store.may_rebuild(**page)
             };
-            let (id, lag) = (request.id, cx.pacer.lag(cx.now));
-            cx.send(request.from, Message::Pages { id, images, lag });
-            false
-        });
+            let pages = request
+                .pages
+                .iter()
+                .take(images.len())
+                .filter(is_only_in_log);
+            let pages: Vec<_> = pages.map(|&page| (page, None)).collect();
+            if pages.is_empty() || !cx.pacer.settings().log_rebuilds {
+                request.answer(cx, images);
+            } else {
+                let id = ReadId(cx.next_id());
+                cx.store.rebuild(id, pages, usize::MAX);
+                self.rebuilding.insert(id, (request, images));
+            }
+        }
+    }
+}
+
+impl Request {
+    fn answer(self, cx: &mut Context, images: Vec<Option<Bytes>>) {
+        let (id, lag) = (self.id, cx.pacer.lag(cx.now));
+        cx.send(self.from, Message::Pages { id, images, lag });
     }
 }
 

@@ -49,6 +49,8 @@ pub(crate) const AMPLE_ROOM: Room = Ok(MAX_GROWTH_BYTES);
 pub enum NoRoom {
     #[error("the disk is full")]
     DiskFull,
+    #[error("log that may be the last source of a page cannot be kept any longer")]
+    LastSource,
 }
 
 /// Enough to be worth a switchover. Disks of one size fill together, and must not cause one.

@@ -133,6 +133,7 @@ impl Swarm {
                 paced: random.random_bool(0.9),
                 scrub_bytes_a_second: spread(random, 128 << 10, 16 << 20).into(),
                 scrub_every: millis(random, 8_000, 120_000),
+                ..RepairSettings::default()
             },
             cache_bytes: spread(random, 8, 256) as usize * PAGE_BYTES,
             clients_per_node: random.random_range(1..=3),

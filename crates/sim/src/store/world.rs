@@ -214,6 +214,7 @@ impl World {
                 }
                 self.last_report = Some(report);
             }
+            Event::Segment(_) => unreachable!("nobody asked for a segment"),
             Event::Failed(error) => assert!(self.sync_has_failed, "false alarm: {error}"),
         }
     }

@@ -3,10 +3,12 @@
 //! A busy page changes in almost every record. One read for each would keep its whole database
 //! waiting for thousands of reads in a row, so a long, dense walk reads the log in stretches.
 
-use bytes::Bytes;
-use candor_disk::FileKind;
+use std::ops::Range;
 
-use super::{Epochs, Record, Run, read};
+use bytes::Bytes;
+use candor_disk::{FileId, FileKind};
+
+use super::{Epochs, Record, Run, Segment, read};
 use crate::routine::Io;
 use crate::{Config, Position};
 
@@ -18,8 +20,10 @@ const SINGLE_READS: usize = 8;
 
 /// The log as it was when the rebuild began.
 pub(crate) struct History {
+    /// The ring holds nothing before this.
     start: Position,
     epochs: Epochs,
+    segments: Vec<Segment>,
     /// The records in memory, which the disk may have lost along with the page.
     tail: Vec<Record>,
     stretch: (Position, Bytes),
@@ -28,8 +32,9 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn new(start: Position, epochs: Epochs, tail: Vec<Record>) -> Self {
+    pub fn new(start: Position, epochs: Epochs, segments: Vec<Segment>, tail: Vec<Record>) -> Self {
         Self {
+            segments,
             start,
             epochs,
             tail,
@@ -45,9 +50,6 @@ impl History {
         if let Ok(index) = self.tail.binary_search_by_key(&at, Record::position) {
             return Some(self.tail[index].clone());
         }
-        if at < self.start {
-            return None;
-        }
         let is_read = !self.stretch.1.is_empty() && self.stretch.0 <= at;
         if !is_read && self.reads >= SINGLE_READS && at < after && after - at <= DENSE_BYTES {
             self.read_stretch(io, config, at, after).await;
@@ -56,25 +58,52 @@ impl History {
             return Some(record);
         }
         self.reads += 1;
-        let epoch = self.epochs.lsn(at).epoch;
+        let lsn = self.epochs.lsn(at);
         let run = Run {
-            epoch,
+            epoch: lsn.epoch,
             start: at,
             end: at + 1,
-            parent: epoch,
+            parent: lsn.epoch,
         };
-        read(io, config, &[run], 1).await.ok()?.pop()
+        if at >= self.start
+            && let Ok(mut records) = read(io, config, &[run], 1).await
+        {
+            return records.pop();
+        }
+        for segment in self.segments.iter().filter(|segment| segment.holds(at)) {
+            let record = segment.read_record(io, config, at).await;
+            if record.as_ref().is_some_and(|record| record.lsn() == lsn) {
+                return record;
+            }
+        }
+        None
     }
 
-    /// It ends at `end`, and keeps within the ring's lap of `at`.
+    /// The file that should hold `at`, and the positions that lie in it from its first byte on.
+    fn file_of(&self, config: &Config, at: Position) -> Option<(FileId, Range<Position>)> {
+        if at >= self.start {
+            let lap = Position(at.0 - at.0 % config.log_bytes);
+            return Some((config.file(FileKind::Log), lap..lap + config.log_bytes));
+        }
+        let segment = self.segments.iter().find(|segment| segment.holds(at))?;
+        let positions = segment.start().block_start()..segment.end();
+        Some((segment.file(config), positions))
+    }
+
+    /// It ends at `end`, and keeps within the file that holds `at`.
     async fn read_stretch(&mut self, io: &Io, config: &Config, at: Position, end: Position) {
-        let ring = config.log_bytes;
-        let lap = Position(at.0 - at.0 % ring);
+        let Some((file, positions)) = self.file_of(config, at) else {
+            return;
+        };
+        let floor = if at >= self.start {
+            self.start
+        } else {
+            positions.start
+        };
         let from = Position(end.0.saturating_sub(STRETCH_BYTES));
-        let from = from.max(lap).max(self.start).block_start();
-        let length = (end.min(lap + ring) - from) as usize;
-        let result = (io.read(config.file(FileKind::Log), from.0 % ring, length)).await;
-        match result {
+        let from = from.max(positions.start).max(floor).block_start();
+        let length = (end.min(positions.end) - from) as usize;
+        match io.read(file, from - positions.start, length).await {
             Ok((bytes, _)) => self.stretch = (from, Bytes::from_owner(bytes)),
             // One bad block spoils a long read.
             Err(_) => self.reads = 0,

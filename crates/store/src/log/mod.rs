@@ -1,7 +1,7 @@
 //! The hash-chained log (I5). It is one ring file: position `p` lies at byte `p % log_bytes`.
 //!
-//! A record stays until the ring comes round, which is as long as the size cap allows. Its newest
-//! part, the tail, is also kept in memory.
+//! A record stays until the ring comes round. What must stay longer is copied to a segment. The
+//! log's newest part, the tail, is also kept in memory.
 
 mod epochs;
 mod history;
@@ -9,6 +9,7 @@ mod mend;
 mod reader;
 mod record;
 mod scan;
+mod segment;
 mod writer;
 
 use std::collections::VecDeque;
@@ -21,6 +22,8 @@ pub(crate) use reader::read;
 pub use record::Record;
 pub(crate) use record::RecordBuilder;
 pub(crate) use scan::{Scan, scan};
+pub use segment::SegmentError;
+pub(crate) use segment::{MAX_IMAGES, Segment};
 use writer::Writer;
 
 use crate::{Epoch, LogPoint, Position};

@@ -22,6 +22,8 @@ pub struct MapImage {
     pub(crate) point: LogPoint,
     /// Pages that this copy's disk may not hold at that version.
     pub(crate) pending: RoaringBitmap,
+    /// Other pages that were repaired or seeded, and have not been read back since.
+    pub(crate) unconfirmed: RoaringBitmap,
 }
 
 /// Adjacent pages that share a version, as the pages of a body do.
@@ -38,6 +40,7 @@ struct Close {
     point: LogPoint,
     new_epochs: Vec<EpochStart>,
     pending: RoaringBitmap,
+    unconfirmed: RoaringBitmap,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +62,7 @@ impl MapImage {
             map: FlushMap::default(),
             point: LogPoint::GENESIS,
             pending: RoaringBitmap::new(),
+            unconfirmed: RoaringBitmap::new(),
         }
     }
 
@@ -111,6 +115,7 @@ impl Iterator for MapParts {
             point: self.image.point,
             new_epochs: map.epochs.since(self.since).to_vec(),
             pending: std::mem::take(&mut self.image.pending),
+            unconfirmed: std::mem::take(&mut self.image.unconfirmed),
         });
         Some(MapPart { spans, close })
     }
@@ -139,8 +144,8 @@ fn pack(entries: impl Iterator<Item = (PageId, Position)>) -> (Vec<Span>, Option
 #[derive(Default)]
 pub struct MapBuilder {
     map: FlushMap,
-    /// The last point that was reached, and its pending pages.
-    closed: Option<(LogPoint, RoaringBitmap)>,
+    /// The end of the last snapshot or delta that was whole.
+    closed: Option<Close>,
     /// A delta is applied only once it is whole, so that damage leaves the checkpoint before it.
     staged: Vec<Vec<Span>>,
     newest_version: Position,
@@ -163,7 +168,7 @@ impl MapBuilder {
             .new_epochs
             .iter()
             .all(|&start| self.map.epochs.push(start));
-        let in_range = close.pending.max().is_none_or(|page| page < MAX_PAGES)
+        let in_range = close.pending.max().max(close.unconfirmed.max()) < Some(MAX_PAGES)
             && close.point.position.max(close.point.last.position) <= MAX_POSITION;
         let last = close.point.last;
         let agrees = in_range
@@ -175,7 +180,7 @@ impl MapBuilder {
         if !(in_order && agrees) {
             return Err(Damage::Corrupt);
         }
-        self.closed = Some((close.point, close.pending));
+        self.closed = Some(close);
         Ok(())
     }
 
@@ -200,11 +205,12 @@ impl MapBuilder {
 
     /// The map at the last point that was reached whole.
     pub fn finish(self) -> Option<MapImage> {
-        let (point, pending) = self.closed?;
+        let close = self.closed?;
         Some(MapImage {
             map: self.map,
-            point,
-            pending,
+            point: close.point,
+            pending: close.pending,
+            unconfirmed: close.unconfirmed,
         })
     }
 }

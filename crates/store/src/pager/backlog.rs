@@ -81,6 +81,16 @@ impl Backlog {
         Some(page)
     }
 
+    pub fn check_invariants(&self) {
+        assert_eq!(
+            self.bytes,
+            self.pages.values().map(Redo::memory_bytes).sum()
+        );
+        assert!(self.pages.values().all(|redo| !redo.is_empty()));
+        let is_due = |page| self.pages.get(page).is_some_and(|redo| redo.due);
+        assert!(self.queue.iter().all(is_due));
+    }
+
     pub fn is_queued(&self, page: PageId) -> bool {
         self.queue.contains(&page)
     }

@@ -14,8 +14,6 @@ const MAX_OUTDATED_IMAGES: usize = 256;
 
 pub(super) struct Damaged {
     fault: PageFault,
-    /// The page was known to be out of date before it was read, so no lie is to blame.
-    was_missing: bool,
     /// The latest changes, as far as memory allows. They bring a slightly old patch up to date.
     recent: Redo,
     /// A patch from further along the log, which waits for this copy's log to confirm it.
@@ -23,7 +21,7 @@ pub(super) struct Damaged {
 }
 
 impl Damaged {
-    fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         self.recent.memory_bytes() - size_of::<Redo>()
             + self.held_back.as_ref().map_or(0, |_| PAGE_BYTES)
     }
@@ -50,11 +48,11 @@ impl Pager {
             .is_some_and(|damaged| damaged.held_back.is_some())
     }
 
-    /// A missing page is read again only after every source has failed it. Another copy may have
+    /// A damaged page is read again only after every source has failed it. Another copy may have
     /// the log that this one lacks, and need only an image to start from.
     pub(super) fn keep_outdated(&mut self, page: PageId, damage: &Damage, image: Option<&Buffer>) {
         if let (&Damage::Stale { found }, Some(image)) = (damage, image)
-            && self.damaged.get(&page).is_some_and(|it| it.was_missing)
+            && self.damaged.contains_key(&page)
             && let Ok(image) = VerifiedPage::check(image.clone(), self.stamp(page, found))
         {
             self.outdated.insert(page, image);
@@ -97,7 +95,7 @@ impl Pager {
 
     pub(super) fn mark_damaged(&mut self, fault: PageFault) {
         let page = fault.page;
-        let was_missing = !self.pending.insert(page.0);
+        self.pending.insert(page.0);
         if self.owed.remove(&page).is_some() {
             self.defaulted.insert(page.0);
         }
@@ -105,7 +103,6 @@ impl Pager {
             Some(damaged) => Damaged { fault, ..damaged },
             None => Damaged {
                 fault,
-                was_missing,
                 recent: (self.backlog.take(page)).unwrap_or_else(|| Redo::new(OnDisk::Bad, None)),
                 held_back: None,
             },
@@ -121,6 +118,13 @@ impl Pager {
         self.outdated.remove(&page);
         self.backlog.take(page);
         self.pending.remove(page.0);
+        // The disk is likely to lose this write too, so readers must find the page in memory.
+        if let Some(image) = &image
+            && self.unconfirmed.rejected().contains(page.0)
+        {
+            self.cache.insert(page, image.clone());
+            self.unconfirmed.keep_image(page, image);
+        }
         let mut redo = Redo::new(OnDisk::Bad, image);
         redo.due = true;
         self.backlog.put(page, redo);

@@ -139,11 +139,23 @@ impl Pager {
                 self.owed.remove(&page);
             }
             self.pending.remove(page.0);
+            if self.config.reads_back {
+                self.unconfirmed.note_write(page);
+            }
             if let Some(mut redo) = self.backlog.take(page) {
                 redo.forget_through(version);
                 redo.on_disk = OnDisk::Exactly(version);
                 self.backlog.put(page, redo);
             }
+        }
+    }
+
+    /// Syncs the repairs that have been written, so that they can be read back.
+    pub fn sync_repairs(&mut self, out: &mut Outbox) {
+        if self.unconfirmed.wants_sync() {
+            self.unconfirmed.begin_sync();
+            let file = self.config.file(FileKind::Pages);
+            out.submit(Request::Sync { file }, Then::RepairsSynced);
         }
     }
 

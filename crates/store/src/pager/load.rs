@@ -27,10 +27,12 @@ pub(crate) struct Loaded {
 }
 
 impl Pager {
-    /// The disk holds nothing to check just now: the page is being read, or about to be replaced.
+    /// The disk holds nothing to check just now: the page is being read, or about to be replaced,
+    /// or its repair is not durable yet.
     pub fn is_busy(&self, page: PageId) -> bool {
         self.loading.contains(&page)
             || self.writing.contains_key(&page)
+            || self.unconfirmed.awaits_sync(page)
             || (self.backlog.get(page)).is_some_and(|redo| redo.on_disk == OnDisk::Bad)
     }
 
@@ -161,10 +163,12 @@ impl Pager {
         }
         let fault = self.fault(page, expected, damage);
         if !self.damaged.contains_key(&page) {
-            out.push(match self.pending.contains(page.0) {
-                true => Event::Missing(page),
-                false => Event::Fault(fault.clone()),
-            });
+            if self.pending.contains(page.0) {
+                out.push(Event::Missing(page));
+            } else {
+                self.unconfirmed.note_fault(page);
+                out.push(Event::Fault(fault.clone()));
+            }
         }
         let in_memory = || self.assemble(page).filter(|_| !is_evidence);
         let image = redone.or_else(|| Some(in_memory()?.0));
@@ -191,6 +195,7 @@ impl Pager {
             self.heal(page, None, out);
         }
         self.pending.remove(page.0);
+        self.unconfirmed.confirm(page);
         match self.backlog.take(page) {
             Some(_) if on_disk => drop(self.owed.remove(&page)),
             Some(redo) => self.backlog.put(page, redo),

@@ -15,6 +15,7 @@ mod load;
 mod redo;
 #[cfg(feature = "sabotage")]
 mod sabotaged;
+mod unconfirmed;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +28,7 @@ use damage::Damaged;
 pub use damage::Patched;
 pub(crate) use load::Purpose;
 use redo::{OnDisk, Redo};
+use unconfirmed::Unconfirmed;
 
 use crate::VerifiedPage;
 use crate::cache::Tenant;
@@ -67,6 +69,7 @@ pub(crate) struct Pager {
     reached: FxHashSet<PageId>,
     /// The damaged pages, and those that are probably out of date but have not been read yet.
     pub pending: RoaringBitmap,
+    pub unconfirmed: Unconfirmed,
     /// Pages that stopped being damaged, for the jobs that wait on them.
     pub healed: Vec<PageId>,
     #[cfg(feature = "sabotage")]
@@ -94,6 +97,7 @@ impl Pager {
             damaged_bytes: 0,
             outdated: BTreeMap::new(),
             reached: FxHashSet::default(),
+            unconfirmed: Unconfirmed::new(image.unconfirmed | &image.pending),
             pending: image.pending,
             healed: Vec::new(),
             #[cfg(feature = "sabotage")]
@@ -208,7 +212,9 @@ impl Pager {
         if position == Lsn::NEVER.position {
             return Some((VerifiedPage::blank(), false));
         }
-        let cached = match cached {
+        let is_current = |image: &&VerifiedPage| image.version().position == position;
+        let spare = self.unconfirmed.images().get(&page).filter(is_current);
+        let cached = match spare.cloned().or(cached) {
             Some(image) if image.version().position == position => return Some((image, false)),
             other => other,
         };
@@ -224,6 +230,7 @@ impl Pager {
             map: self.map.clone(),
             point: self.applied,
             pending: self.pending.clone(),
+            unconfirmed: RoaringBitmap::new(),
         }
     }
 
@@ -238,5 +245,27 @@ impl Pager {
         behind |= &self.pending;
         behind.optimize();
         behind
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.map.digest(), self.applied.digest, "I2");
+        assert!(self.pending.is_subset(self.unconfirmed.pages()));
+        self.unconfirmed.check_invariants();
+        self.backlog.check_invariants();
+        for page in self.damaged.keys() {
+            assert!(self.pending.contains(page.0), "damaged pages are pending");
+        }
+        let damaged_bytes = self.damaged.values().map(Damaged::memory_bytes).sum();
+        assert_eq!(self.damaged_bytes, damaged_bytes);
+        for page in self.writing.keys() {
+            assert!(
+                !self.loading.contains(page),
+                "no page is read and written at once"
+            );
+        }
+        for page in self.owed.keys() {
+            let is_coming = self.backlog.get(*page).is_some() || self.writing.contains_key(page);
+            assert!(is_coming, "the checkpoint waits for page {page} in vain");
+        }
     }
 }

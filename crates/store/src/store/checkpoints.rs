@@ -144,12 +144,14 @@ impl Store {
             unreachable!("checked above");
         };
         image.pending |= unwritten;
+        image.unconfirmed = self.pager.unconfirmed.pages() - &image.pending;
+        image.unconfirmed.optimize();
         let last = &checkpoints.root;
         let snapshot = std::mem::take(&mut checkpoints.needs_snapshot) || last.map.wants_snapshot();
         if !checkpoints.saving_seed {
             let pages = changed.iter().map(|page| page.0).collect();
-            self.read_back
-                .add(&self.config, last.checkpoint.position, pages);
+            let log = last.checkpoint.position..image.point.position;
+            self.read_back.add(&self.config, log, pages);
         }
         // Recovery blames the disk if the log ends before this, so it leaves out what is still
         // being written.

@@ -10,9 +10,11 @@
 
 mod check;
 mod checkpoints;
+mod invariants;
 mod read_back;
 mod repair;
 mod replicate;
+mod segments;
 mod transact;
 mod unread;
 
@@ -26,6 +28,8 @@ use check::Check;
 pub use check::CheckReport;
 use checkpoints::Checkpoints;
 use read_back::ReadBack;
+pub(crate) use segments::Segments;
+pub use segments::{Deleting, SegmentBytes, SegmentOutcome};
 use transact::Leader;
 use unread::Unread;
 pub use unread::{OpeningRetries, ReadErrorTimer};
@@ -57,6 +61,7 @@ pub struct Store {
     leader: Option<Leader>,
     check: Option<Check>,
     read_back: ReadBack,
+    segments: Segments,
     bookmark: PageId,
     /// The pages that each inspection has yet to get from the disk.
     inspections: BTreeMap<ReadId, usize>,
@@ -92,19 +97,17 @@ pub(crate) enum Finished {
     MetadataChecked(check::FileFindings),
     Rebuilt(ReadId, Vec<(PageId, Buffer)>),
     LogMended(Result<Option<Stretch>, DiskError>),
+    Segment(segments::SegmentIo),
 }
 
 impl Store {
     pub(crate) fn new(config: Config, cache: Arc<PageCache>, recovered: Recovered) -> Self {
         let Recovered { image, scan, .. } = recovered;
-        let mut read_back = ReadBack::default();
-        if config.reads_back {
-            let from = recovered.root.read_back_from;
-            let written = image.map.entries(PageId(0)).filter(|&(_, at)| at >= from);
-            read_back.add(&config, from, written.map(|(page, _)| page.0).collect());
-        }
+        let to_read_back =
+            recovered.root.read_back_from.min(image.point.position)..image.point.position;
         let mut store = Self {
-            read_back,
+            read_back: ReadBack::default(),
+            segments: recovered.segments,
             bookmark: recovered.root.bookmark,
             inspections: BTreeMap::new(),
             mend: None,
@@ -138,6 +141,10 @@ impl Store {
         store.log.has_unread_end = store.unread.is_some();
         if Sabotage::ReadErrorMeansGone.is_on() {
             store.give_up_last_block();
+        }
+        if config.reads_back {
+            let pages = store.pages_changed_since(to_read_back.start);
+            store.read_back.add(&config, to_read_back, pages);
         }
         for finding in recovered.findings {
             store.out.push(Event::Finding(finding));
@@ -193,6 +200,7 @@ impl Store {
         };
         if let Err(error) = &result
             && error.operation == Operation::Sync
+            && !error.file.kind.is_segment()
         {
             self.fail(error.clone().into());
         }
@@ -212,6 +220,9 @@ impl Store {
                     (self.waiting).page_loaded(loaded.page, loaded.image.as_ref(), &mut self.out);
                     if let Some(fault) = &loaded.fault {
                         self.note_lost_tail(fault);
+                        if fault.expected.position < self.read_back_from() {
+                            self.mark_at_risk(fault.page);
+                        }
                     }
                     if let (Purpose::Check, Some(check)) = (purpose, &mut self.check) {
                         check.page_read(loaded.fault);
@@ -220,6 +231,7 @@ impl Store {
                     }
                 }
             }
+            Then::RepairsSynced => self.pager.unconfirmed.end_sync(),
             Then::PagesWritten { first, count } => self.pager.written(first, count),
             Then::LogBlockRead(block) => {
                 let bytes = match result {
@@ -265,6 +277,7 @@ impl Store {
                 self.log.written();
                 self.out.push(Event::LogMended);
             }
+            Step::Done(Finished::Segment(done)) => self.segment_io_done(done),
             Step::Done(Finished::Rebuilt(id, pages)) => self.out.push(Event::Rebuilt(id, pages)),
             Step::Done(Finished::MetadataChecked(found)) => {
                 for finding in self.weigh(found) {
@@ -311,6 +324,7 @@ impl Store {
         if self.failure.is_none() {
             self.out.retry_refused();
             self.flush_now = true;
+            self.pager.sync_repairs(&mut self.out);
             self.checkpoint_if_old(now);
             self.log.retry_failed_read();
             self.reopen_if_due(now);
@@ -321,7 +335,11 @@ impl Store {
         let unsaved = self.applied().position > self.checkpoint().position;
         let must_read_again = self.holds_checkpoints() || self.log.is_held_up_by_read_error();
         self.failure.is_none()
-            && (unsaved || must_read_again || !self.out.is_drained() || self.pager.has_due_pages())
+            && (unsaved
+                || must_read_again
+                || !self.out.is_drained()
+                || self.pager.has_due_pages()
+                || self.pager.unconfirmed.wants_sync())
     }
 
     /// Runs the store's I/O on this thread until it has none, and returns its other events.

@@ -1,10 +1,21 @@
-//! Which pages must be read back before the log that changed them is recycled.
+//! When the ring may reuse its oldest part (I9).
 //!
 //! If every copy loses a write, only an older image and the log can bring it back. So a page's
-//! records stay until the page has been seen right on this disk. That is put off as long as the ring
-//! allows: straight after the write, the controller's cache might answer.
+//! records stay until the page has been seen right on this disk, or until they are in a segment.
+//! The read-back is put off as long as the ring allows, since straight after the write the
+//! controller's cache might answer.
+//!
+//! The steps come as the log runs ahead of the oldest batch, in sixteenths of the ring before the limit:
+//!
+//! | before the limit | step |
+//! |--:|---|
+//! | 5 | The batch is read back |
+//! | 4 | If its log must be kept, that is copied to a segment |
+//! | 3 | The read-back hurries |
+//! | 0 | Writers wait |
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use roaring::RoaringBitmap;
 
@@ -13,70 +24,139 @@ use crate::{Config, Position};
 
 /// The pages that changed between two checkpoints.
 struct Batch {
-    from: Position,
+    /// The part of their log that only the ring has.
+    log: Range<Position>,
     pages: RoaringBitmap,
 }
 
 #[derive(Default)]
 pub(super) struct ReadBack {
     batches: VecDeque<Batch>,
-    /// The first batch has been handed out, so nothing may join it.
+    /// The first batch is being read back, so nothing may join it.
     is_under_way: bool,
 }
 
 impl ReadBack {
-    pub fn add(&mut self, config: &Config, from: Position, pages: RoaringBitmap) {
+    pub fn add(&mut self, config: &Config, log: Range<Position>, pages: RoaringBitmap) {
         let may_join = self.batches.len() > usize::from(self.is_under_way);
         match self.batches.back_mut() {
             _ if !config.reads_back || pages.is_empty() => {}
-            Some(last) if may_join && from - last.from < config.log_bytes / 16 => {
-                last.pages |= pages
+            Some(last) if may_join && log.start - last.log.start < config.log_bytes / 16 => {
+                last.log.end = log.end;
+                last.pages |= pages;
             }
-            _ => self.batches.push_back(Batch { from, pages }),
+            _ => self.batches.push_back(Batch { log, pages }),
         }
     }
 
+    /// The ring must keep everything from here on.
     pub fn oldest(&self) -> Option<Position> {
-        self.batches.front().map(|batch| batch.from)
+        self.batches.front().map(|batch| batch.log.start)
+    }
+
+    fn under_way(&self) -> Option<&Batch> {
+        self.batches.front().filter(|_| self.is_under_way)
+    }
+
+    /// A segment has that log now, so the ring need not keep it.
+    pub fn note_segment(&mut self, log: Range<Position>, ring_start: Position) {
+        for batch in &mut self.batches {
+            if log.start <= batch.log.start.max(ring_start) {
+                batch.log.start = log.end.clamp(batch.log.start, batch.log.end);
+            }
+        }
+    }
+
+    pub fn check_invariants(&self, applied: Position) {
+        assert!(!self.is_under_way || !self.batches.is_empty());
+        let bounds = (self.batches.iter()).flat_map(|batch| [batch.log.start, batch.log.end]);
+        assert!(bounds.chain([applied]).is_sorted(), "batches are in order");
     }
 }
 
 impl Store {
-    /// How far the log may run ahead of a batch before writers wait for it. The rest of the ring
-    /// is for the tail, and for what a tail that was cut may have overwritten.
-    fn read_back_limit(&self) -> u64 {
-        self.config.log_bytes - 5 * self.config.max_record_bytes()
-    }
-
-    fn unconfirmed_bytes(&self) -> u64 {
-        (self.read_back.oldest()).map_or(0, |oldest| self.applied().position - oldest)
+    /// Whether the log is within that many sixteenths of the ring of making writers wait.
+    ///
+    /// The rest of the ring is for the tail, and for what a tail that was cut may have overwritten.
+    fn is_near_ring_limit(&self, sixteenths: u64) -> bool {
+        let limit = self.config.log_bytes - 5 * self.config.max_record_bytes();
+        let ahead = (self.read_back.oldest()).map_or(0, |oldest| self.applied().position - oldest);
+        ahead >= limit - self.config.log_bytes * sixteenths / 16
     }
 
     pub(super) fn may_recycle_more(&self) -> bool {
-        self.unconfirmed_bytes() < self.read_back_limit()
+        !self.is_near_ring_limit(0)
     }
 
     /// Nearly half of the time for the read-back has gone, and writers wait when all has.
     pub fn is_read_back_late(&self) -> bool {
-        self.unconfirmed_bytes() > self.read_back_limit() - self.config.log_bytes * 3 / 16
+        self.is_near_ring_limit(3)
     }
 
-    /// Pages whose log is soon needed for new records. [`Store::inspect`] them, repair those that
-    /// are bad, and then call [`Store::finish_read_back`].
+    /// Starts on the oldest batch, if it is due. [`Store::inspect`] its pages. Then keep its log,
+    /// if any of them is unconfirmed, and call [`Store::finish_read_back`].
     pub fn begin_read_back(&mut self) -> Option<RoaringBitmap> {
-        let due = self.read_back_limit() - self.config.log_bytes * 5 / 16;
-        if self.read_back.is_under_way || self.unconfirmed_bytes() < due {
+        if self.read_back.is_under_way || !self.is_near_ring_limit(5) {
             return None;
         }
         self.read_back.is_under_way = true;
-        Some(std::mem::take(
-            &mut self.read_back.batches.front_mut()?.pages,
-        ))
+        self.read_back_pages().cloned()
     }
 
+    /// The pages of the batch under way. A seed ends it.
+    pub fn read_back_pages(&self) -> Option<&RoaringBitmap> {
+        self.read_back.under_way().map(|batch| &batch.pages)
+    }
+
+    /// Where the log of the batch under way ends.
+    pub fn read_back_end(&self) -> Option<Position> {
+        self.read_back.under_way().map(|batch| batch.log.end)
+    }
+
+    /// Whether segments hold all the log of the batch under way.
+    pub fn is_batch_in_segments(&self) -> bool {
+        (self.read_back.under_way()).is_some_and(|batch| self.ring_part_of(batch).is_empty())
+    }
+
+    fn ring_part_of(&self, batch: &Batch) -> Range<Position> {
+        // After a restart, the batch may begin with log that was rightly recycled before.
+        batch.log.start.max(self.rebuild_start())..batch.log.end
+    }
+
+    /// The next piece of the batch's log to copy to a segment, once that can wait no longer.
+    pub fn log_due_for_segment(&self) -> Option<Range<Position>> {
+        let log = self.ring_part_of(self.read_back.under_way()?);
+        let shortest = log.start + self.config.log_bytes / 16;
+        let end = (self.retained_boundaries()).find(|&boundary| boundary >= shortest);
+        let end = end.map_or(log.end, |end| end.min(log.end));
+        (log.start < end && self.is_near_ring_limit(4)).then_some(log.start..end)
+    }
+
+    /// Lets the ring reuse the batch's log.
     pub fn finish_read_back(&mut self) {
         if std::mem::take(&mut self.read_back.is_under_way) {
             self.read_back.batches.pop_front();
         }
+    }
+
+    /// Every page that was changed from `position` on.
+    pub(super) fn pages_changed_since(&self, position: Position) -> RoaringBitmap {
+        let changed = self.written(0..u32::MAX).filter(|&(_, at)| at >= position);
+        changed.map(|(page, _)| page.0).collect()
+    }
+
+    /// The pages that `log` changes, and maybe more.
+    pub(super) fn pages_changed_by(&self, log: &Range<Position>) -> RoaringBitmap {
+        match self.read_back.under_way() {
+            Some(batch) if batch.log.start <= log.start && log.end <= batch.log.end => {
+                batch.pages.clone()
+            }
+            _ => self.pages_changed_since(log.start),
+        }
+    }
+
+    /// Where the log begins whose pages have not all been read back.
+    pub(super) fn read_back_from(&self) -> Position {
+        (self.read_back.oldest()).unwrap_or(self.checkpoint().position)
     }
 }

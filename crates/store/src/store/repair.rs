@@ -11,12 +11,32 @@ use crate::page::Stamp;
 use crate::pager::{Patched, Purpose};
 use crate::rebuild::{self, Patchwork};
 use crate::routine::Routine;
-use crate::{PageFault, PageId, Position, ReadId, Record, log};
+use crate::{PageFault, PageId, Position, ReadId, Record, VerifiedPage, log};
 
 impl Store {
     /// The pages that are damaged, or probably out of date. Reading one settles which.
     pub fn pending(&self) -> &RoaringBitmap {
         &self.pager.pending
+    }
+
+    /// The pages that were bad or missing, and have not been read right from this disk since.
+    pub fn unconfirmed(&self) -> &RoaringBitmap {
+        self.pager.unconfirmed.pages()
+    }
+
+    /// The unconfirmed pages whose repair this disk has lost twice.
+    pub fn rejected(&self) -> &RoaringBitmap {
+        self.pager.unconfirmed.rejected()
+    }
+
+    /// Whether this copy has each page, or else the log that is needed to write it again.
+    pub fn is_complete(&self) -> bool {
+        self.pager.unconfirmed.at_risk().is_empty() && !self.is_seeding()
+    }
+
+    /// The log cannot be counted on to rebuild this bad page, so the copy is not complete.
+    pub fn mark_at_risk(&mut self, page: PageId) {
+        self.pager.unconfirmed.mark_at_risk(page);
     }
 
     pub fn damage(&self, page: PageId) -> Option<&PageFault> {
@@ -42,8 +62,16 @@ impl Store {
     /// filling the cache. `Event::Inspected` follows. Returns those that were too busy to be read.
     pub fn inspect(&mut self, id: ReadId, mut pages: Vec<PageId>) -> Vec<PageId> {
         let can_read = self.has_pages();
-        let busy = (pages.extract_if(.., |page| !can_read || self.pager.is_busy(*page))).collect();
+        let busy: Vec<_> =
+            (pages.extract_if(.., |page| !can_read || self.pager.is_busy(*page))).collect();
         self.pager.load(&pages, Purpose::Inspect(id), &mut self.out);
+        if can_read
+            && busy
+                .iter()
+                .any(|&page| self.pager.unconfirmed.awaits_sync(page))
+        {
+            self.pager.sync_repairs(&mut self.out);
+        }
         self.inspections.insert(id, pages.len());
         self.inspected(id, 0);
         busy
@@ -89,6 +117,23 @@ impl Store {
         Position(self.log.reach().0.saturating_sub(self.config.log_bytes))
     }
 
+    /// False if this copy has neither the page's last record nor an image to stand in for it.
+    pub fn may_rebuild(&self, page: PageId) -> bool {
+        let position = self.version(page).position;
+        position >= self.rebuild_start()
+            || self.segments.of_log().any(|it| it.holds(position))
+            || self.spare_image(page).is_some()
+    }
+
+    /// The newest image of the page that is kept outside the page file.
+    fn spare_image(&self, page: PageId) -> Option<&VerifiedPage> {
+        let images = [
+            self.pager.unconfirmed.images().get(&page),
+            self.segments.image(page),
+        ];
+        images.into_iter().flatten().max_by_key(|it| it.version())
+    }
+
     /// Tries to make patches for the pages from the retained log, starting from what the disk holds
     /// or from the older image given. `Event::Rebuilt` has those that it could.
     /// Each change costs a read, and no page is followed back through more than `max_changes`.
@@ -96,19 +141,25 @@ impl Store {
         let identity = self.config.identity;
         let patchwork = |(page, older)| {
             let version = self.version(page);
-            Patchwork::new(
-                Stamp {
-                    identity,
-                    page,
-                    version,
-                },
-                older,
-                max_changes,
-            )
+            let wanted = Stamp {
+                identity,
+                page,
+                version,
+            };
+            let mut patchwork = Patchwork::new(wanted, older, max_changes);
+            if let Some(image) = self.spare_image(page) {
+                patchwork.add_base(image.to_buffer());
+            }
+            patchwork
         };
         let pages = pages.into_iter().map(patchwork).collect();
         let tail = self.log.records_from(Position(0)).cloned().collect();
-        let history = log::History::new(self.rebuild_start(), self.log.epochs.clone(), tail);
+        let history = log::History::new(
+            self.rebuild_start(),
+            self.log.epochs.clone(),
+            self.segments.of_log().collect(),
+            tail,
+        );
         let config = self.config;
         self.proceed(Routine::start(move |io| async move {
             Finished::Rebuilt(id, rebuild::rebuild(&io, &config, history, pages).await)

@@ -261,6 +261,8 @@ impl Store {
             self.known_commit = Position::START;
         }
         image.pending = self.pager.behind(&image.map);
+        // The ring's log goes, so the pages that it was kept for are read back like the seed's own.
+        image.unconfirmed = self.pages_changed_since(self.read_back_from()) | self.unconfirmed();
         let block = self.log.block_before(point.position);
         self.log = Log::new(
             point,

@@ -125,7 +125,7 @@ impl Store {
     }
 
     /// A job that reads whole pages, as a source of patches. A damaged page is `None`, or an
-    /// older version if this copy never had the current one, and no source has.
+    /// older version if no source has had the current one.
     pub fn read_images(
         &mut self,
         job: JobId,

@@ -73,6 +73,14 @@ pub struct CopySummary {
     pub pages_pending: u64,
     /// Pending pages that no source that is up can supply.
     pub pages_unrepairable: u64,
+    /// Pages that were repaired or seeded, or still have to be, and have not been read back yet.
+    pub pages_unconfirmed: u64,
+    /// Pages whose repair the disk keeps losing. They count as pending.
+    pub pages_rejected: u64,
+    /// Log that is kept beyond the ring.
+    pub kept_log_bytes: u64,
+    /// Why not all the log that should be kept can be.
+    pub kept_log_alarm: Option<String>,
     pub pages: u32,
     /// The scrubber's place among those pages.
     pub scrubbed_to: u32,

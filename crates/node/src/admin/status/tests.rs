@@ -20,6 +20,9 @@ fn copy(role: RoleName, epoch: u32) -> CopyStatus {
         applied: Position(9000),
         counts: Default::default(),
         pages_unrepairable: 0,
+        pages_unconfirmed: 0,
+        pages_rejected: 0,
+        kept_log: Default::default(),
         sweeping: false,
         scrubbed: (0, 0),
         verified: None,
@@ -98,6 +101,8 @@ fn a_sound_database_has_the_published_shape() {
                    "from_log": 0, "sources_refused": 0, "log_holes_found": 0,
                    "log_holes_filled": 0, "scrub_passes": 0, "scrubbed_to": 0, "pages": 0,
                    "verified_to": null, "sweeping": false, "disk_lies": false,
+                   "pages_unconfirmed": 0, "pages_rejected": 0,
+                   "kept_log_bytes": 0, "kept_log_alarm": null,
                    "diverged": false, "set_aside": []},
         "quarantined_mailboxes": 0,
     });

@@ -1,121 +1,113 @@
-//! Reads pages back before their log is recycled, and holds that up until the bad ones are repaired.
-//! It is not paced: it reads what was written, and writers wait if it falls behind.
+//! Reads back what this copy has written: each batch before the ring reuses its log, and each repair.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use candor_store::{PageId, ReadId};
+use candor_store::{PageId, Position, ReadId};
 use roaring::RoaringBitmap;
 
-use super::READ_PAGES;
 use crate::context::Context;
-use crate::repair::fetcher::Fetcher;
+use crate::repair::BATCH_PAGES;
+use crate::repair::pass::{Pace, Pass};
+use crate::repair::retention::Retention;
 
-/// After this the log is recycled anyway. One page must not stop a whole database.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(10);
-/// A disk that loses one page's repair this often will not take it at all.
-const MAX_REREADS: u8 = 3;
-/// As much as one write of the log can hold, so that reading keeps pace on a slow disk.
-const HURRIED_READ_PAGES: usize = 4 * READ_PAGES;
+/// A repair is read back after this long, or after half a ring of log. Any sooner, and the
+/// controller's cache would be likely to answer.
+const REPAIR_READ_BACK_DELAY: Duration = Duration::from_secs(10);
 
+/// The batch whose log is the oldest in the ring.
 #[derive(Default)]
-pub(super) struct ReadBack(Option<Batch>);
-
-struct Batch {
-    pages: RoaringBitmap,
-    /// How often each has been repaired since the batch began.
-    repairs: BTreeMap<PageId, u8>,
-    /// Highest first, so that they come off the end in order.
-    unread: Vec<PageId>,
-    /// Pages that were being written when their turn came, or have been repaired since.
-    busy: BTreeSet<PageId>,
-    reading: Option<(ReadId, Vec<PageId>)>,
-    bad: Vec<PageId>,
-    last_read: Duration,
+pub(super) struct BatchReadBack {
+    pass: Pass,
+    /// The batch's pages that have been repaired, and put in the pass once more.
+    read_again: RoaringBitmap,
 }
 
-impl ReadBack {
+impl BatchReadBack {
+    /// A batch that only waits for the log to move on needs no ticks.
     pub fn is_idle(&self) -> bool {
-        self.0.is_none()
+        self.pass.is_done()
     }
 
-    pub fn bad_pages(&self) -> &[PageId] {
-        self.0.as_ref().map_or(&[], |batch| &batch.bad)
+    /// Some of the damaged pages for whose sake the batch's log will have to be kept.
+    pub fn damaged_pages(cx: &Context) -> Vec<PageId> {
+        let batch = cx
+            .store
+            .read_back_pages()
+            .filter(|_| !cx.store.pending().is_empty());
+        let pending = batch.map(|batch| batch & cx.store.pending());
+        let damaged = (pending.iter().flatten().map(PageId)).take(64 * BATCH_PAGES);
+        damaged
+            .filter(|&page| cx.store.damage(page).is_some())
+            .collect()
     }
 
     pub fn inspected(&mut self, cx: &Context, id: ReadId) {
-        if let Some(batch) = &mut self.0
-            && let Some((_, pages)) = batch.reading.take_if(|(ours, _)| *ours == id)
-        {
-            batch.bad.extend(
-                pages
-                    .into_iter()
-                    .filter(|&page| cx.store.damage(page).is_some()),
-            );
-        }
+        self.pass.inspected(cx, id);
     }
 
-    /// The repair is a write like any other, so the page has still to be seen right.
-    pub fn repaired(&mut self, page: PageId) {
-        if let Some(batch) = self.0.as_mut().filter(|batch| batch.pages.contains(page.0)) {
-            let repairs = batch.repairs.entry(page).or_default();
-            if *repairs < MAX_REREADS {
-                *repairs += 1;
-                batch.busy.insert(page);
+    pub fn advance(&mut self, cx: &mut Context, retention: &mut Retention) {
+        while self.pass.is_done() {
+            if let Some(pages) = cx.store.begin_read_back() {
+                self.pass.add(&pages);
+                self.read_again.clear();
+                break;
+            }
+            let Some(batch) = cx.store.read_back_pages() else {
+                return;
+            };
+            // Most repairs hold. Seeing that at once saves copying the batch's log to a segment.
+            let repaired = (batch & cx.store.unconfirmed()) - cx.store.pending() - &self.read_again;
+            if retention.lets_batch_go(cx) {
+                cx.store.finish_read_back();
+            } else if repaired.is_empty() {
+                return;
+            } else {
+                self.pass.add(&repaired);
+                self.read_again |= repaired;
             }
         }
+        let pace = match cx.store.is_read_back_late() {
+            true => Pace::Hurried,
+            false => Pace::Steady,
+        };
+        self.pass.advance(cx, pace);
+    }
+}
+
+/// The pages that were repaired or seeded. One that is bad again is repaired again, for ever.
+#[derive(Default)]
+pub(super) struct RepairReadBack {
+    pass: Pass,
+    /// The pages for the next pass.
+    waiting: RoaringBitmap,
+    /// The time and the log's position when those were chosen, or when none were left to choose.
+    since: (Duration, Position),
+}
+
+impl RepairReadBack {
+    /// The delay needs no ticks: `Input::Patrol` ends it.
+    pub fn is_idle(&self) -> bool {
+        self.pass.is_done()
     }
 
-    pub fn advance(&mut self, cx: &mut Context, fetcher: &Fetcher) {
-        if self.0.is_none() {
-            self.0 = cx.store.begin_read_back().map(|pages| Batch {
-                unread: pages.iter().rev().map(PageId).collect(),
-                pages,
-                repairs: BTreeMap::new(),
-                busy: BTreeSet::new(),
-                reading: None,
-                bad: Vec::new(),
-                last_read: cx.now,
-            });
-        }
-        let Some(batch) = self.0.as_mut().filter(|batch| batch.reading.is_none()) else {
-            return;
-        };
-        if batch.unread.is_empty() && cx.since(batch.last_read) >= crate::TICK / 10 {
-            batch
-                .unread
-                .extend(std::mem::take(&mut batch.busy).into_iter().rev());
-        }
-        if !batch.unread.is_empty() {
-            let count = match cx.store.is_read_back_late() {
-                true => HURRIED_READ_PAGES,
-                false => READ_PAGES,
-            };
-            let rest = batch.unread.len().saturating_sub(count);
-            let (id, pages) = (
-                ReadId(cx.next_id()),
-                batch.unread.drain(rest..).rev().collect::<Vec<_>>(),
-            );
-            batch.busy.extend(cx.store.inspect(id, pages.clone()));
-            (batch.reading, batch.last_read) = (Some((id, pages)), cx.now);
-            return;
-        }
-        // Writers must not wait for the sake of a source that is switched off.
-        let is_log_wanted = cx.pacer.settings().log_rebuilds;
-        // A held-back patch waits for the log, so the log must not wait for it.
-        let is_settled = |page: &mut PageId| {
-            !is_log_wanted
-                || cx.store.damage(*page).is_none()
-                || cx.store.holds_back(*page)
-                || fetcher.is_exhausted(*page)
-        };
-        while batch.bad.pop_if(is_settled).is_some() {}
-        if batch.busy.is_empty()
-            && (batch.bad.is_empty() || cx.since(batch.last_read) > REPAIR_PATIENCE)
+    pub fn inspected(&mut self, cx: &Context, id: ReadId) {
+        self.pass.inspected(cx, id);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let (store, now) = (&cx.store, (cx.now, cx.store.applied().position));
+        let is_due = cx.since(self.since.0) >= REPAIR_READ_BACK_DELAY
+            || now.1 - self.since.1 >= store.config().log_bytes / 2;
+        if store.unconfirmed().is_empty() {
+            (self.waiting, self.since) = (RoaringBitmap::new(), now);
+        } else if self.pass.is_done()
+            && (is_due || (self.waiting.is_empty() && store.pending().is_empty()))
         {
-            cx.store.finish_read_back();
-            self.0 = None;
-            self.advance(cx, fetcher);
+            let repaired = store.unconfirmed() - store.pending();
+            let due = std::mem::take(&mut self.waiting) & &repaired;
+            self.pass.add(&due);
+            (self.waiting, self.since) = (repaired - due, now);
         }
+        self.pass.advance(cx, Pace::Background);
     }
 }

@@ -1,0 +1,234 @@
+//! A segment holds what must outlive the ring (I9). It is written once, and never changed.
+//!
+//! ```text
+//! of log:     the ring's blocks from `start` to `end` | envelope, the pages that they change
+//! of images:  whole pages, one after another. Its name has `start == end`.
+//! ```
+//!
+//! Every record and image names its own place and version, so a segment needs no trust: a damaged
+//! one is only less useful.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use candor_disk::{BLOCK_BYTES, Buffer, DiskError, FileId, FileKind, SegmentName};
+use roaring::RoaringBitmap;
+use twox_hash::XxHash3_128;
+
+use super::Record;
+use super::record::HEADER_BYTES;
+use crate::routine::Io;
+use crate::{Config, Damage, Finding, MAX_PAGES, PAGE_BYTES, PageId, Position, VerifiedPage};
+use crate::{envelope, page};
+
+/// Long enough to keep pace with the log on a slow disk, and short enough not to delay a commit.
+const CHUNK_BYTES: u64 = 2 << 20;
+/// Even a list of all pages is shorter.
+const MAX_PAGE_LIST_BYTES: u64 = 32 << 20;
+pub(crate) const MAX_IMAGES: usize = 256;
+
+/// Why a segment could not be made. What was written of it has been deleted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SegmentError {
+    #[error(transparent)]
+    Refused(#[from] DiskError),
+    /// The ring could not be read, or the segment did not read back as it was written.
+    #[error(transparent)]
+    Damaged(#[from] Finding),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Segment(pub SegmentName);
+
+impl Segment {
+    pub fn start(self) -> Position {
+        Position(self.0.start)
+    }
+
+    pub fn end(self) -> Position {
+        Position(self.0.end)
+    }
+
+    pub fn is_of_images(self) -> bool {
+        self.0.start == self.0.end
+    }
+
+    pub fn holds(self, position: Position) -> bool {
+        (self.start()..self.end()).contains(&position)
+    }
+
+    pub fn file(self, config: &Config) -> FileId {
+        config.file(FileKind::Segment(self.0))
+    }
+
+    /// The length of its log, in whole blocks.
+    pub fn log_bytes(self) -> u64 {
+        let bytes = self.end() - self.start().block_start();
+        bytes.min(u64::MAX / 2).next_multiple_of(BLOCK_BYTES as u64)
+    }
+
+    /// Copies its range out of the ring. `pages` must include all that those records change.
+    /// With `skips_bad_blocks`, a block that cannot be read becomes a hole instead of an error.
+    pub async fn write_log(
+        self,
+        io: &Io,
+        config: &Config,
+        pages: &RoaringBitmap,
+        skips_bad_blocks: bool,
+    ) -> Result<(), SegmentError> {
+        let mut writer = Writer::new(io, self.file(config));
+        let copy = async {
+            let (ring, first) = (config.log_bytes, self.start().block_start());
+            while writer.length < self.log_bytes() {
+                let offset = (first + writer.length).0 % ring;
+                let left = self.log_bytes() - writer.length;
+                let bytes = left.min(CHUNK_BYTES).min(ring - offset) as usize;
+                let chunk = read_ring(io, config, offset, bytes, skips_bad_blocks).await?;
+                writer.append(chunk).await?;
+            }
+            let (list, _) = envelope::encode(&(self.0, pages), envelope::SEGMENT, config.identity);
+            writer.append(Buffer::padded(&list)).await
+        };
+        let result = copy.await;
+        writer.finish(result).await
+    }
+
+    pub async fn write_images(
+        self,
+        io: &Io,
+        config: &Config,
+        images: &[(PageId, VerifiedPage)],
+    ) -> Result<(), SegmentError> {
+        let images: Vec<_> = images.iter().map(|(_, it)| &it.image()[..]).collect();
+        let mut writer = Writer::new(io, self.file(config));
+        let result = writer.append(Buffer::padded(&images.concat())).await;
+        writer.finish(result).await
+    }
+
+    /// The pages that its log changes, unless that list is damaged or was never written.
+    pub async fn read_page_list(self, io: &Io, config: &Config) -> Option<RoaringBitmap> {
+        let (file, offset) = (self.file(config), self.log_bytes());
+        let bytes = io.length(file).await.ok()?.saturating_sub(offset);
+        let bytes = bytes.clamp(BLOCK_BYTES as u64, MAX_PAGE_LIST_BYTES) as usize;
+        let (list, _) = io.read(file, offset, bytes).await.ok()?;
+        let list = envelope::open(&list, envelope::SEGMENT, config.identity).ok()?;
+        let (name, pages): (SegmentName, RoaringBitmap) = envelope::decode(list).ok()?;
+        (name == self.0 && pages.max() < Some(MAX_PAGES)).then_some(pages)
+    }
+
+    /// The images that are whole.
+    pub async fn read_images(
+        self,
+        io: &Io,
+        config: &Config,
+    ) -> Result<Vec<(PageId, VerifiedPage)>, Finding> {
+        let (bytes, present) = io
+            .read(self.file(config), 0, MAX_IMAGES * PAGE_BYTES)
+            .await?;
+        let images = bytes[..present].chunks_exact(PAGE_BYTES);
+        Ok(images
+            .filter_map(|image| page::recognise(image, config.identity))
+            .collect())
+    }
+
+    /// The record at that position, if it is whole. The caller checks its version.
+    pub async fn read_record(self, io: &Io, config: &Config, at: Position) -> Option<Record> {
+        let offset = at.block_start() - self.start().block_start();
+        let skipped = (at - at.block_start()) as usize;
+        let read = async |bytes: usize| {
+            let (buffer, _) = (io.read(self.file(config), offset, skipped + bytes).await).ok()?;
+            let mut bytes = Bytes::from_owner(buffer);
+            bytes.advance(skipped);
+            Some(bytes)
+        };
+        let mut bytes = read(HEADER_BYTES).await?;
+        let (_, length) = Record::claim(&bytes, config.identity)?;
+        if length > bytes.len() && length as u64 <= config.max_record_bytes() {
+            bytes = read(length).await?;
+        }
+        Record::take(&mut bytes, config.identity).ok()
+    }
+}
+
+async fn read_ring(
+    io: &Io,
+    config: &Config,
+    offset: u64,
+    bytes: usize,
+    skips_bad_blocks: bool,
+) -> Result<Buffer, Finding> {
+    let file = config.file(FileKind::Log);
+    match io.read(file, offset, bytes).await {
+        Err(_) if skips_bad_blocks => {}
+        result => return result.map(|(chunk, _)| chunk),
+    }
+    let mut chunk = Buffer::zeroed(bytes);
+    for (index, block) in chunk.chunks_exact_mut(BLOCK_BYTES).enumerate() {
+        let offset = offset + (index * BLOCK_BYTES) as u64;
+        if let Ok((read, _)) = io.read(file, offset, BLOCK_BYTES).await {
+            block.copy_from_slice(&read);
+        }
+    }
+    Ok(chunk)
+}
+
+/// Writes a file from start to end, and then reads it back: a write never seen right is no source.
+struct Writer<'a> {
+    io: &'a Io,
+    file: FileId,
+    length: u64,
+    /// The length and hash of each chunk.
+    chunks: Vec<(usize, u128)>,
+}
+
+impl<'a> Writer<'a> {
+    fn new(io: &'a Io, file: FileId) -> Self {
+        Self {
+            io,
+            file,
+            length: 0,
+            chunks: Vec::new(),
+        }
+    }
+
+    async fn append(&mut self, chunk: Buffer) -> Result<(), SegmentError> {
+        let offset = self.length;
+        self.length += chunk.len() as u64;
+        (self.chunks).push((chunk.len(), XxHash3_128::oneshot(&chunk)));
+        Ok(self
+            .io
+            .write_buffer(self.file, offset, Arc::new(chunk))
+            .await?)
+    }
+
+    async fn finish(self, written: Result<(), SegmentError>) -> Result<(), SegmentError> {
+        let result = match written {
+            Ok(()) => self.sync_and_check().await,
+            Err(error) => Err(error),
+        };
+        if result.is_err() {
+            // If this fails too, the next start finds the file, and treats it like any segment.
+            _ = self.io.remove(self.file).await;
+        }
+        result
+    }
+
+    async fn sync_and_check(&self) -> Result<(), SegmentError> {
+        let (file, mut offset) = (self.file, 0);
+        self.io.sync(file).await?;
+        for &(bytes, hash) in &self.chunks {
+            let (chunk, _) = self.io.read(file, offset, bytes).await?;
+            if XxHash3_128::oneshot(&chunk) != hash {
+                let damage = Damage::Corrupt;
+                return Err(Finding {
+                    file,
+                    offset,
+                    damage,
+                }
+                .into());
+            }
+            offset += bytes as u64;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,35 @@
+//! The whole-state check. The simulator runs it as it goes; the server never does.
+
+use super::Store;
+
+impl Store {
+    /// # Panics
+    /// If the store's parts contradict each other.
+    pub fn check_invariants(&self) {
+        if self.failure.is_some() {
+            return;
+        }
+        let (applied, end) = (self.applied().position, self.end().position);
+        let order = [applied, self.durable(), end];
+        assert!(order.is_sorted(), "applied <= durable <= end: {order:?}");
+        assert!(self.committed <= end);
+        assert_eq!(
+            applied,
+            self.committed.min(self.durable()).max(applied),
+            "what is committed and durable is applied"
+        );
+        assert!(self.committed <= self.known_commit);
+        assert!(self.recovered_end <= end);
+        assert!(
+            self.log.tail_start() <= applied,
+            "unapplied log is in memory"
+        );
+        if !self.is_seeding() {
+            assert!(self.checkpoint().position <= applied);
+            assert!(self.ring_reaches(end), "root before log reuse");
+        }
+        self.pager.check_invariants();
+        self.read_back.check_invariants(applied);
+        self.segments.check_invariants();
+    }
+}
