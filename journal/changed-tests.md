@@ -160,3 +160,14 @@ fell to its default, and one broke `ServiceResumes`: a node in a new folder pass
 
 Two changes mended "never quiet" for abandoned uploads. Waiting until they are freed is the stricter, so restarting the
 wait after a late commit is taken out.
+## The simulation no longer excuses a lost page without proof
+
+**What.** `cluster/ending.rs` excused any page that all three copies had lost, if several disks had lied. Now every lost
+page must also defeat `last_resort.rs`, which replays the records on all three disks over every image that they hold.
+`sources.rs` checks I9 whenever a copy drops a record. A page that two disks lost while the third was being seeded was
+excused too, and now is only if both had raised the alarm for room. A run must end with no segment left.
+`has_no_chores` skips a node that is down, where it used to panic.
+
+**Why as strict.** It only adds ways to fail. Three new sabotages show that each check can.
+The random mix gains two faults (a page that disks never take, and an old page that rots after a recent change), and
+one run in six has little room for segments. So every seed is now a different run.

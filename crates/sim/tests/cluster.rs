@@ -225,3 +225,18 @@ fn the_cluster_keeps_its_promises_when_identity_faults_come_often() {
         cluster.weather();
     }
 }
+
+#[test]
+fn recycling_the_log_of_a_page_that_was_never_seen_right_is_seen_at_the_disk() {
+    assert_caught(Sabotage::RecycleLastSource, |_| {}, "last source given up");
+}
+
+#[test]
+fn keeping_no_log_for_a_copy_that_is_away_is_seen_at_the_disk() {
+    assert_caught(Sabotage::NoPrecaution, |_| {}, "precaution given up");
+}
+
+#[test]
+fn refusing_to_rebuild_from_a_page_that_has_rotted_is_seen_as_a_needless_loss() {
+    assert_caught(Sabotage::NoRottenBase, |_| {}, "needless loss");
+}

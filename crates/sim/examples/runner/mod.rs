@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use candor_sim::{Paths, Simulation, Totals};
+use candor_store::sabotage::Sabotage;
 use clap::Parser;
 
 /// The system's allocator is slow with buffers that are aligned for direct I/O.
@@ -30,10 +31,17 @@ struct Arguments {
     /// Carry on after a seed has failed.
     #[arg(long)]
     keep_going: bool,
+    /// Break the product in this way, to see which seeds notice.
+    #[arg(long)]
+    sabotage: Option<String>,
 }
 
 pub fn run<P: Paths + Send>(simulation: &Simulation<Totals<P>>) -> ExitCode {
     let arguments = Arguments::parse();
+    if let Some(name) = &arguments.sabotage {
+        let known = Sabotage::NAMES.iter().find(|(known, _)| known == name);
+        known.expect("no such sabotage").1.set_for_process();
+    }
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let count = arguments.faults.map_or(arguments.seeds, |_| u64::MAX);
     let seeds = arguments.seed..arguments.seed.saturating_add(count);

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use candor_disk::{Disk, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request};
+use candor_disk::{
+    Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request, Rule,
+};
 use candor_replica::{FolderId, NodeId};
 use candor_store::IoId;
 use rand::RngExt;
@@ -28,6 +30,7 @@ pub(super) struct Device {
     hung_files: BTreeSet<FileKind>,
     hung: Vec<Event>,
     pub burst: Option<Burst>,
+    refuses_segments: bool,
 }
 
 impl Device {
@@ -40,6 +43,7 @@ impl Device {
             hung_files: BTreeSet::new(),
             hung: Vec::new(),
             burst: None,
+            refuses_segments: false,
         }
     }
 
@@ -84,12 +88,21 @@ impl Cluster {
         {
             (data.iter()).for_each(|image| self.logs.check_page_write(run.node, image));
         }
+        if let Request::Write { file, .. } = request
+            && file.kind.is_segment()
+            && device.refuses_segments
+        {
+            device.disk.script(Rule::new(Fault::NoSpace, file));
+        }
         // The power can fail between a write and its sync.
         let then_sync = match &mut request {
             Request::Write { sync, .. } => std::mem::take(sync),
             _ => false,
         };
         let result = request.run(&device.disk);
+        if let Ok(outcome) = &result {
+            self.sources.note_io(run.node, &request, outcome);
+        }
         let delay = device.disk.take_stall() + micros(&mut self.random, 20, 500);
         let next = match then_sync && result.is_ok() {
             true => Event::Disk(
@@ -130,6 +143,11 @@ impl Cluster {
         disk.set_capacity(Some(disk.used_bytes() + bytes));
     }
 
+    /// The disk has no room for new files, but its old ones can be written.
+    pub fn refuse_segments(&mut self, node: NodeId, refuses: bool) {
+        self.nodes[node].device.refuses_segments = refuses;
+    }
+
     /// Flips a bit, if the file is that long.
     pub(super) fn rot(&self, node: NodeId, kind: FileKind, offset: u64) {
         let (disk, file) = (self.disk(node), self.file(kind));
@@ -148,6 +166,7 @@ impl Cluster {
             device.disk.inner().set_capacity(Some(AMPLE_CAPACITY_BYTES));
         }
         device.hung_files.clear();
+        device.refuses_segments = false;
         for event in std::mem::take(&mut device.hung) {
             let delay = micros(&mut self.random, 50, 2_000);
             self.after(delay, event);

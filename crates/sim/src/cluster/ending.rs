@@ -172,6 +172,8 @@ impl Cluster {
             "hang: damage stays: {reports:?} {}",
             self.describe()
         );
+        lost.iter()
+            .for_each(|page| self.assert_no_log_can_rebuild(PageId(page)));
         let is_beyond_help = lost.iter().all(|page| self.is_beyond_help(PageId(page)));
         assert!(
             self.swarm.has_several_liars || is_beyond_help,
@@ -196,9 +198,8 @@ impl Cluster {
     }
 
     pub(super) fn has_no_chores(&self) -> bool {
-        NODES
-            .iter()
-            .all(|&node| !matches!(self.verification(node), Verification::Running))
+        let mut processes = NODES.iter().flat_map(|&node| &self.nodes[node].process);
+        processes.all(|it| !matches!(it.verification, Verification::Running))
     }
 
     /// Puts every byte of every account into the history.
@@ -253,6 +254,12 @@ impl Cluster {
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
         self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
+        let has_segments = |&node: &NodeId| self.replica(node).store().has_segments();
+        assert!(
+            !NODES.iter().any(has_segments),
+            "hang: log is kept for nothing {}",
+            self.describe()
+        );
     }
 
     fn compare_page_files(&self) {

@@ -61,6 +61,8 @@ pub(super) enum Harm {
     ReadErrors,
     RestartWithReadErrors,
     HostileBodies,
+    PageNeverTaken,
+    ChangedPageRots,
 }
 
 impl Harm {
@@ -73,11 +75,13 @@ impl Harm {
                 | Self::ActiveKeepsRotting
                 | Self::RotAheadOfLaggard
                 | Self::LogHoles
+                | Self::PageNeverTaken
+                | Self::ChangedPageRots
         )
     }
 
     /// Disks that lie are what the product is for, so they get more than one turn.
-    pub const ALL: [Self; 44] = [
+    pub const ALL: [Self; 46] = [
         Self::Kill,
         Self::StrandedChange,
         Self::PowerCut,
@@ -122,6 +126,8 @@ impl Harm {
         Self::ReadErrors,
         Self::RestartWithReadErrors,
         Self::HostileBodies,
+        Self::PageNeverTaken,
+        Self::ChangedPageRots,
     ];
 }
 
@@ -138,6 +144,7 @@ pub(super) enum Relief {
     FreeDisk(NodeId),
     EndErrors(NodeId),
     EndLies(NodeId),
+    TakeAllPages(NodeId),
     CalmClock(NodeId),
     Spring(Trap),
 }
@@ -318,6 +325,8 @@ impl Cluster {
             Harm::SamePageRots => return self.rot_same_page(node),
             Harm::NodeTwice => return self.run_twice(node),
             Harm::UnmountedDisks => return self.unmount(node, peer),
+            Harm::PageNeverTaken => return self.never_take_page(node, peer),
+            Harm::ChangedPageRots => return self.rot_changed_page(node),
             Harm::Ambush => return self.lay_ambush(peer),
             Harm::RestoreBehindPausedActive => {
                 return self.pause_until_restore(self.assignment().candidate);
@@ -351,6 +360,10 @@ impl Cluster {
             Relief::EndErrors(node) if self.liars.is_lying(node) => {}
             Relief::EndErrors(node) => self.nodes[node].device.set_rates(FaultRates::default()),
             Relief::EndLies(node) => self.end_lies(node),
+            Relief::TakeAllPages(node) => {
+                self.disk(node).clear_script();
+                self.end_lies(node);
+            }
             Relief::CalmClock(node) => self.calm_clock(node),
             Relief::Spring(trap) => self.spring(trap),
         }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use candor_disk::{Disk, FaultRates, FileKind, Filter};
+use candor_disk::{Disk, Fault, FaultRates, FileKind, Filter, Rule};
 use candor_replica::{ChoreReport, NodeId, WaitReason};
 use candor_store::{PageId, Position};
 use rand::RngExt;
@@ -19,7 +19,7 @@ use super::faults::Relief;
 use super::process::Verification;
 use super::swarm::millis;
 use super::world::{Cluster, Event, NODES, others};
-use crate::chance::{rates, some_files};
+use crate::chance::{rates, some_files, spread};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(300);
 
@@ -85,11 +85,13 @@ impl Cluster {
                 .all(|finding| finding.starts_with(&log))
     }
 
-    /// The page has rotted on every disk, or was lost on two and never reached the third.
+    /// The page has rotted on every disk, or was lost on two and never reached the third, while
+    /// neither had room to keep its log.
     pub(super) fn is_beyond_help(&self, page: PageId) -> bool {
         let is_harmed = |node| self.harmed_pages(node).contains(&page);
+        let lost_it = |node| is_harmed(node) && self.sources.was_out_of_room(node);
         let never_had_it =
-            |&keeper: &NodeId| !is_harmed(keeper) && others(keeper).into_iter().all(is_harmed);
+            |&keeper: &NodeId| !is_harmed(keeper) && others(keeper).into_iter().all(lost_it);
         self.liars.rotted.contains(&page) || self.liars.seeded_keepers.iter().any(never_had_it)
     }
 
@@ -168,6 +170,37 @@ impl Cluster {
         }
     }
 
+    /// One, two or three disks drop every write that touches one page, old or yet to be used.
+    /// Meanwhile `peer` may be away.
+    pub(super) fn never_take_page(&mut self, node: NodeId, peer: NodeId) {
+        let pages = self.nodes[node].replica().map(|it| it.store().page_count());
+        let is_calm = self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node));
+        let Some(pages) = pages.filter(|_| is_calm) else {
+            return;
+        };
+        // The lowest pages are the busiest.
+        let page = PageId(match self.random.random() {
+            true => spread(&mut self.random, 1, 32) - 1,
+            false => pages + self.random.random_range(0..32),
+        });
+        let mut nodes = NODES;
+        nodes.sort_by_key(|&it| (it == peer, it != node));
+        let count = self.random.random_range(1..=NODES.len());
+        self.story(format_args!("{:?} never take page {page}", &nodes[..count]));
+        self.totals.hit(Path::PageNeverTaken);
+        let lasts = millis(&mut self.random, 4_000, 60_000);
+        for &node in &nodes[..count] {
+            let rule = Rule::new(Fault::Drop, self.file(FileKind::Pages)).times(u64::MAX);
+            (self.disk(node)).script(rule.touching(page.offset()..page.offset() + 1));
+            self.liars.suspects.insert(node, Suspect::Lying);
+            self.after(lasts, Event::Relief(Relief::TakeAllPages(node)));
+        }
+        if self.random.random() {
+            self.kill(peer);
+            self.after(lasts, Event::Relief(Relief::Start(peer)));
+        }
+    }
+
     /// Nothing can save a page whose log is gone from this.
     pub(super) fn rot_same_page(&mut self, node: NodeId) {
         let pages = self.nodes[node]
@@ -183,6 +216,36 @@ impl Cluster {
         for node in NODES {
             self.rot(node, FileKind::Pages, page.offset());
             self.liars.suspect(node);
+        }
+    }
+
+    /// An old page that was changed of late rots in its header on every disk, and every cache forgets
+    /// it. Only the rotten image and the log together can bring it back.
+    pub(super) fn rot_changed_page(&mut self, node: NodeId) {
+        let is_calm = self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node));
+        let Some(store) = self.nodes[node]
+            .replica()
+            .map(|it| it.store())
+            .filter(|_| is_calm)
+        else {
+            return;
+        };
+        let written_out = store.log_start()..store.checkpoint().position;
+        // The lowest pages were the first to be used.
+        let page = store
+            .written(0..u32::MAX)
+            .find(|(_, at)| written_out.contains(at));
+        let Some((page, _)) = page.filter(|_| store.rebuild_start() > Position::START) else {
+            return;
+        };
+        self.story(format_args!("changed page {page} rots on every disk"));
+        self.totals.hit(Path::ChangedPageRotted);
+        self.liars.rotted.insert(page);
+        for node in NODES {
+            self.kill(node);
+            self.rot(node, FileKind::Pages, page.offset());
+            self.liars.suspect(node);
+            self.relieve_later(Relief::Start(node));
         }
     }
 

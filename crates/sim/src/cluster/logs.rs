@@ -61,16 +61,19 @@ impl Logs {
             .collect()
     }
 
+    pub fn is_committed(&self, version: Lsn) -> bool {
+        let earlier = self.timelines.chains.values().map(|chain| &chain.history);
+        earlier.chain([&self.history]).any(|history| {
+            let record = history.range(version.position + 1..).next();
+            record.is_some_and(|(_, end)| end.last == version)
+        })
+    }
+
     /// A page may go to a disk only at the version of a committed record (I3).
     pub fn check_page_write(&self, node: NodeId, image: &[u8]) {
         let version = claimed_version(image).expect("pages are written whole");
-        let earlier = self.timelines.chains.values().map(|chain| &chain.history);
-        let is_committed = earlier.chain([&self.history]).any(|history| {
-            let record = history.range(version.position + 1..).next();
-            record.is_some_and(|(_, end)| end.last == version)
-        });
         assert!(
-            is_committed || version == Lsn::NEVER || self.is_blind,
+            self.is_committed(version) || version == Lsn::NEVER || self.is_blind,
             "uncommitted page: node {node} wrote version {version}"
         );
     }

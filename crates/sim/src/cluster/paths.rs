@@ -47,6 +47,8 @@ crate::totals::paths! {
     ReadErrorsWhileOpen,
     HostileBody,
     HostileBodyMisdirected,
+    ChangedPageRotted,
+    PageNeverTaken,
     FullDisk,
     HungDisk,
     HungFile,
@@ -75,6 +77,9 @@ crate::totals::paths! {
     TailCut,
     Seeding,
     RingLap,
+    /// A copy has begun to keep log in segments.
+    LogKept,
+    KeptLogGivenUp,
     LogFetched,
     HandedOverBadDisk,
     HandedOverLyingDisk,

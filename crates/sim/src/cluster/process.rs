@@ -7,7 +7,9 @@ use std::time::Duration;
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
-use candor_replica::{Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness};
+use candor_replica::{
+    KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness,
+};
 use candor_store::sabotage::Sabotage;
 use candor_store::{
     IoId, OpenMode, Opening, OpeningRetries, PageCache, Routine, Step, Store, StoreError,
@@ -305,6 +307,8 @@ impl Cluster {
         self.totals.add(Path::MailStateChecked, checks);
         let store = database.replica().store();
         self.logs.inspect(node, store, self.now);
+        self.sources.inspect(node, store);
+        store.check_invariants();
         machine.logged_version = store.applied().mark;
         machine.lacked_pages = store.is_seeding() || !store.pending().is_empty();
         if store.failure().is_some() && process.io_in_flight == 0 {
@@ -374,6 +378,11 @@ impl Cluster {
                     "false alarm: {notice}"
                 );
                 Path::RestoreNoticed
+            }
+            Notice::KeepingLog => Path::LogKept,
+            Notice::KeptLog(KeptLogAlarm::OutOfRoom) => {
+                self.sources.note_out_of_room(node);
+                Path::KeptLogGivenUp
             }
             Notice::Fault(_) => Path::PageFaultFound,
             Notice::Finding(_) => Path::FileDamageFound,

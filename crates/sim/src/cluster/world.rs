@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use candor_disk::Request;
-use candor_replica::{CoordinatorRequest, CopyStatus, Incident, NodeId};
+use candor_replica::{CoordinatorRequest, CopyStatus, Incident, NodeId, RepairSettings};
 use candor_store::IoId;
 use rand::SeedableRng;
 
@@ -20,6 +20,7 @@ use super::network::Network;
 use super::node::Node;
 use super::operator::Operator;
 use super::process::Local;
+use super::sources::Sources;
 use super::swarm::Swarm;
 use super::workload::Workload;
 use super::{Path, Totals};
@@ -87,6 +88,7 @@ pub struct Cluster {
     pub(super) liars: Liars,
     pub(super) operator: Operator,
     pub(super) identities: Identities,
+    pub(super) sources: Sources,
     pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
     /// When a copy last took a tick, used its disk, or spoke.
@@ -123,7 +125,19 @@ impl Cluster {
 
     /// A cluster whose seed has chosen its faults. See [`Cluster::weather`].
     pub fn stormy(seed: u64) -> Self {
-        Self::new(seed, Swarm::stormy)
+        let mut cluster = Self::new(seed, Swarm::stormy);
+        // Some runs have room for little more than one ring of kept log.
+        if cluster.swarm.config.identity.0[1].is_multiple_of(6) {
+            let capacity = 150 * cluster.swarm.config.log_bytes;
+            for node in NODES {
+                cluster.disk(node).inner().set_capacity(Some(capacity));
+            }
+            cluster.set_repair(RepairSettings {
+                kept_log_percent: 1,
+                ..cluster.swarm.repair
+            });
+        }
+        cluster
     }
 
     pub fn stormy_with_operator(seed: u64) -> Self {
@@ -148,6 +162,7 @@ impl Cluster {
             liars: Liars::default(),
             operator: Operator::default(),
             identities: Identities::default(),
+            sources: Sources::default(),
             incidents: Vec::new(),
             totals: Totals::default(),
             stirred_at: Duration::ZERO,

@@ -1,0 +1,149 @@
+//! Holds the copies to I9, from what their disks were asked to do.
+//!
+//! A copy may give up a record only if, for each page that it changes, the copy has read that page
+//! right or saved its image, and each other copy has had the record or the page. The second part
+//! is waived for a copy that has raised the alarm that it is out of room.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use candor_disk::{FileKind, Outcome, Request, SegmentName};
+use candor_replica::NodeId;
+use candor_store::{LogPoint, Lsn, PAGE_BYTES, PageId, Position, Store};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::world::{PerNode, others};
+use crate::store::format::whole_page;
+
+struct Entry {
+    lsn: Lsn,
+    pages: Vec<PageId>,
+}
+
+#[derive(Default)]
+struct Holdings {
+    /// The records in the ring, and the point after the last.
+    ring: VecDeque<Entry>,
+    end: Option<LogPoint>,
+    /// The records that only segments have.
+    beyond_ring: Vec<Entry>,
+    segments: BTreeSet<SegmentName>,
+    ever_logged: FxHashSet<Lsn>,
+    /// The newest version of each page that a read has found whole.
+    seen_right: FxHashMap<PageId, Position>,
+    /// The same, in a segment of images.
+    saved: FxHashMap<PageId, Position>,
+    was_out_of_room: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Sources(PerNode<Holdings>);
+
+impl Holdings {
+    fn has_segment_of(&self, record: Lsn) -> bool {
+        let holds = |name: &SegmentName| (name.start..name.end).contains(&record.position.0);
+        self.segments.iter().any(holds)
+    }
+}
+
+impl Sources {
+    pub fn note_out_of_room(&mut self, node: NodeId) {
+        self.0[node].was_out_of_room = true;
+    }
+
+    pub fn was_out_of_room(&self, node: NodeId) -> bool {
+        self.0[node].was_out_of_room
+    }
+
+    /// Called whenever the store may have changed.
+    pub fn inspect(&mut self, node: NodeId, store: &Store) {
+        let (ours, end) = (&mut self.0[node], store.end());
+        if store.is_seeding() {
+            // A scenario shows what a seed must keep.
+            ours.ring.clear();
+        }
+        let Some(last) = ours
+            .end
+            .replace(end)
+            .or(Some(LogPoint::GENESIS))
+            .filter(|&it| it != end)
+        else {
+            return;
+        };
+        let next = (store.recent_records(last.position)).and_then(|mut records| records.next());
+        let from = match next.is_some_and(|record| record.follows(&last)) {
+            true => last.position,
+            false => store.applied().position,
+        };
+        while (ours.ring.pop_back_if(|entry| entry.lsn.position >= from)).is_some() {}
+        for record in store.recent_records(from).into_iter().flatten() {
+            let (lsn, pages) = (record.lsn(), record.pages().collect());
+            ours.ever_logged.insert(lsn);
+            ours.ring.push_back(Entry { lsn, pages });
+        }
+
+        let config = store.config();
+        let is_overwritten =
+            |entry: &mut Entry| entry.lsn.position + config.log_bytes < end.position;
+        while let Some(entry) = self.0[node].ring.pop_front_if(is_overwritten) {
+            match self.0[node].has_segment_of(entry.lsn) {
+                true => self.0[node].beyond_ring.push(entry),
+                false if config.reads_back => self.check_may_go(node, &entry),
+                false => {}
+            }
+        }
+    }
+
+    /// Called with each request that the disk has carried out.
+    pub fn note_io(&mut self, node: NodeId, request: &Request, outcome: &Outcome) {
+        let ours = &mut self.0[node];
+        let raise = |versions: &mut FxHashMap<_, Position>, (page, version): (PageId, Lsn)| {
+            let newest = versions.entry(page).or_default();
+            *newest = version.position.max(*newest);
+        };
+        match (request, request.file().kind, outcome) {
+            (Request::Read { offset, .. }, FileKind::Pages, Outcome::Read { pieces, .. }) => {
+                for (at, image) in (*offset..).step_by(PAGE_BYTES).zip(pieces) {
+                    let found = whole_page(image).filter(|(page, _)| page.offset() == at);
+                    found
+                        .into_iter()
+                        .for_each(|it| raise(&mut ours.seen_right, it));
+                }
+            }
+            (Request::Write { data, .. }, FileKind::Segment(name), _) if name.start == name.end => {
+                let images = data.iter().flat_map(|it| it.chunks_exact(PAGE_BYTES));
+                (images.filter_map(whole_page)).for_each(|it| raise(&mut ours.saved, it));
+            }
+            (Request::Sync { .. }, FileKind::Segment(name), _) => _ = ours.segments.insert(name),
+            (Request::Remove { .. }, FileKind::Segment(name), _) => {
+                ours.segments.remove(&name);
+                for entry in std::mem::take(&mut ours.beyond_ring) {
+                    match self.0[node].has_segment_of(entry.lsn) {
+                        true => self.0[node].beyond_ring.push(entry),
+                        false => self.check_may_go(node, &entry),
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn check_may_go(&self, node: NodeId, entry: &Entry) {
+        let (ours, record) = (&self.0[node], entry.lsn);
+        for page in &entry.pages {
+            let covers = |versions: &FxHashMap<_, _>| versions.get(page) >= Some(&record.position);
+            assert!(
+                covers(&ours.seen_right) || covers(&ours.saved),
+                "last source given up: node {node} dropped record {record}, and never saw page {page} right"
+            );
+            for other in others(node) {
+                let theirs = &self.0[other];
+                assert!(
+                    theirs.ever_logged.contains(&record)
+                        || covers(&theirs.seen_right)
+                        || ours.was_out_of_room,
+                    "precaution given up: node {node} dropped record {record}, and node {other} never had page {page}"
+                );
+            }
+        }
+    }
+}
