@@ -429,3 +429,27 @@ fn seed_the_last_whole_copy(stop: fn(&mut Cluster, NodeId), go_on: fn(&mut Clust
         cluster.read_inbox(whole, COLD).unwrap();
     });
 }
+
+#[test]
+fn a_page_that_rots_on_every_disk_is_rebuilt_if_its_latest_change_covers_the_damage() {
+    scenario(|cluster, [active, ..]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        cluster.deliver_to(active, COLD, 1_000).unwrap();
+        lap_the_ring(cluster);
+        lap_the_ring(cluster);
+        let changed = changed_by(cluster, |it| {
+            _ = it.deliver_to(active, COLD, 1_000).unwrap()
+        });
+        stop_clients(cluster);
+        for node in NODES {
+            cluster.kill(node);
+            for (page, _) in &changed {
+                rot(cluster, node, FileKind::Pages, page.offset());
+            }
+        }
+        restart(cluster, &NODES);
+        cluster.read_inbox(active, COLD).unwrap();
+        assert!(cluster.count(Path::RepairedFromLog) > 0);
+    });
+}
