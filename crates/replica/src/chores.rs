@@ -41,6 +41,8 @@ enum Stage {
     Checking,
     Repairing(Vec<PageId>),
     WritingRepairs(u64),
+    /// A page whose repairs the disk kept losing counts as pending until one is seen to hold.
+    ReadingBack,
 }
 
 struct Running {
@@ -99,7 +101,7 @@ impl Chores {
         cx.actions.extend(failed);
     }
 
-    pub fn advance(&mut self, cx: &mut Context, repair: &Repair) {
+    pub fn advance(&mut self, cx: &mut Context, repair: &mut Repair) {
         let checkpointed = self.checkpointed;
         self.running.retain_mut(|running| {
             let is_done = running.advance(cx, repair, checkpointed);
@@ -115,7 +117,7 @@ impl Chores {
 
 impl Running {
     /// Returns whether the chore is done.
-    fn advance(&mut self, cx: &mut Context, repair: &Repair, checkpointed: u64) -> bool {
+    fn advance(&mut self, cx: &mut Context, repair: &mut Repair, checkpointed: u64) -> bool {
         let store = &mut cx.store;
         let mut progress = store
             .check_progress()
@@ -150,8 +152,22 @@ impl Running {
                     self.stage = Stage::WritingRepairs(store.request_checkpoint());
                 }
             }
-            Stage::WritingRepairs(needed) => return checkpointed >= *needed,
-            Stage::WritingOut(_) | Stage::AwaitingTurn | Stage::Checking => {}
+            Stage::WritingRepairs(needed) if checkpointed >= *needed => {
+                repair.read_back_rejected(cx);
+                self.stage = Stage::ReadingBack;
+                return self.advance(cx, repair, checkpointed);
+            }
+            Stage::ReadingBack if store.rejected().is_empty() => return true,
+            Stage::ReadingBack => {
+                progress = store.unconfirmed().len();
+                if !repair.patrol.is_reading_back_repairs() {
+                    return true;
+                }
+            }
+            Stage::WritingRepairs(_)
+            | Stage::WritingOut(_)
+            | Stage::AwaitingTurn
+            | Stage::Checking => {}
         }
         if progress != self.progress.0 {
             self.progress = (progress, cx.now);

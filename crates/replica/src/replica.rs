@@ -176,7 +176,7 @@ impl Replica {
         let cx = &mut self.cx;
         cx.note_footprint();
         self.role.advance(cx);
-        self.chores.advance(cx, &self.repair);
+        self.chores.advance(cx, &mut self.repair);
         let request = cx.coordinator.next_request(cx.now);
         cx.actions.extend(request.map(Action::Coordinator));
     }

@@ -96,6 +96,13 @@ impl Repair {
         }
     }
 
+    /// Does not wait for the usual delay.
+    pub fn read_back_rejected(&mut self, cx: &Context) {
+        self.patrol
+            .read_back_now(&(cx.store.rejected() - cx.store.pending()));
+        self.wake();
+    }
+
     pub fn fault_found(&mut self, cx: &mut Context, fault: PageFault) {
         self.patrol.sweep_around(cx, &fault);
         let is_new_lie = fault.expected.position >= self.blamed_at;

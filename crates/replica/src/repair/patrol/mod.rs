@@ -5,6 +5,7 @@ mod scrub;
 mod sweep;
 
 use candor_store::{PageFault, PageId, ReadId};
+use roaring::RoaringBitmap;
 
 use read_back::{BatchReadBack, RepairReadBack};
 use scrub::Scrub;
@@ -35,6 +36,14 @@ impl Patrol {
 
     pub fn holding_up_the_log(cx: &Context) -> Vec<PageId> {
         BatchReadBack::damaged_pages(cx)
+    }
+
+    pub fn read_back_now(&mut self, repaired: &RoaringBitmap) {
+        self.repairs.pass.add(repaired);
+    }
+
+    pub fn is_reading_back_repairs(&self) -> bool {
+        !self.repairs.is_idle()
     }
 
     pub fn sweep_around(&mut self, cx: &Context, fault: &PageFault) {

@@ -77,7 +77,7 @@ impl BatchReadBack {
 /// The pages that were repaired or seeded. One that is bad again is repaired again, for ever.
 #[derive(Default)]
 pub(super) struct RepairReadBack {
-    pass: Pass,
+    pub pass: Pass,
     /// The pages for the next pass.
     waiting: RoaringBitmap,
     /// The time and the log's position when those were chosen, or when none were left to choose.
