@@ -19,11 +19,10 @@ changed between two checkpoints are read back, and their log stays until that is
 - *One copy* reading back would be enough to save the page, at a third of the reads. But then each
   copy's recycling would wait on another node. So every copy reads back its own writes, which
   adds as many bytes read as page bytes written. `read-back.md` measures the cheaper way.
-- A bad page holds the log for at most 10 s. After that, keeping a whole database running counts for
-  more than one page's last resort.
+- At first a bad page held the log for at most 10 s, and a copy that was away held none. Both lost mail:
+  see [log-segments.md](log-segments.md).
 
 A cache that answers the read-back, and loses the write later on all three copies, still beats this.
-So does one on two copies, if the third is away until that log is gone.
 Then the mailbox is quarantined.
 
 ## A sweep after one find

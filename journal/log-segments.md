@@ -1,0 +1,52 @@
+# Log that outlives the ring
+
+**Problem.** The ring was the only history, and a review lost mail with it in two ways.
+
+- Read-back gave up after three lost repairs or ten seconds, so that one page would not stop a database. Two disks that
+  never take one page, and a third node down, lost a message for good.
+- A cache can answer the read-back and fail later. With the third node away, a 256 MiB ring lapped in seconds, and 47 of
+  82 sampled messages were gone.
+
+Pages written by a seed or a repair were not read back at all.
+
+**Options.** Only the last was built; the others failed on paper.
+
+| option | why not |
+|---|---|
+| Hold the ring until the page is right, or the third copy is back | One bad block or one dead node stops the database within a lap |
+| A larger ring | It is paid for always, by all 48 copies, and still laps in minutes when a queue drains |
+| The log as a chain of files, kept by not deleting them | No copying, but every commit would write to a growing file, and the log's place would be state that a disk can lose ([log-ring.md](log-ring.md)) |
+| **Copy what must stay to immutable segments** | Chosen. It costs nothing while three copies are sound |
+
+**One rule for ring and segments.** Log is dropped only straight after each page that it changed has been read right
+from this disk. For the ring, the other way out is a segment. So a segment needs no saved state about why it is kept:
+after a restart it is simply read back again before it goes. Its range is in its name, and every record checks itself, so
+no bad block spoils more than its own records.
+
+**Two reasons to keep** (`replica/src/repair/retention.rs`). A *last source* is kept whatever it takes, and if it cannot
+be, new mail gets "try again". A *precaution* is kept while another copy is not sound, in a quarter of the disk
+(`kept_log_percent`), and gives way to mail when less than 5% is left. The oldest goes first, since a cache loses the newest writes.
+
+**Sound** means that a copy has each page, or the log to write it again. The first idea was "has no bad page". But a disk
+that loses 1% of its writes always has one, and all three copies would then copy all their log just when the wait matters most.
+
+**A busy page that a disk never takes** would pin every segment. So up to 256 such pages are kept in memory, and saved in
+a segment of images when room is short. The image then stands in for the log.
+
+**A returning copy is still seeded**, not fed from the segments. A seed makes it an acker at once, and hours of log would not.
+
+**Measured.** The second script above (820 messages of 1 MB, at 221 MiB/s) now loses none: 41,044 pages are rebuilt on each
+liar. [performance.md](../docs/performance.md) has the cost with a node down.
+
+**What went wrong on the way.**
+
+- A read-back of a repair that was not synced proves nothing, even on an honest disk: a power cut may undo it. Repairs are
+  now synced first.
+- A copy whose disk never takes a page was no source for it. It answered "damaged", rebuilt the page, lost the write, and
+  answered "damaged" again. Waiting for its own repair was too slow with 1,100 such pages (488 were still missing after two minutes), since two
+  such copies waited for each other. It now rebuilds the page for the answer.
+- A returning copy kept a precaution for its own sake, which slowed its catching up. Only the *other* two copies count.
+- The simulation's random rot never needed a rotten image as the base of a rebuild, in 400 seeds. It took a fault aimed at
+  an old page that has just changed; then 7 seeds of 400 notice when that is switched off.
+
+**Left out.** Segments are checked when they are written, but not scrubbed. A hole in the ring is copied as a hole.
