@@ -165,7 +165,7 @@ impl Active {
         // An acker that merely stays keeps its entry: the instance that follows for it now may be
         // another, and still lack what the listed one acknowledged.
         for (&node, feed) in &self.feeds {
-            if next.ackers.contains(&node) && (feed.is_sound(cx) || !self.is_published()) {
+            if next.ackers.contains(&node) && (feed.keeps_up(cx) || !self.is_published()) {
                 next.enrol(node, feed.follower.0, feed.follower.1);
             }
         }
@@ -204,17 +204,17 @@ impl Active {
             return (!ready.is_empty() && cx.store.durable() >= self.opened).then_some(ready);
         }
         let listed = &self.assignment.ackers;
-        let is_sound = |node: &NodeId| self.feeds.get(node).is_some_and(|feed| feed.is_sound(cx));
-        let is_due = |feed: &Feed| feed.is_sound(cx) && !feed.is_listed_in(&self.assignment);
+        let keeps_up = |node: &NodeId| self.feeds.get(node).is_some_and(|feed| feed.keeps_up(cx));
+        let is_due = |feed: &Feed| feed.keeps_up(cx) && !feed.is_listed_in(&self.assignment);
         if let Some((&node, _)) = self.feeds.iter().find(|(_, feed)| is_due(feed)) {
             let joining = (!listed.contains(&node)).then_some(node);
             return Some(listed.iter().copied().chain(joining).collect());
         }
         // Whoever stays must hold every commit, since those who leave will no longer be asked.
         let has_all =
-            holding(cx.store.committed()).any(|(node, _)| listed.contains(node) && is_sound(node));
+            holding(cx.store.committed()).any(|(node, _)| listed.contains(node) && keeps_up(node));
         let is_settling_in = cx.since(self.began) < super::SETTLING_IN;
-        let may_stay = |node: &NodeId| is_sound(node) || (is_settling_in && cx.up.contains(node));
+        let may_stay = |node: &NodeId| keeps_up(node) || (is_settling_in && cx.up.contains(node));
         (has_all && !listed.iter().all(may_stay))
             .then(|| listed.iter().copied().filter(may_stay).collect())
     }

@@ -149,7 +149,7 @@ impl Feed {
     }
 
     /// Trusted, and keeping up its end.
-    pub fn is_sound(&self, cx: &Context) -> bool {
+    pub fn keeps_up(&self, cx: &Context) -> bool {
         // An idle database gets no ticks, so `progressed` is old although nothing is owed.
         let owes_nothing = self.durable() == Some(cx.store.end().position);
         self.ack.is_some_and(|ack| ack.caught_up)

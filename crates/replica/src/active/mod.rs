@@ -6,13 +6,13 @@ mod diverged;
 mod feed;
 mod lag;
 mod room;
+mod soundness;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, ReadId, Record};
-use smallvec::SmallVec;
 
 use ackers::Ackers;
 use dispatch::{Dispatch, Progress};
@@ -62,15 +62,6 @@ pub(crate) struct Active {
     acks_refreshed_at: Duration,
     /// Since when it has lacked room that its passives have.
     cramped_since: Option<Duration>,
-}
-
-/// How far all the copies but `node` are sound.
-fn sound_through(soundness: &[(NodeId, Position)], node: NodeId) -> Position {
-    let others = soundness.iter().filter(|&&(copy, _)| copy != node);
-    others
-        .map(|&(_, through)| through)
-        .min()
-        .unwrap_or_default()
 }
 
 impl Active {
@@ -139,25 +130,6 @@ impl Active {
         }
     }
 
-    /// How far each copy has the log, if it is sound, and otherwise zero (I9).
-    fn soundness(&self, cx: &Context) -> SmallVec<[(NodeId, Position); 3]> {
-        let passives = self.feeds.iter().map(|(&node, feed)| {
-            let ack = feed.ack.filter(|ack| ack.caught_up && ack.is_sound);
-            (node, ack.map(|ack| ack.durable))
-        });
-        let own = (cx.me, cx.is_sound().then(|| cx.store.durable()));
-        let all = passives.chain([own]);
-        all.map(|(node, durable)| (node, durable.unwrap_or_default()))
-            .collect()
-    }
-
-    /// A passive says only once that it is sound again, and that may be lost.
-    pub fn patrol(&mut self, cx: &Context) {
-        if (self.feeds.values()).any(|feed| feed.ack.is_some_and(|ack| !ack.is_sound)) {
-            self.refresh_acks(cx);
-        }
-    }
-
     pub fn greet(&mut self, node: NodeId) {
         self.feeds.get_mut(&node).map(Feed::greet_now);
     }
@@ -208,7 +180,7 @@ impl Active {
         read: Option<Vec<Record>>,
     ) {
         let news = News {
-            sound_through: sound_through(&self.soundness(cx), node),
+            sound_through: self.soundness(cx).of_all_but(node),
             ..self.news(cx)
         };
         if let Some(feed) = self.feeds.get_mut(&node) {
@@ -218,7 +190,7 @@ impl Active {
 
     /// The new active fences this one and fetches its tail, so mail flows until the last moment.
     pub fn hand_over(&mut self, cx: &mut Context, to: NodeId) {
-        if self.feeds.get(&to).is_some_and(|feed| feed.is_sound(cx)) {
+        if self.feeds.get(&to).is_some_and(|feed| feed.keeps_up(cx)) {
             self.handed_over = Some((to, cx.now));
             cx.send(
                 to,
@@ -237,7 +209,7 @@ impl Active {
         self.remedy_divergences(cx);
         self.ship(cx);
         self.revise(cx);
-        // With a sound passive at hand, staying alone means that the coordinator is out of reach
+        // With a passive that keeps up, staying alone means that the coordinator is out of reach
         // from here. It may not be from there.
         let is_alone = self.waiting(cx).is_some() && cx.coordinator.proposal().is_some();
         self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(cx.now));
@@ -308,10 +280,7 @@ impl Active {
             && self.feeds.values().any(|feed| feed.lacks_commit(news));
         // So does a change in who is sound.
         let soundness = self.soundness(cx);
-        let sound =
-            (soundness.iter()).fold(0, |bits, it| bits << 1 | u32::from(it.1 > Position(0)));
-        let has_changed = std::mem::replace(&mut self.sound_copies, sound) != sound;
-        cx.sound_through = sound_through(&soundness, cx.me);
+        let has_changed = self.note_soundness(cx, &soundness);
         if is_overdue || tells_commit || has_changed {
             self.dispatch.request_probe();
         }
@@ -325,7 +294,7 @@ impl Active {
         for (&node, feed) in &mut self.feeds {
             let may_gather = !is_urgent && self.dispatch.is_standby(node);
             let news = News {
-                sound_through: sound_through(&soundness, node),
+                sound_through: soundness.of_all_but(node),
                 ..news
             };
             feed.advance(cx, self.assignment.epoch, news, may_gather);
@@ -344,7 +313,7 @@ impl Active {
         {
             return;
         }
-        let is_fit = |feed: &Feed| feed.is_sound(cx) && feed.ack.is_some_and(&will_do);
+        let is_fit = |feed: &Feed| feed.keeps_up(cx) && feed.ack.is_some_and(&will_do);
         let fit = self.feeds.iter().filter(|(_, feed)| is_fit(feed));
         let last = self.handed_over.map(|(node, _)| node);
         if let Some(node) = fit
@@ -437,8 +406,8 @@ impl Active {
 
     /// How far the slowest passive that is keeping up is behind, by more than it is meant to be.
     pub fn lag(&self, cx: &Context) -> Duration {
-        let sound = self.feeds.iter().filter(|(_, feed)| feed.is_sound(cx));
-        let lags = sound.filter_map(|(&node, feed)| {
+        let keeping_up = self.feeds.iter().filter(|(_, feed)| feed.keeps_up(cx));
+        let lags = keeping_up.filter_map(|(&node, feed)| {
             let lag = self.lag.lag(feed.durable()?, cx.now);
             Some(match self.dispatch.is_standby(node) {
                 true => lag.saturating_sub(GATHER_FOR),
@@ -455,7 +424,7 @@ impl Active {
                 node,
                 lag_bytes: cx.store.end().position - durable,
                 lag: self.lag.lag(durable, cx.now),
-                is_acker: feed.is_sound(cx) && feed.is_listed_in(&self.assignment),
+                is_acker: feed.keeps_up(cx) && feed.is_listed_in(&self.assignment),
             })
         };
         self.feeds.iter().filter_map(status).collect()

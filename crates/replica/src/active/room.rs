@@ -37,7 +37,7 @@ impl Active {
     fn passive_rooms(&self, cx: &Context) -> impl Iterator<Item = Room> {
         let is_settling_in = cx.since(self.began) < SETTLING_IN;
         (self.feeds.iter())
-            .filter(move |(node, feed)| feed.is_sound(cx) || is_settling_in && cx.up.contains(node))
+            .filter(move |(node, feed)| feed.keeps_up(cx) || is_settling_in && cx.up.contains(node))
             .map(|(_, feed)| feed.ack.map_or(AMPLE_ROOM, |ack| ack.room))
     }
 }
