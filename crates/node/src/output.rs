@@ -1,17 +1,21 @@
-//! Writes lines to a stream whose reader may stall, without ever making the caller wait.
+//! Writes lines to a stream whose reader may stall, without holding the caller up.
 //!
 //! A node logs while it holds locks that mail needs. So lines go into a bounded queue, and a thread
 //! of its own writes them. What does not fit is dropped, counted, and reported in its place.
+//! While the stream keeps up, the caller waits a moment for its line. The line then comes before
+//! the reply that it explains, and a kill does not lose it.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
 /// Several thousand lines.
 const QUEUE_BYTES: usize = 1 << 20;
+/// All callers together wait this long in a second at most.
+const WAIT_PER_SECOND: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub struct LineQueue(Arc<Shared>);
@@ -31,6 +35,14 @@ struct State {
     dropped_after_last: u64,
     dropped_in_all: u64,
     is_writing: bool,
+    /// When the present second began, and how long callers have waited in it.
+    waited: Option<(Instant, Duration)>,
+}
+
+impl State {
+    fn is_busy(&mut self) -> bool {
+        self.is_writing || !self.lines.is_empty()
+    }
 }
 
 impl LineQueue {
@@ -54,6 +66,7 @@ impl LineQueue {
 
     fn push_within(&self, line: &[u8], max_bytes: usize) {
         let mut state = self.0.state.lock();
+        let keeps_up = !state.is_busy();
         if state.bytes + line.len() > max_bytes {
             state.dropped_after_last += 1;
             state.dropped_in_all += 1;
@@ -63,12 +76,21 @@ impl LineQueue {
             state.lines.push_back((dropped, line.to_vec()));
         }
         self.0.line_added.notify_one();
+        if keeps_up {
+            let now = Instant::now();
+            let current = state
+                .waited
+                .filter(|&(began, _)| (now - began).as_secs() == 0);
+            let (began, waited) = current.unwrap_or((now, Duration::ZERO));
+            let left = WAIT_PER_SECOND.saturating_sub(waited);
+            (self.0.line_written).wait_while_for(&mut state, State::is_busy, left);
+            state.waited = Some((began, waited + now.elapsed()));
+        }
     }
 
     /// Waits until every line is written, or the deadline has come.
     pub fn drain(&self, deadline: Instant) {
-        let is_busy = |state: &mut State| state.is_writing || !state.lines.is_empty();
-        (self.0.line_written).wait_while_until(&mut self.0.state.lock(), is_busy, deadline);
+        (self.0.line_written).wait_while_until(&mut self.0.state.lock(), State::is_busy, deadline);
     }
 
     pub fn dropped(&self) -> u64 {
@@ -132,7 +154,6 @@ impl Write for LineQueue {
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader};
-    use std::time::Duration;
 
     use super::*;
 
