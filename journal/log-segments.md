@@ -49,4 +49,5 @@ liar. [performance.md](../docs/performance.md) has the cost with a node down.
 - The simulation's random rot never needed a rotten image as the base of a rebuild, in 400 seeds. It took a fault aimed at
   an old page that has just changed; then 7 seeds of 400 notice when that is switched off.
 
-**Left out.** Segments are checked when they are written, but not scrubbed. A hole in the ring is copied as a hole.
+**Left out.** Segments are checked when they are written, but not scrubbed. A hole in the ring that no peer fills in time is copied as a hole.
+A review found four more gaps: [last-sources-slipped-through.md](bugs/last-sources-slipped-through.md).

@@ -1,8 +1,11 @@
-//! What a copy does before it takes a seed from a leader that lacks pages.
+//! What a copy does before it takes a seed.
 //!
 //! A seed discards this copy's log, islands and all, and leaves it to the leader to have their
-//! effect. This leader may not. So the copy first follows the seed's history as far as the copies'
-//! logs go between them, which brings its own pages up to date.
+//! effect. The leader may have lost pages without knowing, so the ring's log goes only by the usual
+//! rule: once its pages are read back, or it is in segments (I9).
+//!
+//! If the leader is known to lack pages, the copy first follows the seed's history as far as the
+//! copies' logs go between them, which brings its own pages up to date. Then it saves the whole ring.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +19,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Bridge {
     pub seed: MapImage,
+    leader_lacks_pages: bool,
     fetched: VecDeque<Record>,
     /// The copies that may have the next record. The first is the one to ask.
     sources: VecDeque<NodeId>,
@@ -24,9 +28,10 @@ pub(crate) struct Bridge {
 
 impl Bridge {
     /// The store's log must be a prefix of the seed's history.
-    pub fn new(cx: &Context, seed: MapImage) -> Self {
+    pub fn new(cx: &Context, seed: MapImage, leader_lacks_pages: bool) -> Self {
         Self {
             seed,
+            leader_lacks_pages,
             fetched: VecDeque::new(),
             sources: all_copies(cx, cx.me),
             asked_at: None,
@@ -54,8 +59,19 @@ impl Bridge {
         }
     }
 
-    /// Returns true once the log goes as far as it can.
+    /// Returns true once the seed may be taken.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
+        if !self.leader_lacks_pages {
+            cx.store.set_draining(true);
+            return cx.store.is_drained();
+        }
+        let has_all_log = self.extend_log(cx) && cx.store.applied() == cx.store.end();
+        cx.saves_ring = has_all_log && !cx.store.log_only_in_ring().is_empty();
+        has_all_log && !cx.saves_ring
+    }
+
+    /// Returns true once the log goes as far as it can.
+    fn extend_log(&mut self, cx: &mut Context) -> bool {
         if cx.append(&mut self.fetched).is_err() {
             return true;
         }

@@ -46,7 +46,7 @@ enum Stage {
         next: u32,
         map: Box<MapBuilder>,
     },
-    /// Has the whole seed, and gathers what log it can before taking it.
+    /// Has the whole seed, and saves what it must of its log before taking it.
     Bridging(Session, Box<Bridge>),
     Streaming(Stream),
 }
@@ -250,8 +250,8 @@ impl Passive {
         if cx.store.contradicts(&image) {
             self.has_diverged = true;
             self.lose(cx, session);
-        } else if lacks_pages && cx.store.align_with(&image).is_ok() {
-            self.stage = Stage::Bridging(session, Box::new(Bridge::new(cx, image)));
+        } else if cx.store.align_with(&image).is_ok() {
+            self.stage = Stage::Bridging(session, Box::new(Bridge::new(cx, image, lacks_pages)));
         } else {
             self.take_seed(cx, session, image);
         }
@@ -322,6 +322,7 @@ impl Passive {
             cx.store.resume_checkpoints();
         }
         cx.saves_ring = false;
+        cx.store.set_draining(false);
         if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
             Canvass::take_over(cx);
         }
@@ -340,10 +341,8 @@ impl Passive {
                 self.send_offer(cx, session);
             }
             Stage::Bridging(session, bridge) => {
-                // The leader lacks pages, so this ring may be the last source of some (I9).
-                let has_all_log = bridge.advance(cx) && cx.store.applied() == cx.store.end();
-                cx.saves_ring = has_all_log && !cx.store.log_only_in_ring().is_empty();
-                if has_all_log && !cx.saves_ring {
+                let may_take_seed = bridge.advance(cx);
+                if may_take_seed {
                     let (session, image) = (*session, bridge.seed.clone());
                     self.take_seed(cx, session, image);
                 }

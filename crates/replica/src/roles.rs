@@ -78,6 +78,7 @@ impl Role {
         }
         cx.store.follow();
         (cx.sound_through, cx.saves_ring) = (Position(0), false);
+        cx.store.set_draining(false);
         cx.store.write_log_through(Position(u64::MAX));
         *self = next;
     }

@@ -1,5 +1,6 @@
 //! Walks the retained log on the disk, and fills its holes from memory or from a peer (I5).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use candor_store::{Finding, Position, ReadId, Record};
@@ -57,6 +58,20 @@ impl LogPatrol {
             self.wanted = Some(Position(0));
         }
         self.wanted = Some(self.wanted.map_or(position, |wanted| wanted.min(position)));
+    }
+
+    /// Walks at least that log without pause. It must start at a record.
+    pub fn walk_over(&mut self, log: Range<Position>) {
+        match self.is_done() {
+            true => (self.at, self.until, self.allowance) = (log.start, log.end, None),
+            false => self.walk_from(Position(0)),
+        }
+    }
+
+    /// Whether no walk has anything left to do before `position`.
+    pub fn has_passed(&self, position: Position) -> bool {
+        let is_mending = matches!(self.stage, Stage::Mending);
+        self.is_done() || (self.wanted.is_none() && self.at >= position && !is_mending)
     }
 
     /// Call it when no walk is under way.

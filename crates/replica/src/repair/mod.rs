@@ -74,7 +74,7 @@ impl Repair {
         }
         self.patrol
             .advance(cx, &mut self.log_patrol, &mut self.retention);
-        self.retention.advance(cx);
+        self.retention.advance(cx, &mut self.log_patrol);
         self.log_patrol.advance(cx);
         self.seek_last_block(cx);
         let has_asked = self.fetcher.advance(cx, &Patrol::holding_up_the_log(cx));

@@ -47,6 +47,8 @@ enum Deletion {
 pub(crate) struct Retention {
     deletion: Deletion,
     pass: Pass,
+    /// The end of the last batch for which a walk of the ring was started.
+    walked_batch: Position,
     /// The size of the segment that is being written.
     writing_bytes: Option<u64>,
     /// Writes that have failed in a row, and why the last one did.
@@ -109,7 +111,7 @@ impl Retention {
         self.pass.inspected(cx, id);
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context, log_patrol: &mut LogPatrol) {
         if let Deletion::ReadingBack(..) = self.deletion {
             let pace = match is_room_short(cx) {
                 true => Pace::Steady,
@@ -117,12 +119,27 @@ impl Retention {
             };
             self.pass.advance(cx, pace);
         }
-        if cx.now >= self.writes_after && cx.store.can_use_segments() {
+        let is_filling_holes = self.fill_holes(cx, log_patrol);
+        if !is_filling_holes && cx.now >= self.writes_after && cx.store.can_use_segments() {
             self.write(cx);
         }
         if cx.now >= self.deletes_after && cx.store.can_use_segments() {
             self.delete(cx);
         }
+    }
+
+    /// Peers can fill a hole in the ring, but not one in a segment. So log that must be kept is
+    /// checked first, unless writers would have to wait for that. Returns true meanwhile.
+    fn fill_holes(&mut self, cx: &Context, log_patrol: &mut LogPatrol) -> bool {
+        let has_time = !cx.store.is_read_back_late() && !cx.saves_ring;
+        let Some(log) = (cx.store.read_back_log()).filter(|log| has_time && !log.is_empty()) else {
+            return false;
+        };
+        if self.walked_batch != log.end && Self::need(cx).is_some() {
+            self.walked_batch = log.end;
+            log_patrol.walk_over(log);
+        }
+        (cx.store.log_due_for_segment()).is_some_and(|piece| !log_patrol.has_passed(piece.end))
     }
 
     fn write(&mut self, cx: &mut Context) {

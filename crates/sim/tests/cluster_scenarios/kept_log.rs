@@ -9,7 +9,7 @@ use crate::damage::*;
 use crate::{PROMPT, SECOND, scenario, scenario_of};
 
 /// Makes the disks drop every write that touches the page.
-fn never_take(cluster: &Cluster, nodes: &[NodeId], page: PageId) {
+pub fn never_take(cluster: &Cluster, nodes: &[NodeId], page: PageId) {
     for &node in nodes {
         let rule = Rule::new(Fault::Drop, cluster.file(FileKind::Pages));
         (cluster.disk(node)).script(rule.touching(bytes_of(page)).times(u64::MAX));
@@ -17,7 +17,7 @@ fn never_take(cluster: &Cluster, nodes: &[NodeId], page: PageId) {
 }
 
 /// A page in the middle of the next long body.
-fn next_body_page(cluster: &mut Cluster) -> PageId {
+pub fn next_body_page(cluster: &mut Cluster) -> PageId {
     cluster.set_repair(unscrubbed());
     stop_clients(cluster);
     // Using up the free pages makes the place of the next body known.
@@ -27,7 +27,7 @@ fn next_body_page(cluster: &mut Cluster) -> PageId {
 }
 
 /// Gives the segments 1% of a disk that is large enough for all else.
-fn set_budget(cluster: &mut Cluster, bytes: u64) {
+pub fn set_budget(cluster: &mut Cluster, bytes: u64) {
     for node in NODES {
         cluster.disk(node).inner().set_capacity(Some(100 * bytes));
     }
@@ -47,7 +47,7 @@ fn alarm(cluster: &Cluster, node: NodeId) -> Option<KeptLogAlarm> {
 }
 
 /// Adds that many rings of log at a steady rate. No delivery may wait.
-fn lap_promptly(cluster: &mut Cluster, laps: u64, mut check: impl FnMut(&Cluster)) {
+pub fn lap_promptly(cluster: &mut Cluster, laps: u64, mut check: impl FnMut(&Cluster)) {
     let goal = log_end(cluster) + laps * MIN_LOG_BYTES;
     while log_end(cluster) < goal {
         let took = cluster.deliver_to(cluster.active().unwrap(), COLD + 1, LONG);
@@ -57,7 +57,7 @@ fn lap_promptly(cluster: &mut Cluster, laps: u64, mut check: impl FnMut(&Cluster
     }
 }
 
-fn kill_and_start(cluster: &mut Cluster, nodes: &[NodeId]) {
+pub fn kill_and_start(cluster: &mut Cluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| cluster.kill(node));
     nodes.iter().for_each(|&node| cluster.start(node));
     assert!(cluster.run_until(10 * SECOND, |it| it.active().is_some()));

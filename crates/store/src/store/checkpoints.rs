@@ -122,10 +122,10 @@ impl Store {
             return;
         }
         let unsaved = self.unsaved_bytes();
+        let is_due =
+            unsaved >= self.config.window_bytes() / 2 || (unsaved > 0 && self.is_draining());
         let checkpoints = &mut self.checkpoints;
-        if matches!(checkpoints.stage, Stage::Idle)
-            && (checkpoints.requested || unsaved >= self.config.window_bytes() / 2)
-        {
+        if matches!(checkpoints.stage, Stage::Idle) && (checkpoints.requested || is_due) {
             checkpoints.requested = false;
             checkpoints.stage = Stage::WritingPages {
                 changed: self.pager.begin_checkpoint(),

@@ -13,6 +13,8 @@
 //! | 4 | If its log must be kept, that is copied to a segment |
 //! | 3 | The read-back hurries |
 //! | 0 | Writers wait |
+//!
+//! A seed discards the whole ring, so before one every batch takes these steps at once.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -34,6 +36,8 @@ pub(super) struct ReadBack {
     batches: VecDeque<Batch>,
     /// The first batch is being read back, so nothing may join it.
     is_under_way: bool,
+    /// A seed waits for the last batch to go.
+    is_draining: bool,
 }
 
 impl ReadBack {
@@ -88,15 +92,37 @@ impl Store {
         !self.is_near_ring_limit(0)
     }
 
+    /// Whether it is time for the step that comes that many sixteenths before the limit.
+    fn is_step_due(&self, sixteenths: u64) -> bool {
+        (self.read_back.is_draining && self.read_back.oldest().is_some())
+            || self.is_near_ring_limit(sixteenths)
+    }
+
     /// Nearly half of the time for the read-back has gone, and writers wait when all has.
     pub fn is_read_back_late(&self) -> bool {
-        self.is_near_ring_limit(3)
+        self.is_step_due(3)
+    }
+
+    /// While this is set, all applied log is checkpointed and read back without delay.
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.read_back.is_draining = is_draining && self.config.reads_back;
+    }
+
+    pub(super) fn is_draining(&self) -> bool {
+        self.read_back.is_draining
+    }
+
+    /// Whether no page depends on the ring any more, so that a seed may discard it.
+    pub fn is_drained(&self) -> bool {
+        let is_applied = self.applied() == self.end() || self.log.is_held_up_by_read_error();
+        !self.config.reads_back
+            || (is_applied && self.unsaved_bytes() == 0 && self.read_back.oldest().is_none())
     }
 
     /// Starts on the oldest batch, if it is due. [`Store::inspect`] its pages. Then keep its log,
     /// if any of them is unconfirmed, and call [`Store::finish_read_back`].
     pub fn begin_read_back(&mut self) -> Option<RoaringBitmap> {
-        if self.read_back.is_under_way || !self.is_near_ring_limit(5) {
+        if self.read_back.is_under_way || !self.is_step_due(5) {
             return None;
         }
         self.read_back.is_under_way = true;
@@ -113,9 +139,14 @@ impl Store {
         self.read_back.under_way().map(|batch| batch.log.end)
     }
 
+    /// The log of the batch under way that only the ring has.
+    pub fn read_back_log(&self) -> Option<Range<Position>> {
+        (self.read_back.under_way()).map(|batch| self.ring_part_of(batch))
+    }
+
     /// Whether segments hold all the log of the batch under way.
     pub fn is_batch_in_segments(&self) -> bool {
-        (self.read_back.under_way()).is_some_and(|batch| self.ring_part_of(batch).is_empty())
+        self.read_back_log().is_some_and(|log| log.is_empty())
     }
 
     fn ring_part_of(&self, batch: &Batch) -> Range<Position> {
@@ -125,11 +156,11 @@ impl Store {
 
     /// The next piece of the batch's log to copy to a segment, once that can wait no longer.
     pub fn log_due_for_segment(&self) -> Option<Range<Position>> {
-        let log = self.ring_part_of(self.read_back.under_way()?);
+        let log = self.read_back_log()?;
         let shortest = log.start + self.config.log_bytes / 16;
         let end = (self.retained_boundaries()).find(|&boundary| boundary >= shortest);
         let end = end.map_or(log.end, |end| end.min(log.end));
-        (log.start < end && self.is_near_ring_limit(4)).then_some(log.start..end)
+        (log.start < end && self.is_step_due(4)).then_some(log.start..end)
     }
 
     /// Lets the ring reuse the batch's log.

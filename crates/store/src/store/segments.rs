@@ -24,6 +24,8 @@ struct Entry {
     images: Option<Images>,
     /// The pages that stopped its deletion when that was last tried.
     needed_by: RoaringBitmap,
+    /// It was written and read back since the start. An older one may have been cut short by a crash.
+    is_verified: bool,
 }
 
 #[derive(Default)]
@@ -81,14 +83,18 @@ impl Segments {
                 false => None,
             };
             segments.next_serial = segments.next_serial.max(segment.0.serial.saturating_add(1));
-            segments.insert(segment, images);
+            segments.insert(segment, images, false);
         }
         Ok(segments)
     }
 
-    fn insert(&mut self, segment: Segment, images: Option<Images>) {
-        let needed_by = RoaringBitmap::new();
-        self.entries.insert(segment, Entry { images, needed_by });
+    fn insert(&mut self, segment: Segment, images: Option<Images>, is_verified: bool) {
+        let entry = Entry {
+            images,
+            needed_by: RoaringBitmap::new(),
+            is_verified,
+        };
+        self.entries.insert(segment, entry);
         if segment.is_of_images() {
             self.index_images();
         }
@@ -156,7 +162,9 @@ impl Store {
 
     /// The oldest segment that ends by `through`, and that no page is known to need.
     pub fn segment_to_delete(&self, through: Position) -> Option<SegmentName> {
-        let segments = self.segments.entries.keys().copied();
+        // A copy that has lost its roots or map cannot judge pages by an older map than the segment's.
+        let is_reached = |segment: &Segment| segment.end() <= self.applied().position;
+        let segments = self.segments.entries.keys().copied().filter(is_reached);
         let mut old = segments.filter(|it| it.end() <= through || it.is_of_images());
         old.find(|&it| !self.is_needed(it)).map(|it| it.0)
     }
@@ -206,16 +214,14 @@ impl Store {
         }));
     }
 
-    /// The applied log that the ring has, and no segment has. A seed would discard it.
+    /// The applied log that the ring has, and no verified segment has. A seed would discard it.
     pub fn log_only_in_ring(&self) -> Range<Position> {
         let mut start = self.read_back_from().min(self.log_start());
         start = start.max(self.rebuild_start());
-        for segment in self.segments.of_log() {
-            start = if segment.holds(start) {
-                segment.end()
-            } else {
-                start
-            };
+        for (segment, entry) in &self.segments.entries {
+            if entry.is_verified && segment.holds(start) {
+                start = segment.end();
+            }
         }
         start..self.applied().position
     }
@@ -286,7 +292,7 @@ impl Store {
         self.segments.is_busy = false;
         let outcome = match done {
             SegmentIo::Written(segment, images, Ok(())) => {
-                self.segments.insert(segment, images);
+                self.segments.insert(segment, images, true);
                 if !segment.is_of_images() {
                     let ring_start = self.rebuild_start();
                     (self.read_back).note_segment(segment.start()..segment.end(), ring_start);
