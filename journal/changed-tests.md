@@ -171,3 +171,11 @@ excused too, and now is only if both had raised the alarm for room. A run must e
 **Why as strict.** It only adds ways to fail. Three new sabotages show that each check can.
 The random mix gains two faults (a page that disks never take, and an old page that rots after a recent change), and
 one run in six has little room for segments. So every seed is now a different run.
+
+## The race of a patch with new writes no longer depends on luck
+
+- **What.** `a_patch_that_races_new_writes_ends_at_the_newest_version` made up to eight tries, and failed if no pending page
+  changed in any. It makes the same tries, with the same checks. Then it forces that case, and fails if it does not come about.
+- **Why.** A try races about three times in ten: 23 of 80 without the walk of the ring before a segment, and 24 of 80 with it.
+  So any change of timing had a fair chance of failing one of the seeds with "there was no race", as that walk did.
+- **As strict.** Seeds, load and limits are the same, and each run must still repair a page that changed while it was pending.

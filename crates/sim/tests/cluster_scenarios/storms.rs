@@ -134,16 +134,43 @@ fn race(cluster: &mut Cluster, passive: NodeId) -> bool {
     }
     cluster.run_for(SECOND);
     cluster.start_verification(passive);
+    let has_raced = await_change_of_pending_page(cluster, passive);
+    assert_mended_within(cluster, &[passive], 10 * SECOND);
+    NODES.into_iter().for_each(|node| cluster.free_disk(node));
+    has_raced
+}
+
+/// Like [`race`], but leaves nothing to chance: repair starts only once a pending page has changed.
+fn forced_race(cluster: &mut Cluster, passive: NodeId, settings: RepairSettings) -> bool {
+    cluster.set_repair(RepairSettings {
+        exact_patches: false,
+        newer_patches: false,
+        log_rebuilds: false,
+        ..settings
+    });
+    lose_writes(cluster, &[passive], |it| it.run_for(2 * SECOND));
+    cluster.kill(passive);
+    cluster.start(passive);
+    cluster.run_for(SECOND);
+    cluster.start_verification(passive);
+    let has_raced = await_change_of_pending_page(cluster, passive);
+    for node in NODES {
+        cluster.slow_disk(node, PROMPT / 2);
+    }
+    cluster.set_repair(settings);
+    assert_mended_within(cluster, &[passive], 10 * SECOND);
+    NODES.into_iter().for_each(|node| cluster.free_disk(node));
+    has_raced
+}
+
+fn await_change_of_pending_page(cluster: &mut Cluster, passive: NodeId) -> bool {
     let mut first_seen = BTreeMap::new();
-    let has_raced = cluster.run_until(20 * SECOND, |it| {
+    cluster.run_until(20 * SECOND, |it| {
         let store = it.replica(passive).store();
         store.pending().iter().map(PageId).any(|page| {
             *first_seen.entry(page).or_insert(store.version(page)) != store.version(page)
         })
-    });
-    assert_mended_within(cluster, &[passive], 10 * SECOND);
-    NODES.into_iter().for_each(|node| cluster.free_disk(node));
-    has_raced
+    })
 }
 
 /// Seed 6 also fails if the log is held for a page whose held-back patch waits for that log.
@@ -152,7 +179,8 @@ fn a_patch_that_races_new_writes_ends_at_the_newest_version() {
     for settings in [unscrubbed(), replicas_only()] {
         scenario(|cluster, [_, passive, _]| {
             cluster.set_repair(settings);
-            assert!((0..8).any(|_| race(cluster, passive)), "there was no race");
+            (0..8).any(|_| race(cluster, passive));
+            assert!(forced_race(cluster, passive, settings), "there was no race");
         });
     }
 }
