@@ -179,3 +179,11 @@ one run in six has little room for segments. So every seed is now a different ru
 - **Why.** A try races about three times in ten: 23 of 80 without the walk of the ring before a segment, and 24 of 80 with it.
   So any change of timing had a fair chance of failing one of the seeds with "there was no race", as that walk did.
 - **As strict.** Seeds, load and limits are the same, and each run must still repair a page that changed while it was pending.
+
+## Aiming at a hung block device no longer stops the harness
+
+- **What.** `harness/block.py` asks where a file lies through `ctypes`, and not through `fcntl.ioctl`.
+- **Why.** On ext4 that call waits for a write that hangs, and `fcntl.ioctl` keeps Python's interpreter lock when its buffer is
+  large. So no thread could heal the disk, and seed 150001 of `tests/soak --file-system ext4` stood still for good.
+  With a device that hangs for 4 s, another thread's sleep of 0.3 s took 3.7 s before, and takes 0.3 s now.
+- **As strict.** The call, seeds, load and limits are the same.

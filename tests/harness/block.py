@@ -12,7 +12,6 @@ with its last process, however that ends.
 
 import contextlib
 import ctypes
-import fcntl
 import functools
 import os
 import struct
@@ -88,7 +87,9 @@ def extents_of(path):
         size = os.fstat(file.fileno()).st_size
         request = bytearray(FIEMAP_HEADER.pack(0, max(size, 1), 0, 0, MOST_EXTENTS))
         request += bytes(MOST_EXTENTS * FIEMAP_EXTENT.size)
-        fcntl.ioctl(file, FS_IOC_FIEMAP, request)
+        # This can wait for a hung device. `fcntl.ioctl` would stop all threads, also the one that heals it.
+        buffer = (ctypes.c_char * len(request)).from_buffer(request)
+        call("ioctl", file.fileno(), ctypes.c_ulong(FS_IOC_FIEMAP), buffer)
     count = FIEMAP_HEADER.unpack_from(request)[3]
     found = FIEMAP_EXTENT.iter_unpack(request[FIEMAP_HEADER.size :][: count * FIEMAP_EXTENT.size])
     return [
