@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_mail::PIECE_BYTES;
+use candor_mail::{PIECE_BYTES, UPLOAD_LEASE};
 use candor_replica::{NodeId, RepairSettings, RoleName};
 use candor_store::PageId;
 use rand::RngExt;
@@ -18,6 +18,8 @@ use super::{Path, Totals, history};
 /// Longer than any message, or request to the coordinator, can be under way.
 const STRAGGLERS: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Leases end on whole seconds, and the active looks at them only now and then.
+const LEASE_SLACK: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// One to find damage, one to see it gone, and one for the other slot of the root.
 const VERIFICATIONS: usize = 3;
@@ -251,6 +253,7 @@ impl Cluster {
             scrub_every: Duration::MAX,
             ..RepairSettings::default()
         });
+        self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
         self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
@@ -260,6 +263,19 @@ impl Cluster {
             "hang: log is kept for nothing {}",
             self.describe()
         );
+    }
+
+    /// An upload that was given up is freed when its lease ends, and that is the last change.
+    fn await_reclaiming(&mut self) {
+        let deadline = self.now + (UPLOAD_LEASE + LEASE_SLACK).mul_f64(1.25);
+        while self.mail_state.has_uploads() {
+            assert!(
+                self.now < deadline,
+                "hang: an upload stays {}",
+                self.describe()
+            );
+            self.run_for(LOOK_EVERY);
+        }
     }
 
     fn compare_page_files(&self) {

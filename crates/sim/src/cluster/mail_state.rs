@@ -7,6 +7,7 @@ use candor_mail::Leaks;
 use candor_replica::Replica;
 use candor_store::Record;
 use candor_store::{Interrupt, LogPoint, PAYLOAD_BYTES, PageId, Payload, Position, ReadPages};
+use candor_tree::{KeyRange, Tree};
 
 /// Checking after every record would make a run several times slower. What breaks mostly stays so.
 const RECORDS_BETWEEN_CHECKS: usize = 16;
@@ -74,6 +75,14 @@ impl MailState {
             true => self.advance_to(applied),
             false => 0,
         }
+    }
+
+    pub fn has_uploads(&mut self) -> bool {
+        let mut drafts = Tree::DRAFTS.forward(KeyRange::all());
+        !self.is_stopped
+            && drafts
+                .next(&mut self.pages)
+                .is_ok_and(|first| first.is_some())
     }
 
     pub fn check(&mut self) {
