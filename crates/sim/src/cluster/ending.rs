@@ -48,16 +48,13 @@ impl Cluster {
             });
             let took = self.deliver(NODES[0]);
             assert!(took.is_some(), "hang: no mail is taken {}", self.describe());
-            self.survive_single_faults();
-            self.read_everything(|_| false);
-            self.await_quiet();
-            assert_eq!(
-                self.quarantine().page_count,
-                0,
-                "false alarm: quarantine stays"
-            );
-            self.await_health();
-            self.compare_page_files();
+            // Further faults restart copies, which would wipe out what the storm left in memory.
+            self.check_at_rest();
+            if self.swarm.single_faults > 0 {
+                self.set_repair(RepairSettings::default());
+                self.survive_single_faults();
+                self.check_at_rest();
+            }
             self.totals.hit(Path::EndedIdenticalAndQuiet);
         } else {
             self.check_quarantine();
@@ -82,6 +79,19 @@ impl Cluster {
         self.totals.add(Path::RingLap, laps as usize);
         self.totals.runs = 1;
         self.totals
+    }
+
+    /// All mail can be read, the copies go quiet, and their pages are the same.
+    fn check_at_rest(&mut self) {
+        self.read_everything(|_| false);
+        self.await_quiet();
+        assert_eq!(
+            self.quarantine().page_count,
+            0,
+            "false alarm: quarantine stays"
+        );
+        self.await_health();
+        self.compare_page_files();
     }
 
     fn end_faults(&mut self) {
