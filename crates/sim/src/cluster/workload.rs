@@ -24,8 +24,8 @@ const MAX_OPEN_CHANGES: usize = 5;
 /// The client that the simulation itself speaks through.
 const SCRIPTED: usize = usize::MAX;
 const CROWDED: usize = 12;
-/// For this long, the scripted client answers "try again" by sending a new request.
-const RETRY_TIME: Duration = Duration::from_secs(10);
+/// The scripted client wants its answer within this. Until then it follows "try again".
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// One deed, which takes several calls if its message goes in pieces.
@@ -133,11 +133,11 @@ impl Cluster {
         place: Place,
         deed: Deed,
     ) -> Option<Told> {
-        let (until, mut pause) = (self.now + RETRY_TIME, FIRST_RETRY_PAUSE);
+        let (until, mut pause) = (self.now + ANSWER_TIMEOUT, FIRST_RETRY_PAUSE);
         loop {
             let told = self.ask_amid(node, account, place, deed.clone(), |_| {});
             if told.is_some() || self.now >= until {
-                return told;
+                return told.filter(|_| self.now <= until);
             }
             self.run_for(pause.min(until - self.now));
             pause *= 2;
