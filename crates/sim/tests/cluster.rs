@@ -56,17 +56,19 @@ fn a_seed_always_gives_the_same_run() {
 fn assert_caught(sabotage: Sabotage, prepare: fn(&mut Cluster), kind: &str) {
     for seed in 0..SEEDS {
         Sabotage::set(Some(sabotage));
-        let result = panic::catch_unwind(|| {
+        let run = || {
             let mut cluster = Cluster::stormy(seed);
             prepare(&mut cluster);
             cluster.weather()
-        });
+        };
+        let result = panic::catch_unwind(run);
         Sabotage::set(None);
         let message = result
             .err()
             .and_then(|panic| panic.downcast::<String>().ok());
         if message.is_some_and(|message| message.starts_with(kind)) {
-            assert!(SIMULATION.run(seed).is_ok(), "the sabotage is not to blame");
+            let is_clean = SIMULATION.run(seed).is_ok() && panic::catch_unwind(run).is_ok();
+            assert!(is_clean, "the sabotage is not to blame");
             return println!("caught by seed {seed}");
         }
     }
