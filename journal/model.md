@@ -81,6 +81,19 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 counterexample. One says less than expected: with honest disks, ignoring a restore lost no mail within
 these bounds, since two of three still meet. It only left the coordinator's record wrong for good.
 
+## Two small models of storage
+
+They stand apart from the one above, restate the product's rules, and take about 25 CPU-seconds (`tests/storage.rs`).
+
+- **`kept_log` (I9)** follows one page on three copies, through a ring of two records, segments with a budget, and a seed.
+  Any disk may drop any write for ever, and two have a cache that answers the read-back and loses the page later. The page
+  always has a source, unless the third copy missed it and the alarm for room was raised. One change is searched in full
+  (3.7 M states), and two changes for 16 steps (3.6 M). Recycling after some tries, keeping no precaution, and not reading a seed
+  back each lose the page. **It found a bug:** a seed discarded log that was never read back, unless the leader knew of a loss.
+  That is the fourth broken rule. Failover, restarts and damage to segments are left to the simulation.
+- **`hostile_bodies` (I10)** scans a ring with any holes, whose bodies a client chose (9,000 states). No body passes for a
+  record. One does without the secret, or if a tag does not cover its place. The MAC is taken to be perfect.
+
 ## What is not survived
 
 Call a disk *harmed* from its lie until its copy has caught up, and the coordinator from its restore
@@ -96,6 +109,6 @@ until the database is healthy. Everything above holds while one of those four is
 
 - What is on its way to a process dies with it. Repeated messages are left to the simulation.
 - Service resumes under one fair schedule. That the timers find one is for the simulation to show.
-- Pages, seeding, the ring's recycling, and a disk that loses log under a running copy are not modelled.
+- A disk that loses log under a running copy is not modelled. Pages, seeding and recycling are only in `kept_log`.
   A cut takes effect on disk at once.
 - A search stops where no claim is left and the one active has no rival.

@@ -23,8 +23,8 @@ counts only under our tag. Formats 1 and 2 have none, and are named only when a 
 a body names a place in the past. A ring full of false headers costs one tag each: by that figure about a second for the 64 MiB
 that a scan covers at most.
 
-**Proof.** With a key that senders know (`NoSecret`), 8 of the first 45 seeds end without a healthy database. The model has no bytes,
-so hostile bodies mean nothing there.
+**Proof.** With a key that senders know (`NoSecret`), 8 of the first 45 seeds end without a healthy database. A small model of the
+scan shows the same: `model.md`.
 
 **Wrong guess.** A secret identity looked enough. But it lay in the clear in every page, so it was only as secret as the disks.
 And "nothing of ours" looked enough to call a copy foreign, until the simulator dropped a forged root on a copy

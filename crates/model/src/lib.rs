@@ -3,6 +3,7 @@
 //! Who may activate, which log wins, where two logs part and what a claim says are decided by the
 //! product's own functions (`product`). The exchanges around them are restated, function by
 //! function, from `candor-replica`. There is no clock: any timeout may strike at any moment.
+//! [`kept_log`] and [`hostile_bodies`] are two small models of storage, apart from that one.
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
@@ -11,7 +12,9 @@ mod copy;
 mod disk;
 mod failover;
 mod faults;
+pub mod hostile_bodies;
 mod identity;
+pub mod kept_log;
 mod log;
 mod lost_frames;
 mod moving;

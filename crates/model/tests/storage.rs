@@ -1,0 +1,121 @@
+//! The two small models of storage: each promise holds, and each broken rule breaks it.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use candor_model::hostile_bodies::{self, HostileBodies, NO_BODY_IS_A_RECORD};
+use candor_model::kept_log::{self, KeptLog, PAGE_HAS_A_SOURCE};
+use stateright::{Checker, HasDiscoveries, Model};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Enough for every record, so that no alarm for room excuses a loss.
+const AMPLE_BUDGET: u32 = 4;
+
+#[track_caller]
+fn assert_holds<M>(model: M)
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send + Sync,
+{
+    let checker = model.checker().threads(2).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[track_caller]
+fn assert_breaks<M>(promise: &'static str, model: M)
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send + Sync,
+{
+    let until = HasDiscoveries::AnyOf([promise].into());
+    let checker = model.checker().finish_when(until).spawn_bfs().join();
+    println!("{:?}", checker.assert_any_discovery(promise).into_actions());
+}
+
+#[track_caller]
+fn assert_loses_a_page(budget: u32, mutation: kept_log::Mutation) {
+    let mutation = Some(mutation);
+    assert_breaks(
+        PAGE_HAS_A_SOURCE,
+        KeptLog {
+            page_changes: 1,
+            budget,
+            mutation,
+        },
+    );
+}
+
+#[track_caller]
+fn assert_takes_a_forgery(mutation: hostile_bodies::Mutation) {
+    let mutation = Some(mutation);
+    assert_breaks(NO_BODY_IS_A_RECORD, HostileBodies { mutation });
+}
+
+#[test]
+fn a_page_keeps_a_source_whatever_the_budget() {
+    for budget in [1, AMPLE_BUDGET] {
+        assert_holds(KeptLog {
+            page_changes: 1,
+            budget,
+            mutation: None,
+        });
+    }
+}
+
+/// Its states are too many to visit them all. Each broken rule below shows within this many steps.
+#[test]
+fn a_page_that_is_changed_twice_keeps_a_source_for_sixteen_steps() {
+    let model = KeptLog {
+        page_changes: 2,
+        budget: AMPLE_BUDGET,
+        mutation: None,
+    };
+    let checker = model
+        .checker()
+        .threads(2)
+        .target_max_depth(17)
+        .spawn_bfs()
+        .join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_no_discovery(PAGE_HAS_A_SOURCE);
+}
+
+#[test]
+fn recycling_after_some_tries_loses_a_page() {
+    assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::RecycleAfterTries);
+}
+
+#[test]
+fn keeping_no_log_as_a_precaution_loses_a_page() {
+    assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::NoPrecaution);
+}
+
+#[test]
+fn not_reading_a_seed_back_loses_a_page() {
+    assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::SeedNotReadBack);
+}
+
+#[test]
+fn discarding_the_ring_for_a_seed_loses_a_page() {
+    assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::SeedDiscardsRing);
+}
+
+#[test]
+fn no_body_passes_for_a_record() {
+    assert_holds(HostileBodies { mutation: None });
+}
+
+#[test]
+fn without_the_secret_a_body_passes_for_a_record() {
+    assert_takes_a_forgery(hostile_bodies::Mutation::NoSecret);
+}
+
+#[test]
+fn a_tag_that_ignores_its_place_can_be_used_again() {
+    assert_takes_a_forgery(hostile_bodies::Mutation::TagIgnoresPlace);
+}
