@@ -295,3 +295,35 @@ fn a_seed_from_a_leader_that_lacks_pages_does_not_discard_the_ring() {
         cluster.read_inbox(active, COLD).unwrap();
     });
 }
+
+/// The others count on the paused copy for the records that it has, and keep only later ones.
+#[test]
+fn a_seed_does_not_discard_log_whose_pages_were_never_read_back() {
+    scenario(|cluster, [active, passive, keeper]| {
+        let page = next_body_page(cluster);
+        never_take(cluster, &[keeper], page);
+        deliver_long(cluster, COLD..COLD + 1);
+        cluster.run_for(SECOND);
+        cluster.save(&NODES);
+        // So that the page's batch has ended.
+        for _ in 0..2 {
+            add_log(cluster, MIN_LOG_BYTES / 12);
+            cluster.run_for(SECOND);
+            cluster.save(&NODES);
+        }
+        cluster.pause(keeper);
+        lap_the_ring(cluster);
+        lap_the_ring(cluster);
+        cluster.save(&[active, passive]);
+        for node in [active, passive] {
+            rot_page(cluster, node, page);
+            cluster.drop_page_cache(node);
+        }
+
+        cluster.resume(keeper);
+        assert!(cluster.run_until(20 * SECOND, |it| it.count(Path::Seeding) > 0));
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.count(Path::KeptLogGivenUp), 0);
+        cluster.read_inbox(active, COLD).unwrap();
+    });
+}
