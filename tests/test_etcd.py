@@ -327,6 +327,21 @@ class Wiped(Restored):
         self.finish(served_by=self.acker)
 
 
+class KeysDeleted(NetworkCase):
+    def test_the_records_are_put_back_though_no_watch_broke(self):
+        self.wait_for_all_ackers()
+        keys, epochs, victim = self.etcd.contents().keys(), self.epochs(), self.leader()
+        self.etcd.ask("del", "--prefix", "/candor/")
+        wait_until(lambda: self.etcd.contents().keys() >= keys, "every key to be back", 20)
+        recorded = lambda: {id: record["epoch"] for id, record in self.records().items()}
+        wait_until(lambda: recorded() == epochs, "the actives' records", 5)
+        self.load.excuse(victim)
+        self.do(victim.kill)
+        self.assert_served(self.cluster.others(victim))
+        self.do(victim.start)
+        self.finish(served_by=victim)
+
+
 class RestoredAgainAndAgain(NetworkCase):
     def test_amid_kills_and_flapping_links(self):
         dice = random.Random(1)

@@ -9,3 +9,6 @@ in no watch. The layout and the noted commit positions were not put back either.
 
 **Fix.** Whenever a node's watch starts afresh, its copies reread their records, and it stores the
 layout and its notes again.
+
+**Again.** Deleting the keys of a running etcd breaks no watch (`test_etcd.KeysDeleted`). A node reads its own
+record every few seconds, and now takes its absence for a fresh start.

@@ -95,6 +95,7 @@ impl Applicant {
     ) -> Result<Option<Refusal>, CoordinatorError> {
         let mut stored = coordinator.read_node(self.node).await?;
         let last = stored.record.as_ref().and_then(|it| it.process.clone());
+        let was_deleted = stored.record.is_none() && roster.is_admitted();
         loop {
             let step = rule::decide(self, state, stored.record.as_ref(), Instant::now());
             match *state {
@@ -110,7 +111,13 @@ impl Applicant {
                 _ => roster.set_own(0, *self.address.borrow()),
             }
             match step {
-                Step::Wait => return Ok(None),
+                Step::Wait => {
+                    // The databases' records have probably gone with it.
+                    if was_deleted {
+                        coordinator.note_deleted_keys();
+                    }
+                    return Ok(None);
+                }
                 Step::Refuse(refusal) => return Ok(Some(*refusal)),
                 Step::Write(new) => stored = coordinator.swap_node(self.node, stored, &new).await?,
             }

@@ -220,6 +220,11 @@ impl Coordinator {
         self.0.watch_began.subscribe()
     }
 
+    /// Keys were deleted under a watch that stayed up, so this counts as a fresh start too.
+    pub(crate) fn note_deleted_keys(&self) {
+        self.0.watch_began.send_replace(());
+    }
+
     /// As of the last read, or the last event or heartbeat of a watch. False before the first.
     pub fn is_reachable(&self) -> bool {
         *self.0.health.lock() != Health::Down
