@@ -34,6 +34,7 @@ pub(crate) struct Recovered {
     pub root: Root,
     pub image: MapImage,
     pub scan: Scan,
+    pub page_file_bytes: u64,
     /// The highest position that anything on this disk says was committed.
     pub known_commit: Position,
     /// The map on disk is not the one in memory, so deltas cannot be added to it.
@@ -89,8 +90,9 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     }
     refuse_other_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
     let mut known_commit = scan.known_commit.max(root.known_commit);
+    let page_file_bytes = io.length(config.file(FileKind::Pages)).await?;
     // Pages hold only committed changes. Without this, the next root could call the copy new.
-    if named.is_none() && io.length(config.file(FileKind::Pages)).await? > 0 {
+    if named.is_none() && page_file_bytes > 0 {
         known_commit = known_commit.max(Position::START + 1);
     }
     let in_root_or_map = findings.iter().find(|finding| finding.is_read_error());
@@ -118,6 +120,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         root,
         image,
         scan,
+        page_file_bytes,
         known_commit,
         needs_snapshot,
         findings,

@@ -163,12 +163,14 @@ impl Pager {
         }
         let fault = self.fault(page, expected, damage);
         if !self.damaged.contains_key(&page) {
-            if self.pending.contains(page.0) {
-                out.push(Event::Missing(page));
-            } else {
+            let is_pending = self.pending.contains(page.0);
+            if !is_pending {
                 self.unconfirmed.note_fault(page);
-                out.push(Event::Fault(fault.clone()));
             }
+            out.push(match self.cut_off.remove(page.0) || !is_pending {
+                true => Event::Fault(fault.clone()),
+                false => Event::Missing(page),
+            });
         }
         let in_memory = || self.assemble(page).filter(|_| !is_evidence);
         let image = redone.or_else(|| Some(in_memory()?.0));

@@ -69,6 +69,9 @@ pub(crate) struct Pager {
     reached: FxHashSet<PageId>,
     /// The damaged pages, and those that are probably out of date but have not been read yet.
     pub pending: RoaringBitmap,
+    /// Those that are pending only because the page file ended before them at the start. Reading
+    /// one shows a fault of the disk.
+    cut_off: RoaringBitmap,
     pub unconfirmed: Unconfirmed,
     /// Pages that stopped being damaged, for the jobs that wait on them.
     pub healed: Vec<PageId>,
@@ -99,10 +102,21 @@ impl Pager {
             reached: FxHashSet::default(),
             unconfirmed: Unconfirmed::new(image.unconfirmed | &image.pending),
             pending: image.pending,
+            cut_off: RoaringBitmap::new(),
             healed: Vec::new(),
             #[cfg(feature = "sabotage")]
             unchecked: FxHashMap::default(),
         }
+    }
+
+    /// For a start. A page is written before a map names it, so those beyond the file's end are
+    /// lost. A passive may never read them, and must not pass for a copy that has them (I9).
+    pub fn note_file_length(&mut self, bytes: u64) {
+        let first = (bytes / PAGE_BYTES as u64).min(self.map.page_count().into()) as u32;
+        let beyond = self.map.entries(PageId(first)).map(|(page, _)| page.0);
+        self.cut_off = RoaringBitmap::from_iter(beyond) - &self.pending;
+        self.pending |= &self.cut_off;
+        self.unconfirmed = Unconfirmed::new(self.unconfirmed.pages() | &self.cut_off);
     }
 
     fn stamp(&self, page: PageId, version: Lsn) -> Stamp {
