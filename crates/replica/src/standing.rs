@@ -27,7 +27,7 @@ pub struct Standing {
     pub log_start: Position,
     pub committed: Position,
     pub known_commit: Position,
-    /// The timeline of its log's end, and so of `known_commit`.
+    /// The timeline of its log's end.
     pub timeline: Epoch,
 }
 
@@ -35,6 +35,12 @@ impl Standing {
     /// Logs compare by last epoch, then by length.
     pub(crate) fn log_end(&self) -> (Epoch, Position) {
         end_of(&self.runs)
+    }
+
+    /// The epoch in which `known_commit` lies, or the log's last if it lies beyond that.
+    pub(crate) fn known_commit_epoch(&self) -> Epoch {
+        let run = self.runs.iter().rfind(|run| run.start < self.known_commit);
+        run.map_or(Epoch(0), |run| run.epoch)
     }
 
     /// Whether it holds log that `chain` gave up in a forced activation, or knows of such commits.

@@ -8,7 +8,7 @@ use candor_store::{Epoch, Run};
 
 use super::{Heard, WaitReason, Waiting, rule};
 use crate::context::Context;
-use crate::standing::Standing;
+use crate::standing::{Standing, common_end};
 use crate::{Assignment, InstanceId, Message, NodeId};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
@@ -172,6 +172,7 @@ fn rank(me: NodeId, known: &Assignment, heard: &Heard, chain: &[Run]) -> Option<
         let standing = heard
             .get(&node)
             .filter(|its| its.disk_works && its.willing)
+            .filter(|its| its.committed <= common_end(chain, &its.runs))
             .filter(|its| !its.is_given_up_by(chain, known.published_epoch))?;
         let end = standing.log_end().1;
         let is_near = end >= best.log_start && best.log_end().1 - end <= NEAR_BYTES;

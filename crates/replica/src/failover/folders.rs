@@ -6,7 +6,7 @@
 
 use candor_store::Position;
 
-use super::Heard;
+use super::{Heard, rule};
 use crate::standing::Standing;
 use crate::{Assignment, NodeId};
 
@@ -16,13 +16,15 @@ enum Folder {
     Current,
     /// It was current before, and lacks what was committed since.
     Former,
+    /// It is current, but the copy's files are gone from it.
+    Emptied,
     /// The copy has never been the active or an acker in it.
     New,
 }
 
 /// The copies whose answers cannot be used, given the `pairs` that have no trusted member.
 ///
-/// Both of a pair in other folders may lack a commit. Two new folders are refused even if the third
+/// Both of a pair in other or emptied folders may lack a commit. Two new folders are refused even if the third
 /// copy is in every pair: mail would go on in them, and be out of reach once the disks are mounted.
 pub(super) fn missing(
     assignment: &Assignment,
@@ -36,7 +38,12 @@ pub(super) fn missing(
     if new.len() >= 2 && (assignment.doubted || !pairs.is_empty()) {
         return new;
     }
-    let is_replaced = |node: &NodeId| folder(node) != Folder::Current;
+    let is_replaced = |node: &NodeId| match folder(node) {
+        Folder::Current => false,
+        // The activation may itself have had that copy set aside, once it held all its commits.
+        Folder::Emptied => !rule::can_resume(assignment, heard),
+        Folder::Former | Folder::New => true,
+    };
     let pair = pairs.iter().find(|pair| pair.iter().all(is_replaced));
     pair.map_or_else(Vec::new, |pair| pair.to_vec())
 }
@@ -74,6 +81,8 @@ fn folder_of(node: NodeId, assignment: &Assignment, heard: &Heard) -> Folder {
                 false => Folder::New,
             }
         }
+        // A member has synced the record that opens an epoch.
+        (Some(its), Some(_)) if is_empty(its) && !its.has_unread => Folder::Emptied,
         _ => Folder::Current,
     }
 }

@@ -89,14 +89,10 @@ pub fn judge(
     if !unread.is_empty() {
         return wait(WaitReason::UnreadableLog, unread);
     }
-    // A log that has opened a later epoch was adopted under this same rule, and nothing has been
-    // committed since. So an interrupted activation can be resumed.
-    let resumes =
-        (heard.values()).any(|standing| standing.log_end().0 > assignment.published_epoch);
     let mut needed = unheard(untrusted.as_flattened());
     needed.sort();
     needed.dedup();
-    if !resumes && !needed.is_empty() {
+    if !can_resume(assignment, heard) && !needed.is_empty() {
         return wait(WaitReason::MayHoldNewestMail, needed);
     }
     if heard.len() < 2 {
@@ -114,12 +110,19 @@ pub fn judge(
     })
 }
 
+/// A log that has opened a later epoch was adopted under [`judge`], and nothing has been committed
+/// since. So an interrupted activation can be resumed.
+pub(super) fn can_resume(assignment: &Assignment, heard: &Heard) -> bool {
+    (heard.values()).any(|standing| standing.log_end().0 > assignment.published_epoch)
+}
+
 /// How far `chain` must go to hold every commit that anyone knows of. Those of an earlier timeline
 /// are either part of it, or were given up.
 pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> Position {
-    let timelines = heard.values().map(|standing| standing.timeline);
-    let timeline = timelines.filter(|&first| first <= end_of(chain).0).max();
-    let timeline = timeline.unwrap_or_default();
+    // An interrupted activation leaves a timeline that `chain` may have passed by.
+    let is_on_chain = |its: &&Standing| chain.iter().any(|run| run.epoch == its.log_end().0);
+    let timelines = heard.values().filter(is_on_chain).map(|its| its.timeline);
+    let timeline = timelines.max().unwrap_or_default();
     let counts = |of| of >= timeline || Sabotage::CommitsOutliveTimeline.is_on();
     let noted = match noted.timeline > timeline {
         // The chain lacks that whole timeline, however long it is.
@@ -127,6 +130,8 @@ pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> 
         false if counts(noted.timeline) => noted.position,
         false => Position::START,
     };
-    let standings = heard.values().filter(|standing| counts(standing.timeline));
+    let standings = heard
+        .values()
+        .filter(|standing| counts(standing.known_commit_epoch()));
     (standings.map(|standing| standing.known_commit)).fold(noted, Position::max)
 }

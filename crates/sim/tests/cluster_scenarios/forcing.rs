@@ -376,3 +376,36 @@ fn a_copy_that_diverged_within_one_epoch_is_set_aside() {
         assert_eq!(cluster.set_aside(honest).count(), 1);
     }
 }
+
+/// Two activations are interrupted: the forced one, and then that of the dead node, which had come
+/// back. The first is resumed, so the second leaves a later timeline that the database never had.
+#[test]
+fn a_timeline_that_was_opened_and_passed_by_blocks_no_restart() {
+    scenario(|cluster, nodes @ [dead, empty, stale]| {
+        let has_opened = |cluster: &Cluster, node| {
+            let store = cluster.status(node).map(|_| cluster.replica(node).store());
+            store.is_some_and(|it| it.timeline() > Epoch(0) && it.durable() == it.end().position)
+        };
+        let loss = lose_newest_mail(cluster, nodes);
+        cluster.set_load(false);
+        cluster.force(&loss);
+        assert!(cluster.run_until(5 * SECOND, |it| has_opened(it, stale)));
+        cluster.kill(stale);
+        cluster.kill(empty);
+        cluster.start(empty);
+        cluster.start(dead);
+        let has_timeline = |it: &Cluster| {
+            it.status(dead).is_some() && it.replica(dead).store().timeline() > Epoch(0)
+        };
+        assert!(cluster.run_until(5 * SECOND, has_timeline));
+        cluster.kill(empty);
+        assert!(cluster.run_until(SECOND, |it| has_opened(it, dead)));
+        cluster.kill(dead);
+        cluster.start(empty);
+        cluster.start(stale);
+        assert_delivers_within(cluster, stale, 8 * SECOND);
+        NODES.into_iter().for_each(|node| cluster.kill(node));
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        assert_delivers_within(cluster, stale, 8 * SECOND);
+    });
+}
