@@ -39,6 +39,9 @@ const INCIDENTS_PATIENCE: Duration = Duration::from_secs(5);
 /// A copy gives up a chore that is stuck. This only bounds the wait for a response that got lost.
 const CHORE_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
+/// Says which data folder lies at the node's path now, or why it must not be used. It may block.
+pub type IdentifyFolder = Arc<dyn Fn() -> Result<FolderId, String> + Send + Sync>;
+
 pub struct HostSettings {
     pub me: NodeId,
     pub layout: Layout,
@@ -50,7 +53,8 @@ pub struct HostSettings {
     pub repair: RepairSettings,
     /// Where the record of faults is kept.
     pub data_folder: PathBuf,
-    pub folder: FolderId,
+    /// Asked at each opening of a copy, since a disk can be mounted or unmounted under a node.
+    pub identify_folder: IdentifyFolder,
     /// Until it admits this process, the copies do not ask the coordinator, and so do nothing.
     pub roster: Roster,
 }
@@ -83,7 +87,7 @@ pub(crate) struct Shared {
     layout: Layout,
     pub storage_secret: StorageSecret,
     started: Instant,
-    pub folder: FolderId,
+    pub identify_folder: IdentifyFolder,
     pub runtime: Handle,
     pub disk: Arc<DiskQueue>,
     pub cache: Arc<PageCache>,
@@ -127,7 +131,7 @@ impl Host {
             me,
             storage_secret: settings.storage_secret,
             started: Instant::now(),
-            folder: settings.folder,
+            identify_folder: settings.identify_folder,
             runtime: Handle::current(),
             disk: DiskQueue::start(disk, copies.len())?,
             cache: PageCache::new(settings.cache_bytes),

@@ -16,7 +16,7 @@ mod set_aside;
 mod space;
 mod wire;
 
-pub use host::{CopyReport, Host, HostSettings, NodeReport};
+pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
 pub use push::Lookout;
 #[cfg(feature = "fuzzing")]

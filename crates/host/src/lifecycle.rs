@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_mail::Database;
-use candor_replica::{Input, Replica, TICK};
+use candor_replica::{FolderId, Input, Replica, TICK};
 use candor_store::sabotage::Sabotage;
 use candor_store::{Config, Damage, OpenMode, OpeningRetries, Store, StoreError};
 
@@ -18,9 +18,10 @@ const LAST_RETRY: Duration = Duration::from_secs(8);
 pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     let (mut retry, mut openings) = (FIRST_RETRY, OpeningRetries::default());
     loop {
+        let folder = identify_folder(&host, &copy).await;
         match open(&host, &copy, &mut openings).await {
             Ok(store) => {
-                let (folder, pacer) = (host.0.folder, host.0.pacer.clone());
+                let pacer = host.0.pacer.clone();
                 let replica = Replica::new(host.me(), folder, store, pacer, crate::random());
                 copy.open(&host, Database::new(replica));
                 let failure = run(&host, &copy).await;
@@ -40,6 +41,23 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
             }
         }
         tokio::time::sleep(retry).await;
+    }
+}
+
+/// The copy stays closed for as long as the folder is not this node's to use.
+async fn identify_folder(host: &Host, copy: &HostedCopy) -> FolderId {
+    loop {
+        let identify = host.0.identify_folder.clone();
+        match tokio::task::spawn_blocking(move || identify()).await {
+            Ok(Ok(folder)) => return folder,
+            Ok(Err(problem)) => {
+                tracing::error!("database {}: cannot open this copy: {problem}", copy.id);
+                copy.close(problem);
+            }
+            // The process is shutting down.
+            Err(_) => std::future::pending().await,
+        }
+        tokio::time::sleep(LAST_RETRY).await;
     }
 }
 

@@ -1,7 +1,8 @@
 //! Small files that hold secrets, and locks on folders.
 
-use std::fs::{File, TryLockError};
+use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -36,10 +37,27 @@ fn folder_of(path: &Path) -> &Path {
         .unwrap_or(Path::new("."))
 }
 
+/// Names a file or folder on this kernel, for as long as something holds it open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inode {
+    device: u64,
+    number: u64,
+}
+
+impl Inode {
+    pub fn of(metadata: &Metadata) -> Self {
+        Self {
+            device: metadata.dev(),
+            number: metadata.ino(),
+        }
+    }
+}
+
 /// Held until it is dropped or the process ends, however it ends.
 #[derive(Debug)]
 pub struct FolderLock {
     _folder: File,
+    pub inode: Inode,
 }
 
 impl FolderLock {
@@ -49,10 +67,16 @@ impl FolderLock {
     pub fn take(path: &Path) -> io::Result<Option<Self>> {
         std::fs::create_dir_all(path)?;
         let folder = File::open(path)?;
+        let inode = Inode::of(&folder.metadata()?);
         let deadline = Instant::now() + PREDECESSOR_PATIENCE;
         loop {
             match folder.try_lock() {
-                Ok(()) => return Ok(Some(Self { _folder: folder })),
+                Ok(()) => {
+                    return Ok(Some(Self {
+                        _folder: folder,
+                        inode,
+                    }));
+                }
                 Err(TryLockError::Error(error)) => return Err(error),
                 Err(TryLockError::WouldBlock) if Instant::now() > deadline => return Ok(None),
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),

@@ -131,6 +131,21 @@ impl DataFolder {
         Ok((claimed, lock))
     }
 
+    /// For a folder that was emptied while the node ran. Its copies catch up under `folder`, so the
+    /// next start must find that id.
+    pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+        let owner = Owner {
+            cluster_id: layout.cluster_id,
+            node,
+            folder,
+        };
+        if matches!(path.join(OWNER_FILE).try_exists(), Ok(false))
+            && let Err(error) = write_checked(path, OWNER_FILE, &owner.to_text())
+        {
+            tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
+        }
+    }
+
     /// From now on the folder refuses any other layout.
     pub fn remember(&self, layout: &Layout) -> io::Result<()> {
         write_checked(&self.path, LAYOUT_FILE, &describe(layout))

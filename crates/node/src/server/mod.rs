@@ -7,6 +7,7 @@ mod entrance;
 mod floor;
 mod layout;
 mod listener;
+mod mounts;
 mod proxy;
 mod seldom;
 mod service;
@@ -30,6 +31,7 @@ use crate::process::{self, StopSignals};
 pub use data_folder::DataFolder;
 use doors::Doors;
 use floor::Floor;
+use mounts::Mounts;
 use tls::NodeTls;
 
 pub use listener::{Connections, bind};
@@ -74,8 +76,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
     // On a thread, so that a hung disk does not keep a signal from being heard.
     let claim = move || DataFolder::claim(&path, node, &layout);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
-    // Disk threads may write until the process has ended, so only its end may release the folder.
-    std::mem::forget(lock);
+    let mounts = Mounts::new(&config, folder.id, lock);
     let settings = config.clone();
     let (disk, injector) = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
     let peer_listener = bind(config.listen.peer, "peers").await?;
@@ -118,7 +119,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
         cache_bytes: config.cache_bytes(),
         repair: config.repair,
         data_folder: config.data_dir.clone(),
-        folder: folder.id,
+        identify_folder: Arc::new(move || mounts.identify().map_err(|error| error.to_string())),
         roster: roster.clone(),
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;

@@ -67,7 +67,7 @@ impl Rig {
             let roster = Roster::default();
             let settings = HostSettings {
                 roster: roster.clone(),
-                folder: candor_replica::FolderId(0),
+                identify_folder: Arc::new(|| Ok(candor_replica::FolderId(0))),
                 me,
                 layout: layout.clone(),
                 peers,
@@ -87,7 +87,7 @@ impl Rig {
                     host: String::new(),
                     pid: 0,
                     data_dir: String::new(),
-                    folder: settings.folder,
+                    folder: candor_replica::FolderId(0),
                     port_key: 0,
                     folder_key: 0,
                 },

@@ -1,0 +1,68 @@
+//! Which data folder lies at a running node's path (I11).
+//!
+//! A disk that is mounted late, or unmounted, changes that. Each copy notices at its next checkpoint,
+//! and opens again in the other folder. It must answer under that folder's id from then on: a
+//! failover would otherwise look for its commits in the wrong one.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use candor_cluster::Layout;
+use candor_replica::{FolderId, NodeId};
+use parking_lot::Mutex;
+
+use super::data_folder::{DataFolder, FolderError};
+use crate::config::Config;
+use crate::files::{FolderLock, Inode};
+
+pub struct Mounts {
+    path: PathBuf,
+    node: NodeId,
+    layout: Layout,
+    /// Every folder that this process has claimed at the path.
+    claimed: Mutex<Vec<(Inode, FolderId)>>,
+}
+
+impl Mounts {
+    pub fn new(config: &Config, first: FolderId, lock: FolderLock) -> Self {
+        Self {
+            path: config.data_dir.clone(),
+            node: config.node,
+            layout: config.cluster.layout(),
+            claimed: Mutex::new(vec![(hold(lock), first)]),
+        }
+    }
+
+    /// Claims the folder, as a start would, if it is not one that this process knows.
+    pub fn identify(&self) -> Result<FolderId, FolderError> {
+        let mut claimed = self.claimed.lock();
+        let inode = match std::fs::metadata(&self.path) {
+            Ok(metadata) => Some(Inode::of(&metadata)),
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(cause) => {
+                let folder = self.path.clone();
+                return Err(FolderError::Unusable { folder, cause });
+            }
+        };
+        if let Some(&(_, id)) = claimed.iter().find(|(known, _)| Some(*known) == inode) {
+            DataFolder::restore_owner(&self.path, self.node, &self.layout, id);
+            return Ok(id);
+        }
+        let (folder, lock) = DataFolder::claim(&self.path, self.node, &self.layout)?;
+        tracing::warn!(
+            "the data folder {} has been replaced by another ({}) while the node ran. If a disk was \
+             unmounted, mount it again. The copies catch up from the others",
+            self.path.display(),
+            folder.id
+        );
+        claimed.push((hold(lock), folder.id));
+        Ok(folder.id)
+    }
+}
+
+/// Disk threads may write until the process has ended, so only its end may release a folder.
+fn hold(lock: FolderLock) -> Inode {
+    let inode = lock.inode;
+    std::mem::forget(lock);
+    inode
+}

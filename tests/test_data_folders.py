@@ -1,0 +1,159 @@
+"""An operator removes files from data folders, or mounts disks under nodes that are running."""
+
+import shutil
+import subprocess
+import time
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import Node, address
+from harness.disk import LOG_BYTES
+from harness.system import wait_until
+
+USER = address(0)
+# Longer than a candidate gives the third copy to answer.
+WAITING_SECONDS = 4
+
+
+class FolderCase(ClusterCase):
+    """One database, which node `a` leads."""
+
+    def setUp(self):
+        super().setUp()
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        self.a = self.cluster.node(self.database()["active"])
+        self.b, self.c = self.cluster.others(self.a)
+        (self.folder / "old-disk").mkdir()
+        self.saved = []
+        self.deliver()
+        self.cluster.checkpoint()
+
+    def database(self):
+        return self.cluster.databases()[0]
+
+    def deliver(self, size=60_000):
+        self.saved.append(mail.message(f"number {len(self.saved)}", size))
+        self.cluster.living().lmtp().deliver(USER, self.saved[-1])
+
+    def assert_has_all_mail(self):
+        bodies = self.a.imap(USER).bodies()
+        found = [mail.digest(mail.without_trace(bodies[uid])) for uid in sorted(bodies)]
+        self.assertEqual(found, list(map(mail.digest, self.saved)))
+
+    def notice_the_change(self, node):
+        self.deliver()
+        node.http("POST", "/v1/databases/0/checkpoint", f"Bearer {node.token}")
+        wait_until(lambda: "replaced while in use" in node.logged(), "the copy to close")
+
+    def reboot_all(self):
+        # Pausing first leaves no time for a failover.
+        for step in (Node.pause, Node.kill, Node.start):
+            for node in reversed(self.cluster.nodes):
+                step(node)
+
+    def assert_waits_for_disks(self):
+        time.sleep(WAITING_SECONDS)
+        self.assertEqual(self.database()["state"], "waiting")
+        self.assertIn("are the disks mounted?", self.database()["reason"])
+
+
+class RemovedFiles(FolderCase):
+    def test_page_files_removed_in_turn_are_whole_again_once_the_copy_is_healthy(self):
+        for _ in range(LOG_BYTES // 4_000_000 + 4):
+            self.deliver(4_000_000)
+        self.cluster.checkpoint()
+        # The passives go first, since nothing makes them read a page.
+        for node in (self.b, self.c, self.a):
+            node.kill()
+            (node.data / "db0/pages").unlink()
+            node.start()
+            self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+        self.assert_copies_identical()
+
+    def test_two_copies_whose_files_are_gone_wait_like_two_empty_folders(self):
+        a, b, c = self.a, self.b, self.c
+        c.kill()
+        self.deliver()
+        for node in (a, b):
+            node.kill()
+            (node.data / "db0").rename(self.folder / f"old-disk/{node.id}")
+        for node in (a, b, c):
+            node.start()
+        self.assert_waits_for_disks()
+        b.kill()
+        shutil.rmtree(b.data / "db0")
+        (self.folder / f"old-disk/{b.id}").rename(b.data / "db0")
+        b.start()
+        self.assert_copies_identical()
+        self.assert_has_all_mail()
+
+    def test_folders_emptied_in_turn_under_running_nodes_are_not_new_at_the_next_boot(self):
+        for node in (self.b, self.c):
+            node.pause()
+            subprocess.run(["find", node.data, "-mindepth", "1", "-delete"], check=True)
+            node.resume()
+            self.notice_the_change(node)
+            self.cluster.wait_healthy()
+        self.reboot_all()
+        self.assert_copies_identical()
+        self.assert_has_all_mail()
+
+
+class MountedUnderRunningNodes(FolderCase):
+    def flip(self, node):
+        """Exchanges the data folder with the node's other one, which is empty at first."""
+        other, between = self.folder / f"old-disk/{node.id}", self.folder / "old-disk/between"
+        other.mkdir(exist_ok=True)
+        node.data.rename(between)
+        other.rename(node.data)
+        between.rename(other)
+
+    def mount_two_disks_late(self):
+        for node in (self.a, self.b):
+            node.kill()
+            self.flip(node)
+            node.start()
+            self.cluster.wait_healthy()
+        for node in (self.a, self.b):
+            self.flip(node)
+            self.notice_the_change(node)
+            self.cluster.wait_healthy()
+        self.cluster.switch_over(0, self.a)
+        self.cluster.wait_healthy()
+
+    def test_the_next_boot_on_those_disks_does_not_wait(self):
+        self.mount_two_disks_late()
+        self.reboot_all()
+        self.assert_copies_identical()
+        self.assert_has_all_mail()
+
+    def test_the_next_boot_without_them_waits(self):
+        self.mount_two_disks_late()
+        self.c.kill()
+        self.deliver()
+        for node in (self.a, self.b):
+            node.kill()
+            self.flip(node)
+        for node in self.cluster.nodes:
+            node.start()
+        self.assert_waits_for_disks()
+        self.flip(self.a)
+        self.a.kill()
+        self.a.start()
+        self.assert_copies_identical()
+        self.assert_has_all_mail()
+
+    def test_the_disk_of_another_node_is_left_alone(self):
+        b, other = self.b, self.folder / f"old-disk/{self.b.id}"
+        self.c.pause()
+        self.c.copy_disk(other)
+        self.c.resume()
+        self.flip(b)
+        log = (b.data / "db0/log").read_bytes()
+        self.notice_the_change(b)
+        wait_until(lambda: "another node" in str(b.copies()[0].get("problem")), "the refusal", 10)
+        self.assertEqual((b.data / "db0/log").read_bytes(), log)
+        self.flip(b)
+        self.assert_copies_identical()
+        self.assert_has_all_mail()
