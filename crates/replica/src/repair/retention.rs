@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use candor_disk::SegmentName;
+use candor_disk::{FileKind, SegmentName};
 use candor_store::sabotage::Sabotage;
 use candor_store::{Damage, Deleting, Position, ReadId, SegmentError, SegmentOutcome};
 use roaring::RoaringBitmap;
@@ -53,6 +53,10 @@ pub(crate) struct Retention {
     writing_bytes: Option<u64>,
     /// Writes that have failed in a row, and why the last one did.
     failures: Option<(u32, String)>,
+    /// How many of the latest of those could not read the ring.
+    read_failures: u32,
+    /// The end of the last batch whose pages have all been read, so that its need is known.
+    read_batch: Option<Position>,
     /// When to try again after a failure.
     writes_after: Duration,
     deletes_after: Duration,
@@ -81,8 +85,17 @@ impl Retention {
         (end > cx.sound_through && !Sabotage::NoPrecaution.is_on()).then_some(Need::Precaution)
     }
 
+    /// Read errors may pass, so a precaution is saved with holes only when it can wait no longer.
+    fn is_last_try(&self, cx: &Context) -> bool {
+        cx.store.is_read_back_late()
+            && !cx.saves_ring
+            && self.read_batch == cx.store.read_back_end()
+            && Self::need(cx) == Some(Need::Precaution)
+    }
+
     /// Whether the ring may reuse the log of the batch that has just been read back.
     pub fn lets_batch_go(&mut self, cx: &mut Context) -> bool {
+        self.read_batch = cx.store.read_back_end();
         match Self::need(cx) {
             _ if self.writing_bytes.is_some() => false,
             _ if cx.store.is_batch_in_segments() => true,
@@ -90,7 +103,7 @@ impl Retention {
             Some(Need::LastSource) => false,
             Some(Need::Precaution) => {
                 let log = cx.store.log_due_for_segment();
-                let can_keep = self.failures.is_none()
+                let can_keep = (self.failures.is_none() || self.read_failures > 0)
                     && log.is_some_and(|log| has_room(cx, log.end - log.start));
                 let gives_up = !can_keep && cx.store.is_read_back_late();
                 if gives_up {
@@ -120,7 +133,9 @@ impl Retention {
             self.pass.advance(cx, pace);
         }
         let is_filling_holes = self.fill_holes(cx, log_patrol);
-        if !is_filling_holes && cx.now >= self.writes_after && cx.store.can_use_segments() {
+        let is_time =
+            cx.now >= self.writes_after || (self.read_failures > 0 && self.is_last_try(cx));
+        if !is_filling_holes && is_time && cx.store.can_use_segments() {
             self.write(cx);
         }
         if cx.now >= self.deletes_after && cx.store.can_use_segments() {
@@ -148,7 +163,9 @@ impl Retention {
             false => (cx.store.log_due_for_segment(), Self::need(cx)),
         };
         let Some((log, need)) = log.filter(|log| !log.is_empty()).zip(need) else {
-            self.failures.take_if(|_| need.is_none());
+            if need.is_none() {
+                self.forget_failures();
+            }
             return;
         };
         let (bytes, failures) = (
@@ -159,13 +176,17 @@ impl Retention {
             return;
         }
         let skips_bad_blocks =
-            need == Need::Precaution || failures >= TRIES_BEFORE_SKIPPING_BAD_BLOCKS;
+            self.is_last_try(cx) || self.read_failures >= TRIES_BEFORE_SKIPPING_BAD_BLOCKS;
         if !cx.store.has_segments() && failures == 0 {
             cx.notice(Notice::KeepingLog);
         }
         cx.store.write_segment(log, skips_bad_blocks);
         self.writing_bytes = Some(bytes);
         self.report_bytes(cx);
+    }
+
+    fn forget_failures(&mut self) {
+        (self.failures, self.read_failures, self.writes_after) = (None, 0, Duration::ZERO);
     }
 
     fn delete(&mut self, cx: &mut Context) {
@@ -207,10 +228,17 @@ impl Retention {
 
     pub fn segment_done(&mut self, cx: &mut Context, log: &mut LogPatrol, outcome: SegmentOutcome) {
         match outcome {
-            SegmentOutcome::Written => self.failures = None,
+            SegmentOutcome::Written => self.forget_failures(),
             SegmentOutcome::NotWritten(error) => {
                 let failures = self.failures.as_ref().map_or(0, |it| it.0);
                 self.failures = Some((failures.saturating_add(1), error.to_string()));
+                let is_ring_unreadable = matches!(&error, SegmentError::Damaged(finding)
+                    if finding.file.kind == FileKind::Log);
+                self.read_failures = if is_ring_unreadable {
+                    self.read_failures + 1
+                } else {
+                    0
+                };
                 self.writes_after = cx.now + RETRY_DELAY;
                 // It was images, which a deletion was waiting for.
                 if self.writing_bytes.is_none() {

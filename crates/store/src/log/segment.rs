@@ -79,11 +79,15 @@ impl Segment {
         let mut writer = Writer::new(io, self.file(config));
         let copy = async {
             let (ring, first) = (config.log_bytes, self.start().block_start());
+            let file = config.file(FileKind::Log);
             while writer.length < self.log_bytes() {
                 let offset = (first + writer.length).0 % ring;
                 let left = self.log_bytes() - writer.length;
                 let bytes = left.min(CHUNK_BYTES).min(ring - offset) as usize;
-                let chunk = read_ring(io, config, offset, bytes, skips_bad_blocks).await?;
+                let chunk = match skips_bad_blocks {
+                    true => read_around_bad_blocks(io, file, offset, bytes).await.bytes,
+                    false => io.read(file, offset, bytes).await?.0,
+                };
                 writer.append(chunk).await?;
             }
             let (list, _) = envelope::encode(&(self.0, pages), envelope::SEGMENT, config.identity);
@@ -116,19 +120,16 @@ impl Segment {
         (name == self.0 && pages.max() < Some(MAX_PAGES)).then_some(pages)
     }
 
-    /// The images that are whole.
+    /// The images that are whole, and an error if some others could not be read.
     pub async fn read_images(
         self,
         io: &Io,
         config: &Config,
-    ) -> Result<Vec<(PageId, VerifiedPage)>, Finding> {
-        let (bytes, present) = io
-            .read(self.file(config), 0, MAX_IMAGES * PAGE_BYTES)
-            .await?;
-        let images = bytes[..present].chunks_exact(PAGE_BYTES);
-        Ok(images
-            .filter_map(|image| page::recognise(image, config.identity))
-            .collect())
+    ) -> (Vec<(PageId, VerifiedPage)>, Option<Finding>) {
+        let read = read_around_bad_blocks(io, self.file(config), 0, MAX_IMAGES * PAGE_BYTES).await;
+        let images = read.bytes.chunks_exact(PAGE_BYTES);
+        let whole = images.filter_map(|image| page::recognise(image, config.identity));
+        (whole.collect(), read.error)
     }
 
     /// The record at that position, if it is whole. The caller checks its version.
@@ -150,26 +151,29 @@ impl Segment {
     }
 }
 
-async fn read_ring(
-    io: &Io,
-    config: &Config,
-    offset: u64,
-    bytes: usize,
-    skips_bad_blocks: bool,
-) -> Result<Buffer, Finding> {
-    let file = config.file(FileKind::Log);
-    match io.read(file, offset, bytes).await {
-        Err(_) if skips_bad_blocks => {}
-        result => return result.map(|(chunk, _)| chunk),
-    }
-    let mut chunk = Buffer::zeroed(bytes);
-    for (index, block) in chunk.chunks_exact_mut(BLOCK_BYTES).enumerate() {
-        let offset = offset + (index * BLOCK_BYTES) as u64;
-        if let Ok((read, _)) = io.read(file, offset, BLOCK_BYTES).await {
-            block.copy_from_slice(&read);
+/// What [`read_around_bad_blocks`] got.
+struct PartialRead {
+    /// Zeros stand for the blocks that could not be read, and for those beyond the file's end.
+    bytes: Buffer,
+    error: Option<Finding>,
+}
+
+/// One bad block fails a whole read, so a read that fails is tried again in halves.
+async fn read_around_bad_blocks(io: &Io, file: FileId, offset: u64, length: usize) -> PartialRead {
+    let (mut bytes, mut error) = (Buffer::zeroed(length), None);
+    let mut parts = vec![(0, length / BLOCK_BYTES)];
+    while let Some((first, blocks)) = parts.pop() {
+        let (at, length) = (first * BLOCK_BYTES, blocks * BLOCK_BYTES);
+        match io.read(file, offset + at as u64, length).await {
+            Ok((part, _)) => bytes[at..at + length].copy_from_slice(&part),
+            Err(finding) if blocks == 1 => error = Some(finding),
+            Err(_) => {
+                let half = blocks / 2;
+                parts.extend([(first + half, blocks - half), (first, half)]);
+            }
         }
     }
-    Ok(chunk)
+    PartialRead { bytes, error }
 }
 
 /// Writes a file from start to end, and then reads it back: a write never seen right is no source.

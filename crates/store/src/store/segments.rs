@@ -20,8 +20,10 @@ pub(crate) type Images = Vec<(PageId, VerifiedPage)>;
 
 #[derive(Default)]
 struct Entry {
-    /// The content of a segment of images, unless it could not be read.
+    /// The content of a segment of images.
     images: Option<Images>,
+    /// Some of its images could not be read, so any page may need it.
+    has_unread: bool,
     /// The pages that stopped its deletion when that was last tried.
     needed_by: RoaringBitmap,
     /// It was written and read back since the start. An older one may have been cut short by a crash.
@@ -76,24 +78,19 @@ impl Segments {
     pub async fn load(io: &Io, config: &Config) -> Result<Self, candor_disk::DiskError> {
         let mut segments = Self::default();
         for segment in io.segments(config).await?.into_iter().map(Segment) {
-            let images = match segment.is_of_images() {
-                true => (segment.read_images(io, config).await)
-                    .map_err(|finding| segments.read_error = Some(finding))
-                    .ok(),
-                false => None,
-            };
+            let mut entry = Entry::default();
+            if segment.is_of_images() {
+                let (images, error) = segment.read_images(io, config).await;
+                (entry.images, entry.has_unread) = (Some(images), error.is_some());
+                segments.read_error = error.or(segments.read_error);
+            }
             segments.next_serial = segments.next_serial.max(segment.0.serial.saturating_add(1));
-            segments.insert(segment, images, false);
+            segments.insert(segment, entry);
         }
         Ok(segments)
     }
 
-    fn insert(&mut self, segment: Segment, images: Option<Images>, is_verified: bool) {
-        let entry = Entry {
-            images,
-            needed_by: RoaringBitmap::new(),
-            is_verified,
-        };
+    fn insert(&mut self, segment: Segment, entry: Entry) {
         self.entries.insert(segment, entry);
         if segment.is_of_images() {
             self.index_images();
@@ -195,7 +192,7 @@ impl Store {
     fn has_saved_image(&self, page: PageId, segment: Segment) -> bool {
         (self.segments.images.get(&page)).is_some_and(|(holder, image)| {
             match segment.is_of_images() {
-                true => *holder != segment && self.segments.entries[&segment].images.is_some(),
+                true => *holder != segment && !self.segments.entries[&segment].has_unread,
                 false => self.replaces(image, page, segment),
             }
         })
@@ -240,11 +237,15 @@ impl Store {
     /// The first step in deleting a segment.
     pub fn list_segment_pages(&mut self, name: SegmentName) {
         let segment = Segment(name);
-        let images = self.segments.entries[&segment].images.as_ref();
-        let known = images.map(|images| images.iter().map(|(page, _)| page.0).collect());
+        let entry = &self.segments.entries[&segment];
+        let images = entry.images.iter().flatten();
+        let mut known: RoaringBitmap = images.map(|(page, _)| page.0).collect();
+        if entry.has_unread {
+            known |= self.unconfirmed();
+        }
         self.start_segment_io(move |io, config| async move {
             let pages = match segment.is_of_images() {
-                true => known,
+                true => Some(known),
                 false => segment.read_page_list(&io, &config).await,
             };
             SegmentIo::Listed(segment, pages)
@@ -292,7 +293,12 @@ impl Store {
         self.segments.is_busy = false;
         let outcome = match done {
             SegmentIo::Written(segment, images, Ok(())) => {
-                self.segments.insert(segment, images, true);
+                let entry = Entry {
+                    images,
+                    is_verified: true,
+                    ..Entry::default()
+                };
+                self.segments.insert(segment, entry);
                 if !segment.is_of_images() {
                     let ring_start = self.rebuild_start();
                     (self.read_back).note_segment(segment.start()..segment.end(), ring_start);
@@ -302,10 +308,7 @@ impl Store {
             SegmentIo::Written(_, _, Err(error)) => SegmentOutcome::NotWritten(error),
             SegmentIo::Listed(segment, pages) => {
                 // Without its list, any page that it can have been made for counts.
-                let pages = pages.unwrap_or_else(|| match segment.is_of_images() {
-                    true => self.unconfirmed().clone(),
-                    false => self.pages_changed_since(segment.start()),
-                });
+                let pages = pages.unwrap_or_else(|| self.pages_changed_since(segment.start()));
                 SegmentOutcome::PagesListed(segment.0, pages)
             }
             SegmentIo::Deleted(segment, Ok(())) => {
