@@ -20,8 +20,8 @@ Nothing is stored, and the timeout decides only who waits. A long change is chec
 mailbox is closed from then on.
 
 A closed connection also means "try again", and a paused node can read a command long after its client has left.
-So a session asks the kernel whether the client has hung up before each sending. That refuses a client that closes
-its sending half and then waits for the answer. We chose that over guessing which kind of close it was.
+So a session asks the kernel whether the client has hung up before each sending. If it has, a line is written to it,
+which tells a script that still reads from a client that has gone: [bugs/half-closed-clients.md](bugs/half-closed-clients.md).
 
 **Measured** on a busy machine, with clients on three nodes that flag one message, in STOREs a second:
 

@@ -5,13 +5,14 @@ Clients that merely race are not refused for it.
 
 import contextlib
 import itertools
+import socket
 import threading
 import time
 
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.system import in_parallel
+from harness.system import connect, in_parallel
 
 USER = address(0)
 # Time for a node to read a command and pass it on, or for the active to run what it has.
@@ -54,6 +55,43 @@ class LateChanges(ClusterCase):
         sessions[-1].ok("NOOP")
         time.sleep(3 * SETTLE_SECONDS)
         self.assertEqual(self.flags(), [["\\Flagged"], []])
+
+    def test_a_command_whose_client_left_a_proxy_while_its_node_was_paused(self):
+        """The proxy passes on the end of the input, and takes what the node writes until that fails."""
+        (upstream,) = self.sessions(self.sender, 1)
+        self.sender.pause()
+        upstream.socket.sendall(b"a DELETE Work\r\n")
+        upstream.socket.shutdown(socket.SHUT_WR)
+        self.owner.ok("APPEND Work", mail.message("new"))
+        self.sender.resume()
+        upstream.socket.recv(1000)
+        time.sleep(SETTLE_SECONDS / 6)
+        upstream.close()
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertEqual(self.flags(), [[], []])
+
+    def test_a_script_that_closes_only_its_sending_half_is_served(self):
+        for node in self.cluster.nodes:
+            (session,) = self.sessions(node, 1)
+            self.owner.ok("APPEND Work", mail.message("to go"))
+            commands = ["NOOP", "STORE 2 +FLAGS (\\Deleted)", "EXPUNGE", "CLOSE", "CREATE Play", "DELETE Play", "LOGOUT"]
+            session.socket.sendall("".join(f"a {command}\r\n" for command in commands).encode())
+            session.socket.shutdown(socket.SHUT_WR)
+            tagged = [line for line in session.input if not line.startswith(b"* ")]
+            self.assertEqual([line[:4] for line in tagged], [b"a OK"] * len(commands), tagged)
+            self.assertEqual(self.flags(), [[]])
+
+    def test_deleting_an_account_by_a_request_whose_connection_closed_while_its_node_was_paused(self):
+        (session,) = self.sessions(self.sender, 1)
+        request = f"DELETE /v1/users/{USER} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {self.sender.token}\r\n\r\n"
+        self.sender.pause()
+        with connect(self.sender.entry["admin"], 10) as admin:
+            admin.sendall(request.encode())
+        self.owner.ok("APPEND Work", mail.message("new"))
+        self.sender.resume()
+        session.ok("NOOP")
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertEqual(self.flags(), [[], []])
 
     def test_deletes_that_wait_behind_a_long_change_when_their_node_dies(self):
         folders = [f"Work{number}" for number in range(4)]

@@ -23,6 +23,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
+use crate::Caller;
 use crate::copy::{HostedCopy, Work};
 use crate::disk::DiskQueue;
 use crate::incidents::{IncidentExtract, Recorder};
@@ -218,6 +219,12 @@ impl Host {
     pub async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.call_database(self.database_of(&request.account), request, false)
             .await
+    }
+
+    /// Like [`Self::call`], but each sending goes only if the caller still waits.
+    pub async fn call_for(&self, request: Request, caller: impl Caller) -> Result<Reply, Refusal> {
+        let database = self.database_of(&request.account);
+        self.drive_call(database, request, false, caller).await
     }
 
     /// The calls that this node has made for its clients and its operator since it started.

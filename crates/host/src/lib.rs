@@ -19,6 +19,7 @@ mod wire;
 pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
 pub use push::Lookout;
+pub use router::Caller;
 #[cfg(feature = "fuzzing")]
 pub use wire::recode_frame;
 

@@ -16,6 +16,20 @@ use crate::Host;
 use crate::push::Lookouts;
 use crate::wire::{Question, Response};
 
+/// The client on whose behalf a call is made.
+pub trait Caller: Send {
+    fn still_waits(&mut self) -> impl Future<Output = bool> + Send;
+}
+
+/// For a caller that gives up only by dropping its call.
+struct AlwaysWaiting;
+
+impl Caller for AlwaysWaiting {
+    async fn still_waits(&mut self) -> bool {
+        true
+    }
+}
+
 /// One database's [`Route`], shared by all of the node's sessions.
 pub(crate) struct SharedRoute {
     route: Mutex<Route>,
@@ -76,11 +90,21 @@ impl SharedRoute {
 }
 
 impl Host {
-    pub(crate) async fn call_database(
+    pub(crate) fn call_database(
         &self,
         database: DatabaseId,
         request: Request,
         wants_hint: bool,
+    ) -> impl Future<Output = Result<Reply, Refusal>> {
+        self.drive_call(database, request, wants_hint, AlwaysWaiting)
+    }
+
+    pub(crate) async fn drive_call(
+        &self,
+        database: DatabaseId,
+        request: Request,
+        wants_hint: bool,
+        mut caller: impl Caller,
     ) -> Result<Reply, Refusal> {
         let route = self.route(database);
         route.calls.fetch_add(1, Ordering::Relaxed);
@@ -96,6 +120,10 @@ impl Host {
         loop {
             match step {
                 Step::Send(way, id) => {
+                    // Asked after the id was made, so the client outlasted the position that it names.
+                    if !caller.still_waits().await {
+                        return Err(Refusal::Unavailable);
+                    }
                     sending.set(Some(
                         self.send_call(database, way, id, &request, wants_hint),
                     ));

@@ -9,5 +9,5 @@ mod pace;
 mod service;
 mod transport;
 
-pub use service::{Denial, Login, Lookout, MailService, Push};
+pub use service::{Caller, Denial, Login, Lookout, MailService, Push};
 pub use transport::{Tls, Transport};

@@ -7,6 +7,21 @@ pub trait MailService: Clone + Send + Sync + 'static {
     /// happened once or not at all, and will not destroy what is saved from then on. The wait is bounded.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send;
 
+    /// Like [`Self::call`], for a change that must not be sent once its caller has gone. The
+    /// default suits a service that sends each request once, and at once.
+    fn call_for(
+        &self,
+        request: Request,
+        caller: &mut impl Caller,
+    ) -> impl Future<Output = Result<Reply, Refusal>> + Send {
+        async {
+            match caller.still_waits().await {
+                true => self.call(request).await,
+                false => Err(Refusal::Unavailable),
+            }
+        }
+    }
+
     /// A call on the server's own behalf: it rests on no login, and watches no folder.
     fn ask(
         &self,
@@ -21,6 +36,12 @@ pub trait MailService: Clone + Send + Sync + 'static {
         };
         async { Ok(self.call(request).await?.answer) }
     }
+}
+
+/// The client on whose behalf a change is made.
+pub trait Caller: Send {
+    /// Whether it was there to hear the answer at some moment after this was asked. The wait is bounded.
+    fn still_waits(&mut self) -> impl Future<Output = bool> + Send;
 }
 
 /// A mail service that can tell when an account changes.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Join};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream, Join};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tls {
@@ -19,9 +19,16 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
         Tls::Unavailable
     }
 
-    /// Whether the client, or a proxy, has closed its end. Unread input does not hide that.
+    /// Whether the client, or a proxy, has closed its end, if only for sending. Unread input does
+    /// not hide that.
     fn has_hung_up(&self) -> bool {
         false
+    }
+
+    /// Sends a line of a few bytes, and succeeds once the other end has taken some of it. An end
+    /// that is closed for reading too resets the connection instead. The caller bounds the wait.
+    fn probe(&mut self, line: &[u8]) -> impl Future<Output = io::Result<()>> + Send {
+        async move { self.write_all(line).await }
     }
 
     /// Makes the handshake, within a time limit. After a failure the connection is useless.

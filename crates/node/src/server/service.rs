@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use candor_host::Host;
 use candor_mail::{Address, Refusal, Reply, Request};
-use candor_protocol::{Lookout, MailService, Push};
+use candor_protocol::{Caller, Lookout, MailService, Push};
 
 use super::floor::Floor;
 
@@ -16,10 +16,23 @@ pub struct HostService {
 
 pub struct HostLookout(candor_host::Lookout);
 
+struct HostCaller<'a, C>(&'a mut C);
+
+impl<C: Caller> candor_host::Caller for HostCaller<'_, C> {
+    fn still_waits(&mut self) -> impl Future<Output = bool> + Send {
+        self.0.still_waits()
+    }
+}
+
 impl MailService for HostService {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         let _busy = self.floor.busy();
         self.host.call(request).await
+    }
+
+    async fn call_for(&self, request: Request, caller: &mut impl Caller) -> Result<Reply, Refusal> {
+        let _busy = self.floor.busy();
+        self.host.call_for(request, HostCaller(caller)).await
     }
 }
 

@@ -3,12 +3,16 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use candor_protocol::{Tls, Transport};
 use candor_tls::{Acceptor, TlsStream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+
+const PROBE_POLL_EVERY: Duration = Duration::from_millis(5);
 
 pub enum ClientStream {
     /// With an acceptor if TLS is on offer.
@@ -17,6 +21,33 @@ pub enum ClientStream {
     Secure(Box<TlsStream<TcpStream>>),
     /// The handshake took the socket, and failed.
     Lost,
+}
+
+impl ClientStream {
+    fn socket(&self) -> io::Result<&TcpStream> {
+        match self {
+            Self::Clear(socket, _) => Ok(socket),
+            Self::Secure(stream) => Ok(stream.get_ref().0),
+            Self::Lost => Err(io::ErrorKind::NotConnected.into()),
+        }
+    }
+}
+
+/// Those of `wanted` that hold just now, and any failure.
+fn events(socket: &TcpStream, wanted: PollFlags) -> io::Result<PollFlags> {
+    let mut watched = [PollFd::new(socket, wanted)];
+    rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))?;
+    Ok(watched[0].revents())
+}
+
+async fn all_sent(socket: &TcpStream) -> io::Result<()> {
+    loop {
+        match events(socket, PollFlags::OUT)? {
+            PollFlags::OUT => return Ok(()),
+            none if none.is_empty() => tokio::time::sleep(PROBE_POLL_EVERY).await,
+            _ => return Err(io::ErrorKind::ConnectionReset.into()),
+        }
+    }
 }
 
 impl Transport for ClientStream {
@@ -30,14 +61,26 @@ impl Transport for ClientStream {
 
     /// Asks the kernel, since the runtime has not heard of it yet if this process was just paused.
     fn has_hung_up(&self) -> bool {
-        let socket = match self {
-            Self::Clear(socket, _) => socket,
-            Self::Secure(stream) => stream.get_ref().0,
-            Self::Lost => return true,
+        let events = self.socket().and_then(|it| events(it, PollFlags::RDHUP));
+        !events.is_ok_and(|events| events.is_empty())
+    }
+
+    /// Nagle's algorithm keeps the line's end back until its start has been acknowledged. So that
+    /// shows the acknowledgement, which otherwise only an unsafe call could read.
+    async fn probe(&mut self, line: &[u8]) -> io::Result<()> {
+        let set = |socket: &TcpStream, is_probing: bool| {
+            socket.set_nodelay(!is_probing)?;
+            // At 1, the socket is writable only when all has been sent. 0 is the system's default.
+            SockRef::from(socket).set_tcp_notsent_lowat(is_probing.into())
         };
-        let mut watched = [PollFd::new(socket, PollFlags::RDHUP)];
-        let polled = rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())));
-        polled != Ok(0)
+        set(self.socket()?, true)?;
+        let (start, end) = line.split_at(line.len() / 2);
+        for part in [start, end] {
+            self.write_all(part).await?;
+            self.flush().await?;
+            all_sent(self.socket()?).await?;
+        }
+        set(self.socket()?, false)
     }
 
     async fn start_tls(&mut self) -> io::Result<()> {

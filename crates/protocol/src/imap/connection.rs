@@ -1,7 +1,9 @@
 //! The client's end: whole commands in, responses out, and the limits on both.
 
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
@@ -14,12 +16,16 @@ use super::outflow::Reader;
 use super::output::Output;
 use super::syntax::{self, Literal};
 use crate::alarm::within;
-use crate::{Tls, Transport};
+use crate::{Caller, Tls, Transport};
 
 const FULL_BYTES: usize = 128 * 1024;
 const FULL_BYTES_WHEN_TIGHT: usize = 16 * 1024;
 /// Of the flags and date between two messages of an APPEND.
 const MAX_ANNOUNCEMENT_BYTES: usize = 40 * 1024;
+const PROBE: &[u8] = b"* OK Still working\r\n";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Long enough for a proxy to hear from a distant client that it has gone.
+const PROXY_ROUND_TRIP: Duration = Duration::from_millis(300);
 
 /// What a command may cost before it has been looked at.
 #[derive(Clone, Copy)]
@@ -56,6 +62,8 @@ pub struct Connection<T> {
     unread: Option<Literal>,
     /// The command that is being refused may go on for this long, even beyond the usual limit.
     pub excused_bytes: u64,
+    has_been_probed: bool,
+    is_broken: bool,
     pub out: Output,
     /// What the command holds besides its output.
     held_bytes: usize,
@@ -70,6 +78,8 @@ impl<T: Transport> Connection<T> {
             input: Input::default(),
             unread: None,
             excused_bytes: 0,
+            has_been_probed: false,
+            is_broken: false,
             out: Output::default(),
             held_bytes: 0,
             reader: None,
@@ -79,11 +89,6 @@ impl<T: Transport> Connection<T> {
 
     pub fn tls(&self) -> Tls {
         self.stream.tls()
-    }
-
-    /// For a call that fills the output, and must watch the connection meanwhile.
-    pub fn split(&mut self) -> (&mut T, &mut Output) {
-        (&mut self.stream, &mut self.out)
     }
 
     pub fn may_carry_passwords(&self) -> bool {
@@ -231,6 +236,9 @@ impl<T: Transport> Connection<T> {
     }
 
     async fn send_holding(&mut self, more_bytes: usize) -> Result<(), Failure> {
+        if self.is_broken {
+            return Err(Failure::Broken);
+        }
         let bytes = self.held_bytes() + more_bytes;
         let write = pin!((self.out).send(&mut self.stream, self.settings.transfer_timeout));
         let sent = (self.settings.outflow).watch(write, self.reader.as_ref(), bytes);
@@ -251,8 +259,36 @@ impl<T: Transport> Connection<T> {
         }
     }
 
+    /// Fails unless a client that has stopped sending still reads.
+    async fn probe(&mut self) -> io::Result<()> {
+        self.stream.probe(PROBE).await?;
+        // A proxy takes the first line for a client that has gone, and only then finds that out.
+        if !std::mem::replace(&mut self.has_been_probed, true) {
+            tokio::time::sleep(PROXY_ROUND_TRIP).await;
+            self.stream.probe(PROBE).await?;
+        }
+        Ok(())
+    }
+
     pub async fn close(&mut self) {
         // The session is over whether or not the client hears of it.
         let _ = within(self.settings.transfer_timeout, self.stream.shutdown()).await;
+    }
+}
+
+/// A script may send all its commands, close its sending half, and read on. On the wire that is the
+/// same as leaving, until the server writes something.
+impl<T: Transport> Caller for Connection<T> {
+    async fn still_waits(&mut self) -> bool {
+        if !self.stream.has_hung_up() {
+            return true;
+        }
+        let probe = Box::pin(within(PROBE_TIMEOUT, self.probe()));
+        if probe.await.is_ok() {
+            return true;
+        }
+        // Half of the line may have gone, so nothing can follow it.
+        self.is_broken = true;
+        false
     }
 }

@@ -1,6 +1,4 @@
-use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
 
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
 
@@ -57,31 +55,26 @@ impl<S: MailService> User<S> {
     ) -> Result<Answer, Refusal> {
         let request = self.request(operation, view.as_deref());
         let reply = self.call(request, out.held_bytes()).await?;
-        if let (Some(view), Some(news)) = (view, reply.news) {
-            view.absorb(news, out);
-        }
-        Ok(reply.answer)
+        Ok(take_news(reply, view, out))
     }
 
     /// Like [`Self::ask_watching`], for a change that the client asked for.
     ///
     /// To a client, a closed connection means "try again", and it may save more on another one. So
-    /// the connection is checked each time before a destructive change can be sent.
+    /// the connection is checked each time before a destructive change is sent.
     pub async fn change(
         &self,
         change: Change,
         view: Option<&mut View>,
         connection: &mut Connection<impl Transport>,
     ) -> Result<Answer, Refusal> {
-        let (is_destructive, (stream, out)) = (change.is_destructive(), connection.split());
-        let mut call = pin!(self.ask_watching(Operation::Change(change), view, out));
-        std::future::poll_fn(
-            move |context| match is_destructive && stream.has_hung_up() {
-                true => Poll::Ready(Err(Refusal::Unavailable)),
-                false => call.as_mut().poll(context),
-            },
-        )
-        .await
+        let is_destructive = change.is_destructive();
+        let request = self.request(Operation::Change(change), view.as_deref());
+        let reply = match is_destructive {
+            true => self.service.call_for(request, connection).await?,
+            false => self.service.call(request).await?,
+        };
+        Ok(take_news(reply, view, &mut connection.out))
     }
 
     pub fn request(&self, operation: Operation, view: Option<&View>) -> Request {
@@ -102,4 +95,11 @@ impl<S: MailService> User<S> {
         };
         self.service.call(request).await
     }
+}
+
+fn take_news(reply: Reply, view: Option<&mut View>, out: &mut Output) -> Answer {
+    if let (Some(view), Some(news)) = (view, reply.news) {
+        view.absorb(news, out);
+    }
+    reply.answer
 }
