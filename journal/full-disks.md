@@ -26,6 +26,7 @@ Wrong guesses:
 - Free pages would be reused. The allocator preferred a longer file to a broken-up body. On a tight disk it no longer does.
 - The margin could be a hundredth of the disk. A shared disk of 252 GB with 1 GB free then refused a new cluster its
   first account. It is a hundredth of what the copies store.
+- Checking each change by itself was enough: [bugs/overfilled-disks.md](bugs/overfilled-disks.md).
 - A refusal with "try again" needs no receipt. In the middle of a long change it would have left the mailbox closed.
 
 Rings count for three quarters of a disk at most, so that a disk that is too small for them takes mail at first. It stops

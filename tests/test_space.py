@@ -14,6 +14,7 @@ from harness.system import in_parallel, wait_until
 
 HOG, BYSTANDER = address(0), address(1)
 MIB = 1 << 20
+KEYWORDS = " ".join(f"{number:03}{'k' * 124}" for number in range(250))
 
 
 def literal(message):
@@ -98,6 +99,41 @@ class FullDisks(ClusterCase):
         self.node.admin("DELETE", f"/v1/users/{HOG}")
         wait_until(lambda: delivery_code(self.node, BYSTANDER, 9_000_000) == 250, "room", 10)
         self.assert_copies_identical()
+
+    def race_to_fill_them(self, databases):
+        """Ten accounts each add 32 MiB of keywords at once. Any one of those changes would fit."""
+        self.start_on([400] * 3, databases=databases)
+        users = [address(number) for number in range(2, 12)]
+        sessions = [self.node.imap(user) for user in users]
+        for session in sessions:
+            session.ok("APPEND INBOX", b"x")
+            session.ok("SELECT INBOX")
+            for _ in range(10):
+                session.ok("COPY 1:* INBOX")
+        replies = in_parallel(lambda session: session.run(f"STORE 1:* +FLAGS.SILENT ({KEYWORDS})"), sessions)
+        self.assert_bystander_reads()
+        in_parallel(lambda user: delete_all(self.node, user), users)
+        wait_until(lambda: delivery_code(self.node, BYSTANDER, 1_000_000) == 250, "room", 10)
+        self.assertEqual({reply.status for reply in replies}, {"OK", "NO"})
+
+    def test_long_changes_that_race_cannot_overfill_them(self):
+        self.race_to_fill_them(databases=1)
+
+    def test_nor_can_those_of_several_databases(self):
+        self.race_to_fill_them(databases=3)
+
+    def test_keywords_on_mail_that_is_already_there_cannot_overfill_them(self):
+        self.start_on([160] * 3)
+        session = self.node.imap(address(2))
+        session.ok("APPEND INBOX", b"x")
+        session.ok("SELECT INBOX")
+        for command in ["COPY 1:* INBOX"] * 13 + ["COPY 1:8000 INBOX"] * 20:
+            session.ok(command)
+        self.deliver_until_refused()
+        reply = session.run(f"STORE 1:* +FLAGS.SILENT ({'k' * 120})")
+        delete_all(self.node, HOG)
+        self.assertIn("short of disk space", reply.text)
+        wait_until(lambda: delivery_code(self.node, BYSTANDER, 1_000_000) == 250, "room", 10)
 
     def another_program_fills_them(self, kind, size_mib):
         self.start_on([size_mib] * 3, kind)
@@ -210,8 +246,7 @@ class OneAccount(ClusterCase):
     def test_copies_of_a_tiny_message_with_many_keywords(self):
         self.set_quota(MIB)
         session = self.node.imap(HOG)
-        keywords = " ".join(f"{number:03}{'k' * 124}" for number in range(250))
-        session.ok(f"APPEND INBOX ({keywords})", b"x")
+        session.ok(f"APPEND INBOX ({KEYWORDS})", b"x")
         session.ok("SELECT INBOX")
         replies = [session.run("COPY 1:* INBOX") for _ in range(13)]
         self.assert_pages_below(8 * MIB)

@@ -5,7 +5,7 @@ use candor_store::{Epoch, ReadPages, WritePages};
 use super::directory::{self, Listing};
 use super::mailbox::Mailbox;
 use super::misses::{Misses, unless_missed};
-use super::{Result, Stop, Time, graveyard, limits};
+use super::{Result, Stop, Time, disk_space, graveyard};
 use crate::{Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota};
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
@@ -23,7 +23,7 @@ pub(super) fn create(
         let why = format!("at most {MAX_NEW_ACCOUNTS} accounts can be created at once");
         return Err(Stop::over_limit(why));
     }
-    limits::require_disk(pages, new.len() as u64 * MAX_HASH_BYTES as u64)?;
+    disk_space::require(pages, new.len() as u64 * MAX_HASH_BYTES as u64)?;
     let mut misses = Misses::new(pages);
     for (address, account) in new {
         check(account)?;

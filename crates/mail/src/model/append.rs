@@ -6,7 +6,7 @@ use super::folder_edit::FolderEdit;
 use super::limits::{self, Charge};
 use super::mailbox::{Entry, Mailbox};
 use super::stop::increase;
-use super::{Result, Stop, flags, stored, validity};
+use super::{Result, Stop, disk_space, flags, stored, validity};
 use crate::{
     Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
     PIECE_BYTES,
@@ -28,7 +28,7 @@ impl Mailbox<'_> {
             overhead_bytes,
         })?;
         let body_bytes = limits::stored_bytes(message.last_piece.len() as u64);
-        limits::require_disk(pages, body_bytes + overhead_bytes)?;
+        disk_space::require(pages, body_bytes + overhead_bytes)?;
         let tree = self.ensure_tree(pages)?;
         let entry = self.store(pages, message, flags, folder.next_modseq()?)?;
         let mut edit = FolderEdit::new(tree, folder, entry.modseq);

@@ -14,7 +14,7 @@ use super::folder_edit::FolderEdit;
 use super::limits::{self, Charge};
 use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
-use super::{Result, Stop, Time, flags, keys, stored, uploads, validity};
+use super::{Result, Stop, Time, disk_space, flags, keys, stored, uploads, validity};
 use crate::{
     Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
     MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Uid, UploadId,
@@ -35,13 +35,14 @@ pub(super) struct Batch {
 }
 
 impl Batch {
+    /// Also gives how much the batch will add to the disk.
     pub fn claim(
         pages: &mut dyn WritePages,
         mailbox: &mut Mailbox,
         folder: &str,
         new: &NewBatch,
         now: Time,
-    ) -> Result<Self> {
+    ) -> Result<(Self, u64)> {
         let messages = checked(new)?;
         let count = messages.len() as u64;
         let folder = mailbox.folder_named(pages, folder)?;
@@ -54,7 +55,8 @@ impl Batch {
             body_bytes += limits::stored_bytes(message.last_piece_bytes.into());
         }
         mailbox.require_room(charge)?;
-        limits::require_disk(pages, body_bytes + charge.overhead_bytes)?;
+        let disk_bytes = body_bytes + charge.overhead_bytes;
+        disk_space::require(pages, disk_bytes)?;
         let tree = mailbox.ensure_tree(pages)?;
         let (spool, uploaded) = new.spool;
         uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
@@ -62,13 +64,14 @@ impl Batch {
         for (upload, bytes) in messages.iter().filter_map(|message| message.uploaded) {
             uploads::claim(pages, tree, upload, bytes)?;
         }
-        Ok(Self {
+        let batch = Self {
             folder: folder.id,
             modseq: folder.next_modseq()?,
             first: folder.uid_next,
             spool,
             messages,
-        })
+        };
+        Ok((batch, disk_bytes))
     }
 
     pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {

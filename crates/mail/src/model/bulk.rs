@@ -15,7 +15,7 @@ use super::limits::{self, Charge};
 use super::mailbox::{Entry, Mailbox};
 use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
-use super::{Result, Stop, stored};
+use super::{Result, Stop, disk_space, stored};
 use crate::{Answer, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
@@ -54,10 +54,26 @@ pub(super) struct Advance {
     is_applying: bool,
     next: Uid,
     surveyed: Charge,
+    /// What the change adds to the disk at most.
+    disk_bytes: u64,
     conflicts: UidSet,
 }
 
 impl Advance {
+    /// For a change that has been admitted already, and will add so much to the disk.
+    pub fn admitted(disk_bytes: u64) -> Self {
+        Self {
+            is_applying: true,
+            disk_bytes,
+            ..Self::default()
+        }
+    }
+
+    /// Nothing is booked while the change can still be refused.
+    pub fn booked_bytes(&self) -> u64 {
+        u64::from(self.is_applying) * self.disk_bytes
+    }
+
     pub fn is_applying(&self) -> bool {
         self.is_applying
     }
@@ -105,9 +121,13 @@ impl Plan {
             mail_bytes: folder.bytes,
             overhead_bytes: folder.overhead_bytes,
         };
-        let all_fit = mailbox.require_room(whole_folder).is_ok()
-            && pages.growth_limit() >= Some(folder.overhead_bytes);
-        let needs_survey = !remove && !all_fit;
+        let needs_survey = !remove
+            && match (mailbox.require_room(whole_folder))
+                .and_then(|()| disk_space::require_for_entries(pages, folder.overhead_bytes))
+            {
+                Err(Stop::Refused(_)) => true,
+                all_fit => all_fit.map(|()| false)?,
+            };
         Self::new(&folder, uids, action, needs_survey)
     }
 
@@ -160,6 +180,10 @@ impl Plan {
             if self.needs_survey && self.survey(pages, mailbox, advance)? == Progress::More {
                 return Ok(Progress::More);
             }
+            if !self.needs_survey && matches!(self.action, Action::Copy { remove: false, .. }) {
+                advance.disk_bytes = mailbox.folder(pages, self.folder)?.overhead_bytes;
+            }
+            disk_space::require_for_entries(pages, advance.disk_bytes)?;
             (advance.is_applying, advance.next) = (true, Uid(0));
         }
         self.apply(pages, mailbox, advance)
@@ -227,13 +251,15 @@ impl Plan {
                 flags::check_size(&new)?;
                 let overhead_bytes = limits::overhead_bytes(entry.structure_bytes, &new);
                 charge.overhead_bytes = overhead_bytes.saturating_sub(entry.overhead_bytes());
+                advance.disk_bytes +=
+                    disk_space::keyword_growth(&entry.flags, &new, mailbox.header.messages);
             } else {
                 (charge.mail_bytes, charge.overhead_bytes) = (entry.bytes, entry.overhead_bytes());
+                // A copy shares its body with the original.
+                advance.disk_bytes += charge.overhead_bytes;
             }
             advance.surveyed = advance.surveyed.plus(charge);
-            mailbox.require_room(advance.surveyed)?;
-            // A copy shares its body with the original.
-            limits::require_disk(pages, advance.surveyed.overhead_bytes)
+            mailbox.require_room(advance.surveyed)
         })
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::limits::PREPAID_KEYWORD_BYTES;
 use super::{Result, Stop};
 use crate::{FlagEdit, Flags};
 
@@ -23,13 +22,9 @@ impl Edit {
         checked(flags).map(|flags| Self { kind, flags })
     }
 
-    /// Whether it could take a message or its account over a limit on keywords.
+    /// Whether it could take a message, its account or the disk over a limit on keywords.
     pub fn can_overflow(&self) -> bool {
-        match self.kind {
-            FlagEdit::Add => !self.flags.keywords.is_empty(),
-            FlagEdit::Replace => self.flags.keyword_bytes() > PREPAID_KEYWORD_BYTES,
-            FlagEdit::Remove => false,
-        }
+        self.kind != FlagEdit::Remove && !self.flags.keywords.is_empty()
     }
 
     /// What it costs for each message, in the units of a meter.

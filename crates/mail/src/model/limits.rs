@@ -1,4 +1,4 @@
-//! What a change must have room for: in its account's limits, and on the disks.
+//! The limits of one account.
 //!
 //! | what an account makes the store hold | bound | refusal |
 //! |---|---|---|
@@ -9,9 +9,9 @@
 //! | folders and subscriptions | see `names` | `OverLimit` |
 //!
 //! Only `OverQuota` bounces mail. Nothing here refuses to flag, move or delete a message.
+//! The room on the disks is in `disk_space`.
 
-use candor_store::{PAGE_BYTES, WritePages};
-use candor_tree::space;
+use candor_store::PAGE_BYTES;
 use candor_tree::value::INLINE_BYTES;
 
 use super::mailbox::Mailbox;
@@ -53,22 +53,6 @@ pub(super) fn stored_bytes(bytes: u64) -> u64 {
     match bytes <= INLINE_BYTES as u64 {
         true => bytes,
         false => bytes.next_multiple_of(PAGE_BYTES as u64),
-    }
-}
-
-/// Refuses unless that many bytes fit in the free pages and in what the page file may grow.
-pub(super) fn require_disk(pages: &mut dyn WritePages, bytes: u64) -> Result<()> {
-    if bytes == 0 {
-        return Ok(());
-    }
-    let growth = pages.growth_limit().ok_or(Refusal::NoRoom)?;
-    if bytes <= growth {
-        return Ok(());
-    }
-    let free = u64::from(space::usage(pages)?.free) * PAGE_BYTES as u64;
-    match bytes - growth <= free {
-        true => Ok(()),
-        false => Err(Refusal::NoRoom.into()),
     }
 }
 

@@ -5,7 +5,7 @@
 //! opens the mailbox and leaves the receipt.
 
 use candor_store::{ReadPages, WritePages};
-use candor_tree::Progress;
+use candor_tree::{Progress, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::batch::Batch;
@@ -14,7 +14,7 @@ use super::mailbox::Mailbox;
 use super::meter::{Meter, Stride, WriteMeter};
 use super::receipts::{self, Receipt};
 use super::renaming::Renaming;
-use super::{Result, Stop, keys, records, removal};
+use super::{Result, Stop, disk_space, keys, records, removal};
 use crate::{Answer, CallId, FolderId, Refusal};
 
 #[derive(Serialize, Deserialize)]
@@ -83,7 +83,7 @@ pub(super) fn put_off(
 ) -> Result<()> {
     let tree = mailbox.tree()?;
     records::put(pages, tree, keys::INTENT, &(id, task))?;
-    records::put(pages, tree, keys::ADVANCE, &advance)?;
+    save_advance(pages, tree, &advance)?;
     mailbox.header.has_long_change = true;
     mailbox.save(pages)
 }
@@ -96,10 +96,12 @@ pub(super) fn resume(
     let tree = mailbox.tree()?;
     let (id, task): (CallId, Task) = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
+    let booked_bytes = advance.booked_bytes();
+    disk_space::require_step(pages, booked_bytes)?;
     let meter = &mut Meter::with_stride(pages, stride);
     let receipt = match task.step(meter, &mut mailbox, &mut advance) {
         Ok(Progress::More) => {
-            records::put(pages, tree, keys::ADVANCE, &advance)?;
+            save_advance(pages, tree, &advance)?;
             return Ok(Progress::More);
         }
         Ok(Progress::Done) => Receipt::Answered(task.answer(pages, &mailbox, advance)?),
@@ -112,10 +114,16 @@ pub(super) fn resume(
         }
         Err(stop) => return Err(stop),
     };
+    disk_space::release(pages, tree, booked_bytes)?;
     records::delete(pages, tree, keys::INTENT)?;
     records::delete(pages, tree, keys::ADVANCE)?;
     mailbox.header.has_long_change = false;
     mailbox.save(pages)?;
     receipts::conclude(pages, id, &receipt)?;
     Ok(Progress::Done)
+}
+
+fn save_advance(pages: &mut dyn WritePages, tree: Tree, advance: &Advance) -> Result<()> {
+    disk_space::book(pages, tree, advance.booked_bytes())?;
+    records::put(pages, tree, keys::ADVANCE, advance)
 }

@@ -41,6 +41,8 @@ pub(super) struct Header {
 /// A message in a folder. It is all that a listing needs.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Entry {
+    /// If a larger one took more bytes, marking a folder as deleted would split all its leaves.
+    #[serde(with = "fixed_width")]
     pub modseq: ModSeq,
     pub flags: Flags,
     pub date: InternalDate,
@@ -158,5 +160,19 @@ impl<'a> Mailbox<'a> {
     /// For a UID that a bitmap or an index has named.
     pub fn entry(&self, pages: &mut dyn ReadPages, folder: FolderId, uid: Uid) -> Result<Entry> {
         records::require(pages, self.tree()?, &keys::entry(folder, uid))
+    }
+}
+
+mod fixed_width {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::ModSeq;
+
+    pub fn serialize<S: Serializer>(modseq: &ModSeq, to: S) -> Result<S::Ok, S::Error> {
+        modseq.0.to_le_bytes().serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ModSeq, D::Error> {
+        Deserialize::deserialize(from).map(|bytes| ModSeq(u64::from_le_bytes(bytes)))
     }
 }

@@ -9,6 +9,7 @@ mod append;
 mod batch;
 mod bulk;
 mod directory;
+mod disk_space;
 mod expunges;
 mod fetch;
 mod flags;
@@ -47,7 +48,7 @@ use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request};
-use bulk::Plan;
+use bulk::{Advance, Plan};
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 use long_change::Task;
 use mailbox::Mailbox;
@@ -273,13 +274,13 @@ fn apply(
         }
         Change::AppendBatch { folder, batch } => {
             let mut mailbox = open(pages)?;
-            let batch = batch::Batch::claim(pages, &mut mailbox, folder, batch, now)?;
+            let (batch, bytes) = batch::Batch::claim(pages, &mut mailbox, folder, batch, now)?;
             long_change::put_off(
                 pages,
                 mailbox,
                 call.id,
                 Task::Append(batch),
-                Default::default(),
+                Advance::admitted(bytes),
             )?;
             return Ok(None);
         }

@@ -11,7 +11,7 @@ use super::folders::{FolderState, id_after};
 use super::keys::NameList;
 use super::mailbox::Mailbox;
 use super::stop::{increase, reduce};
-use super::{Result, Stop, records};
+use super::{Result, Stop, disk_space, records};
 use crate::{FolderId, INBOX, MAX_LEVELS, Refusal, SEPARATOR, Uses, canonical_name};
 
 /// For the folders, and again for the subscriptions. With these two limits one job can read all
@@ -19,6 +19,8 @@ use crate::{FolderId, INBOX, MAX_LEVELS, Refusal, SEPARATOR, Uses, canonical_nam
 pub(super) const MAX_NAMES: u64 = 10_000;
 pub(super) const MAX_LIST_BYTES: u64 = 512 << 10;
 pub(super) const MAX_NAME_BYTES: usize = 1000;
+/// What a folder takes in its tree, beside its name.
+const RECORD_BYTES: u64 = 128;
 
 /// What a folder's name stands for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -44,6 +46,10 @@ impl Tally {
     /// Listing a smaller one costs about as much as delivering a message.
     pub fn is_large(self) -> bool {
         self.names > MAX_NAMES / 16 || self.bytes > MAX_LIST_BYTES / 16
+    }
+
+    pub fn stored_bytes(self) -> u64 {
+        (self.names.saturating_mul(RECORD_BYTES)).saturating_add(self.bytes)
     }
 
     pub fn add(&mut self, list: NameList, name: &str) -> Result<()> {
@@ -122,7 +128,9 @@ impl Mailbox<'_> {
 
     fn add_folder(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
         let tree = self.ensure_tree(pages)?;
+        let before = self.header.folders;
         self.header.folders.add(NameList::Folders, name)?;
+        disk_space::require_for_names(pages, before, self.header.folders)?;
         let id = id_after(self.header.last_folder)?;
         self.header.last_folder = id;
         Named { id, uses }.add(pages, tree, name)

@@ -14,7 +14,7 @@ use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::names::{self, MAX_NAMES, Named};
-use super::{Result, Stop, records};
+use super::{Result, Stop, disk_space, records};
 use crate::{INBOX, Refusal, SEPARATOR, Uses, canonical_name};
 
 /// Neither name lies under the other, so what is left to do is what is left under `from`.
@@ -45,7 +45,7 @@ impl Mailbox<'_> {
         if (to.strip_prefix(&from)).is_some_and(|rest| rest.starts_with(SEPARATOR)) {
             return Err(Stop::invalid("a folder can't be moved into itself"));
         }
-        let renaming = Renaming { from, to };
+        let (renaming, before) = (Renaming { from, to }, self.header.folders);
         let family = NameList::Folders.family(&renaming.from);
         for key in records::keys(pages, self.tree()?, family, MAX_NAMES as usize)? {
             let (old, new) = renaming.names(&key)?;
@@ -53,6 +53,7 @@ impl Mailbox<'_> {
             self.header.folders.remove(&old)?;
             self.header.folders.add(NameList::Folders, &new)?;
         }
+        disk_space::require_for_names(pages, before, self.header.folders)?;
         self.create_parents(pages, &renaming.to)?;
         self.save(pages)?;
         Ok(Task::Rename(renaming))

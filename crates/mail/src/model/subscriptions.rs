@@ -5,7 +5,7 @@ use candor_store::WritePages;
 
 use super::keys::NameList;
 use super::mailbox::Mailbox;
-use super::{Result, names};
+use super::{Result, disk_space, names};
 
 impl Mailbox<'_> {
     pub fn set_subscribed(
@@ -25,7 +25,9 @@ impl Mailbox<'_> {
         }
         let tree = self.ensure_tree(pages)?;
         if is_subscribed {
+            let before = self.header.subscriptions;
             self.header.subscriptions.add(list, &name)?;
+            disk_space::require_for_names(pages, before, self.header.subscriptions)?;
             tree.put(pages, &key, &[])?;
         } else {
             self.header.subscriptions.remove(&name)?;

@@ -8,11 +8,11 @@ use candor_store::WritePages;
 use candor_tree::value::{self, CHUNK_BYTES, Value};
 use candor_tree::{Progress, Tree, TreeError};
 
-use super::limits::{self, Charge};
+use super::limits::Charge;
 use super::mailbox::Mailbox;
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::stop::{increase, reduce};
-use super::{Result, Stop, Time, keys, records};
+use super::{Result, Stop, Time, disk_space, keys, records};
 use crate::{Address, PIECE_BYTES, Refusal, UPLOAD_LEASE, UploadId};
 
 pub(super) const KEPT_SECONDS: u64 = UPLOAD_LEASE.as_secs();
@@ -50,7 +50,7 @@ pub(super) fn add_piece(
     }
     let tree = mailbox.ensure_tree(pages)?;
     require_share(pages, tree, upload, limit - end)?;
-    limits::require_disk(pages, piece.len() as u64)?;
+    disk_space::require(pages, piece.len() as u64)?;
     extend(pages, tree, upload, offset, piece, now)
 }
 

@@ -1,7 +1,7 @@
 //! Bounds on what an account can make the store hold, and changes on a disk without room.
 
 use candor_store::PAGE_BYTES;
-use candor_tree::space;
+use candor_tree::{Progress, space};
 
 use super::support::*;
 use crate::model::uploads::KEPT_SECONDS;
@@ -194,4 +194,87 @@ fn a_long_change_that_finds_no_room_leaves_its_mailbox_open_and_unchanged() {
     assert_eq!(lone.change(ANN, append(message(1))), Err(Refusal::NoRoom));
     assert_can_flag_move_and_delete(&mut lone, inbox);
     lone.must(ANN, Change::DeleteAccount);
+}
+
+/// Takes Ann's change as far as the first step that can no longer be refused.
+fn begin_applying(lone: &mut Lone, change: Change) -> Call {
+    let call = lone.new_call(ANN, Operation::Change(change));
+    assert_eq!(lone.attempt(&call).unwrap(), None);
+    let before = lone.allocated();
+    while lone.allocated() < before + 10 {
+        assert_eq!(lone.resume(ANN), Progress::More);
+    }
+    call
+}
+
+#[test]
+fn the_space_that_a_long_change_will_take_is_given_to_no_other_change() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, 200);
+    let call = begin_applying(
+        &mut lone,
+        store(inbox, set(EVERY), FlagEdit::Add, keyword(30_000)),
+    );
+    lone.restart(CACHE_BYTES);
+    lone.store.limit_growth(Some(4 * MIB));
+    assert_eq!(lone.change(BOB, piece_of(0)), Err(Refusal::NoRoom));
+    lone.call(&call).unwrap();
+    lone.must(BOB, piece_of(0));
+}
+
+#[test]
+fn a_large_change_pauses_on_a_full_disk_until_deleting_makes_room() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, 200);
+    (0..20).for_each(|_| _ = lone.must(BOB, append(message(500_000))));
+    let call = begin_applying(
+        &mut lone,
+        store(inbox, set(EVERY), FlagEdit::Add, keyword(30_000)),
+    );
+    lone.store.limit_growth(None);
+    let before = lone.allocated();
+    assert_eq!(lone.call(&call), Err(Refusal::NoRoom));
+    assert_eq!(lone.allocated(), before);
+
+    let bobs = lone.open(BOB, INBOX).folder.id;
+    lone.expunge(BOB, bobs, set(EVERY));
+    lone.tidy();
+    assert_eq!(lone.open(ANN, INBOX).uids.len(), 200);
+    assert!(lone.allocated() > 400);
+}
+
+#[test]
+fn an_account_can_add_only_a_few_names_and_keywords_to_a_full_disk() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, 3000);
+    lone.store.limit_growth(None);
+    let before = allocated_bytes(&mut lone);
+    for edit in [FlagEdit::Add, FlagEdit::Replace] {
+        let change = store(inbox, set(1..=10), edit, keyword(120));
+        assert_eq!(lone.change(ANN, change), Err(Refusal::NoRoom));
+    }
+    assert_can_flag_move_and_delete(&mut lone, inbox);
+
+    let subscribe = |name: &str| Change::Subscribe { name: name.into() };
+    for add in [create_folder, subscribe] {
+        let mut results = (0..1000).map(|number| lone.change(ANN, add(&format!("f/{number}"))));
+        assert_eq!(results.find(Result::is_err), Some(Err(Refusal::NoRoom)));
+    }
+    let longer = rename("f", &"f".repeat(900));
+    assert_eq!(lone.change(ANN, longer), Err(Refusal::NoRoom));
+    lone.must(ANN, rename("f", "g"));
+    assert!(allocated_bytes(&mut lone) < before + MIB / 4);
+}
+
+#[test]
+fn marking_mail_as_deleted_takes_no_space_when_its_modseq_gains_a_digit() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, 30_000);
+    for edit in [FlagEdit::Add, FlagEdit::Remove].repeat(100) {
+        let seen = flags(Flags::SEEN, &[]);
+        lone.must(ANN, store(inbox, set(1..=1), edit, seen));
+    }
+    let before = lone.allocated();
+    lone.must(ANN, add(inbox, set(EVERY), Flags::DELETED));
+    assert!(lone.allocated() < before + before / 10);
 }
