@@ -7,5 +7,6 @@ each node in turn, and waited for health each time, lost all mail that was older
 **Found** by `test_data_folders.RemovedFiles`.
 
 **Fix.** A page is written before a map names it. So at a start, every page of the map beyond the file's end is pending.
+If the ring still has all of those, they are left to the read-back.
 
 **Left.** A page file that is old or zeroed, but long enough, is found by reads and by the scrubber, like any lost write.

@@ -111,8 +111,13 @@ impl Pager {
 
     /// For a start. A page is written before a map names it, so those beyond the file's end are
     /// lost. A passive may never read them, and must not pass for a copy that has them (I9).
-    pub fn note_file_length(&mut self, bytes: u64) {
+    ///
+    /// If the ring has all of them, only the last writes were lost, and the read-back finds that.
+    pub fn note_file_length(&mut self, bytes: u64, log_start: Position) {
         let first = (bytes / PAGE_BYTES as u64).min(self.map.page_count().into()) as u32;
+        if bytes > 0 && (self.map.entries(PageId(first))).all(|(_, at)| at >= log_start) {
+            return;
+        }
         let beyond = self.map.entries(PageId(first)).map(|(page, _)| page.0);
         self.cut_off = RoaringBitmap::from_iter(beyond) - &self.pending;
         self.pending |= &self.cut_off;

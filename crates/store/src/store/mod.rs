@@ -138,7 +138,10 @@ impl Store {
             flush_now: false,
             failure: None,
         };
-        store.pager.note_file_length(recovered.page_file_bytes);
+        let log_start = store.log_start();
+        store
+            .pager
+            .note_file_length(recovered.page_file_bytes, log_start);
         store.log.has_unread_end = store.unread.is_some();
         if Sabotage::ReadErrorMeansGone.is_on() {
             store.give_up_last_block();
