@@ -6,13 +6,14 @@ use candor_store::{PageId, Position, ReadId};
 use roaring::RoaringBitmap;
 
 use crate::context::Context;
-use crate::repair::BATCH_PAGES;
 use crate::repair::pass::{Pace, Pass};
 use crate::repair::retention::Retention;
 
 /// A repair is read back after this long, or after half a ring of log. Any sooner, and the
 /// controller's cache would be likely to answer.
 const REPAIR_READ_BACK_DELAY: Duration = Duration::from_secs(10);
+/// More bad pages in one batch are a storm. Hurrying those would only keep readers waiting.
+const MAX_URGENT_PAGES: u64 = 32;
 
 /// The batch whose log is the oldest in the ring.
 #[derive(Default)]
@@ -28,15 +29,12 @@ impl BatchReadBack {
         self.pass.is_done()
     }
 
-    /// Some of the damaged pages for whose sake the batch's log will have to be kept.
+    /// The batch's damaged pages, if repairing them first may save copying its log to a segment.
     pub fn damaged_pages(cx: &Context) -> Vec<PageId> {
-        let batch = cx
-            .store
-            .read_back_pages()
-            .filter(|_| !cx.store.pending().is_empty());
-        let pending = batch.map(|batch| batch & cx.store.pending());
-        let damaged = (pending.iter().flatten().map(PageId)).take(64 * BATCH_PAGES);
-        damaged
+        let (batch, pending) = (cx.store.read_back_pages(), cx.store.pending());
+        let few = batch.filter(|it| (1..=MAX_URGENT_PAGES).contains(&it.intersection_len(pending)));
+        let pages = few.into_iter().flat_map(|it| it & pending).map(PageId);
+        pages
             .filter(|&page| cx.store.damage(page).is_some())
             .collect()
     }
