@@ -29,6 +29,7 @@ These four mends were made by the one who checked. Each restores an earlier verd
 | † The router's `NoRoom` is "try again" | As strict. The judge takes it like any change given up, and a healed cluster must still take mail |
 | The store's simulation excuses only a checkpoint's own block that was bad at a start, and plays the peers' part. The writer no longer reads the blocks that it used to be excused for | Excuses less |
 | Added: `two leaders`, `broken promise`, `stuck`, and the whole-state checks of `store`, `replica` and `mail` | Only more ways to fail |
+| The check of I9 followed a node, so after twins were exchanged it blamed one for an uncommitted record in the other's ring. It now keeps each disk's log apart | Not yet checked |
 
 ## The simulator's faults and scenarios
 

@@ -121,6 +121,7 @@ impl Cluster {
         if is_clone {
             machine.device = self.nodes[node].device.duplicate(&mut self.random);
         }
+        self.sources.note_new_spare(node);
         let missed = Vec::new();
         (self.identities.spares).insert(node, Spare { machine, missed });
     }
@@ -141,6 +142,7 @@ impl Cluster {
                 self.fail_calls_to(node, peer);
             }
         }
+        self.sources.note_exchange(node);
         let spare = (self.identities.spares.get_mut(&node)).expect("it has a spare");
         std::mem::swap(&mut self.nodes[node], &mut spare.machine);
         for event in std::mem::take(&mut spare.missed) {

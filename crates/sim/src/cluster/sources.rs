@@ -19,14 +19,22 @@ struct Entry {
     pages: Vec<PageId>,
 }
 
+/// The log on one disk.
 #[derive(Default)]
-struct Holdings {
+struct Log {
     /// The records in the ring, and the point after the last.
     ring: VecDeque<Entry>,
     end: Option<LogPoint>,
     /// The records that only segments have.
     beyond_ring: Vec<Entry>,
     segments: BTreeSet<SegmentName>,
+}
+
+#[derive(Default)]
+struct Holdings {
+    log: Log,
+    /// That of its twin, or of the folder that is not mounted.
+    spare_log: Log,
     ever_logged: FxHashSet<Lsn>,
     /// The newest version of each page that a read has found whole.
     seen_right: FxHashMap<PageId, Position>,
@@ -41,13 +49,22 @@ pub(super) struct Sources(PerNode<Holdings>);
 impl Holdings {
     fn has_segment_of(&self, record: Lsn) -> bool {
         let holds = |name: &SegmentName| (name.start..name.end).contains(&record.position.0);
-        self.segments.iter().any(holds)
+        self.log.segments.iter().any(holds)
     }
 }
 
 impl Sources {
     pub fn note_out_of_room(&mut self, node: NodeId) {
         self.0[node].was_out_of_room = true;
+    }
+
+    pub fn note_new_spare(&mut self, node: NodeId) {
+        self.0[node].spare_log = Log::default();
+    }
+
+    pub fn note_exchange(&mut self, node: NodeId) {
+        let ours = &mut self.0[node];
+        std::mem::swap(&mut ours.log, &mut ours.spare_log);
     }
 
     pub fn was_out_of_room(&self, node: NodeId) -> bool {
@@ -59,9 +76,10 @@ impl Sources {
         let (ours, end) = (&mut self.0[node], store.end());
         if store.is_seeding() {
             // A scenario shows what a seed must keep.
-            ours.ring.clear();
+            ours.log.ring.clear();
         }
         let Some(last) = ours
+            .log
             .end
             .replace(end)
             .or(Some(LogPoint::GENESIS))
@@ -74,19 +92,24 @@ impl Sources {
             true => last.position,
             false => store.applied().position,
         };
-        while (ours.ring.pop_back_if(|entry| entry.lsn.position >= from)).is_some() {}
+        while (ours
+            .log
+            .ring
+            .pop_back_if(|entry| entry.lsn.position >= from))
+        .is_some()
+        {}
         for record in store.recent_records(from).into_iter().flatten() {
             let (lsn, pages) = (record.lsn(), record.pages().collect());
             ours.ever_logged.insert(lsn);
-            ours.ring.push_back(Entry { lsn, pages });
+            ours.log.ring.push_back(Entry { lsn, pages });
         }
 
         let config = store.config();
         let is_overwritten =
             |entry: &mut Entry| entry.lsn.position + config.log_bytes < end.position;
-        while let Some(entry) = self.0[node].ring.pop_front_if(is_overwritten) {
+        while let Some(entry) = self.0[node].log.ring.pop_front_if(is_overwritten) {
             match self.0[node].has_segment_of(entry.lsn) {
-                true => self.0[node].beyond_ring.push(entry),
+                true => self.0[node].log.beyond_ring.push(entry),
                 false if config.reads_back => self.check_may_go(node, &entry),
                 false => {}
             }
@@ -113,12 +136,14 @@ impl Sources {
                 let images = data.iter().flat_map(|it| it.chunks_exact(PAGE_BYTES));
                 (images.filter_map(whole_page)).for_each(|it| raise(&mut ours.saved, it));
             }
-            (Request::Sync { .. }, FileKind::Segment(name), _) => _ = ours.segments.insert(name),
+            (Request::Sync { .. }, FileKind::Segment(name), _) => {
+                _ = ours.log.segments.insert(name)
+            }
             (Request::Remove { .. }, FileKind::Segment(name), _) => {
-                ours.segments.remove(&name);
-                for entry in std::mem::take(&mut ours.beyond_ring) {
+                ours.log.segments.remove(&name);
+                for entry in std::mem::take(&mut ours.log.beyond_ring) {
                     match self.0[node].has_segment_of(entry.lsn) {
-                        true => self.0[node].beyond_ring.push(entry),
+                        true => self.0[node].log.beyond_ring.push(entry),
                         false => self.check_may_go(node, &entry),
                     }
                 }
