@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_store::PageId;
+use candor_store::{PageId, claimed_version};
 
 use super::pacer::Supplier;
 use crate::context::Context;
@@ -82,8 +82,13 @@ impl Attempts {
         }
     }
 
+    /// Of two peers' images the newer is kept, since the log may not reach back to the other.
     pub fn keep_older(&mut self, page: PageId, image: Bytes) {
-        if self.older_images.len() < MAX_OLDER_IMAGES {
+        let is_better = match self.older_images.get(&page) {
+            Some(kept) => claimed_version(&image) > claimed_version(kept),
+            None => self.older_images.len() < MAX_OLDER_IMAGES,
+        };
+        if is_better {
             self.older_images.insert(page, image);
             let attempt = self.pages.entry(page).or_default();
             attempt.needs_long_walk = true;

@@ -62,6 +62,32 @@ fn a_segment_that_a_crash_cut_short_does_not_stand_in_for_the_ring() {
     });
 }
 
+/// The mailbox's index page is stale on all three disks. The kept log reaches back only to the
+/// image of the node that was away, which must not give way to the other copy's older one.
+#[test]
+fn the_newest_of_two_outdated_images_is_rolled_forward() {
+    scenario(|cluster, [active, passive, away]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        cluster.deliver_to(active, COLD, 1_000).unwrap();
+        cluster.run_for(SECOND);
+        cluster.save(&NODES);
+        lose_writes(cluster, &[active, passive], |it| {
+            it.deliver_to(active, COLD, 1_000).unwrap();
+            lap_promptly(it, 2, |_| {});
+            it.kill(away);
+            it.deliver_to(active, COLD, 1_000).unwrap();
+            lap_promptly(it, 2, |_| {});
+        });
+        kill_and_start(cluster, &[active, passive]);
+        cluster.run_for(5 * SECOND);
+        cluster.verify(cluster.active().unwrap());
+        cluster.start(away);
+        assert_mended_within(cluster, &NODES, 60 * SECOND);
+        cluster.read_inbox(active, COLD).unwrap();
+    });
+}
+
 /// The mailbox's index pages need both records, and each ring lacks one of them.
 #[test]
 fn holes_in_the_ring_are_filled_before_it_is_copied_to_a_segment() {
