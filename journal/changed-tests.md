@@ -70,3 +70,4 @@ These four mends were made by the one who checked. Each restores an earlier verd
 | `harness/block.py` asks where a file lies through `ctypes`. `fcntl.ioctl` stopped all threads while a device hung | The same call, seeds, load and limits |
 | `test_power.AtRest`, which is new, excuses a file that was empty: it only reserves space | Any lost byte, folder or other name still fails it |
 | `test_admin`'s whole-status test is unchanged. `candor dev` said `ready` before its own writes had reached every copy | The product was fixed |
+| `test_long_faults.DisksFillUp` gives the last round's mail 10 s to be freed, as `test_space` does, and allows "try again" from just before its kill, not just after. The disks may still be full then | Not yet checked. One round, as in the suite, must still take over ten messages and then refuse with `452` |

@@ -27,6 +27,8 @@ SEED = int(os.environ.get("CANDOR_TEST_SEED", 0))
 ROUNDS = int(os.environ.get("CANDOR_TEST_ROUNDS", 1))
 RING_MIB = 32
 FLOOD_MESSAGE_BYTES = 2_000_000
+# As in `test_space`.
+FREEING_SECONDS = 10
 CACHE_FAULT = {"action": "start-cache-fault", "files": ["pages"]}
 DROP_ALL_PAGES = {"action": "rates", "rates": {"drop": 1.0}, "files": ["pages"]}
 
@@ -287,10 +289,13 @@ class DisksFillUp(Variants, FaultCase):
         return SkewedLoad(cluster)
 
     def flood_until_refused(self, node):
-        self.load.excuse(*self.cluster.nodes)
         since, most = time.monotonic(), 2 * self.disk_mib * MIB // FLOOD_MESSAGE_BYTES
         saved = self.flood(node, most)
-        self.note(f"refused after {saved} messages")
+        # The last round's mail is freed in the background.
+        while saved <= 10 and time.monotonic() < since + FREEING_SECONDS:
+            time.sleep(0.1)
+            saved += self.flood(node, most)
+        self.note(f"refused after {saved} messages and {time.monotonic() - since:.1f} s")
         refusals = [e for e in list(self.load.history) if e.start > since and e.outcome == TRY_AGAIN]
         self.assertTrue(any("452" in entry.error for entry in refusals), refusals[:3])
         self.assertGreater(saved, 10)
@@ -298,7 +303,7 @@ class DisksFillUp(Variants, FaultCase):
     def test_with_mail_and_nodes_restart_meanwhile(self):
         for _ in range(ROUNDS):
             away, *others = self.dice.sample(self.cluster.nodes, 3)
-            self.load.excuse(away)
+            self.load.excuse(*self.cluster.nodes)
             away.kill()
             self.flood_until_refused(others[0])
             away.start()
@@ -312,7 +317,7 @@ class DisksFillUp(Variants, FaultCase):
     def test_with_the_last_source_of_pages_that_two_disks_never_take(self):
         for _ in range(ROUNDS):
             away, *liars = self.dice.sample(self.cluster.nodes, 3)
-            self.load.excuse(away)
+            self.load.excuse(*self.cluster.nodes)
             away.kill()
             for node in liars:
                 node.fault(**DROP_ALL_PAGES)
