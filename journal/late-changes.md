@@ -45,4 +45,4 @@ So STORE, EXPUNGE and MOVE are sent back at once. The rarer changes wait for the
 **Left.** A STORE may overwrite one that reached the active before its own sender last confirmed, even if that one's
 `OK` comes later. The two were racing then.
 A sender that falls silent while it confirms delays that one mailbox's changes by a second. A node that is cut off from its
-client can't know that the client has left. A late APPEND or CREATE may still add something.
+client [asks whether it is still there](bugs/clients-that-left-behind-a-partition.md) only once a change has waited for 2 s. A late APPEND or CREATE may still add something.

@@ -6,12 +6,14 @@ Clients that merely race are not refused for it.
 import contextlib
 import itertools
 import socket
+import struct
 import threading
 import time
 
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
+from harness.network_cluster import NetworkCluster
 from harness.system import connect, in_parallel
 
 USER = address(0)
@@ -163,3 +165,36 @@ class LateChanges(ClusterCase):
         with self.mail_pouring_in():
             in_parallel(lambda index: (race if index >= 0 else churn)(index), range(-1, len(racers)))
         self.assertEqual(len(self.flags()[0]), stores * len(racers))
+
+
+class BehindAPartition(ClusterCase):
+    def test_a_command_runs_after_the_partition_only_if_its_client_has_waited(self):
+        self.cluster = NetworkCluster(self.folder, databases=1, users=2)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.start()
+        network, active = self.cluster.network, self.cluster.node(self.cluster.databases()[0]["active"])
+        sender, _ = self.cluster.others(active)
+        owner, leaver, waiter = active.imap(USER), sender.imap(USER), sender.imap(USER)
+        for subject in ("first", "second"):
+            owner.ok("APPEND INBOX", mail.message(subject))
+        for session in (owner, leaver, waiter):
+            session.ok("SELECT INBOX")
+
+        cut = network.partition([sender], self.cluster.others(sender))
+        leaver.socket.sendall(b"a STORE 1 FLAGS (Late)\r\n")
+        waiter.socket.sendall(b"a STORE 2 FLAGS.SILENT (Awaited)\r\n")
+        time.sleep(SETTLE_SECONDS)
+        network.router.run(f"ip link set {sender.host.cable} down")
+        time.sleep(3)
+        # As after a timeout, the client's kernel forgets the connection, and the node hears nothing.
+        leaver.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        leaver.close()
+        owner.ok("STORE 1 FLAGS (Saved)")
+        network.router.run(f"ip link set {sender.host.cable} up")
+        cut.heal()
+
+        self.assertIn(b"a OK", next(line for line in waiter.input if line.startswith(b"a ")))
+        time.sleep(3 * SETTLE_SECONDS)
+        owner.ok("NOOP")
+        flags = [set(items["FLAGS"]) - {"\\Recent"} for items in owner.ok("FETCH 1:2 FLAGS").fetched()]
+        self.assertEqual(flags, [{"Saved"}, {"Awaited"}])

@@ -26,6 +26,8 @@ const PROBE: &[u8] = b"* OK Still working\r\n";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for a proxy to hear from a distant client that it has gone.
 const PROXY_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// After this wait a client may have given up behind a partition, unseen. Most failovers are shorter.
+const PROBE_AFTER_WAIT: Duration = Duration::from_secs(2);
 
 /// What a command may cost before it has been looked at.
 #[derive(Clone, Copy)]
@@ -62,6 +64,8 @@ pub struct Connection<T> {
     unread: Option<Literal>,
     /// The command that is being refused may go on for this long, even beyond the usual limit.
     pub excused_bytes: u64,
+    /// When the latest destructive change was asked for.
+    pub change_began: Instant,
     has_been_probed: bool,
     is_broken: bool,
     pub out: Output,
@@ -78,6 +82,7 @@ impl<T: Transport> Connection<T> {
             input: Input::default(),
             unread: None,
             excused_bytes: 0,
+            change_began: Instant::now(),
             has_been_probed: false,
             is_broken: false,
             out: Output::default(),
@@ -280,7 +285,7 @@ impl<T: Transport> Connection<T> {
 /// same as leaving, until the server writes something.
 impl<T: Transport> Caller for Connection<T> {
     async fn still_waits(&mut self) -> bool {
-        if !self.stream.has_hung_up() {
+        if !self.stream.has_hung_up() && self.change_began.elapsed() < PROBE_AFTER_WAIT {
             return true;
         }
         let probe = Box::pin(within(PROBE_TIMEOUT, self.probe()));
