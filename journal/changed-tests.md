@@ -3,18 +3,18 @@
 A fault test that fails is answered by fixing the system. When the test itself is wrong, or the product's promise has changed,
 its replacement must be as strict. Such a change belongs in a commit of its own, with a line here.
 
-Every entry below, back to 78fa4cc, was checked by someone who did not make the change, by reading the old and the new text.
+Unless it says otherwise, every entry below, back to 78fa4cc, was checked by someone who did not make the change, by reading the old and the new text.
 Entries marked † were not recorded when they were made. Most of those share a commit with the code that they follow.
 
 ## Found wanting, and mended
 
-These four mends were made by the one who checked. Each restores an earlier verdict or adds one.
+These four mends were made by the one who checked. A third person has since checked them: each restores an earlier verdict or adds one.
 
 | What changed, and why | What the check found | The mend |
 |---|---|---|
 | The simulator's clients use the router that ships, since a second copy of its rules checked nothing. It passes "try again" on, so the scripted client sends a new request | **Looser.** It was recorded as "the same 10 s", but a request begun at 10 s had 10 s more, and a slow clock stretched both | An answer later than 10 s counts as none, as before |
 | Two lasting single faults follow each storm, and mail must flow during them. No verdict had seen a copy that was stuck only while a fault lasted | **Looser.** They came before the last reads and the verdicts on quiet, quarantine and equal pages. Their restarts could wipe out what the storm left in memory | Those verdicts are given both before and after them |
-| † "Never quiet" failed falsely once an upload's lease was 30 s: freeing an abandoned upload is a late commit. Two changes allowed for that, and then each was taken out in favour of the other | **The record was wrong.** Neither was left | The stricter is back: uploads must be freed within their lease, and then the old limits apply |
+| † "Never quiet" failed falsely once an upload's lease was 30 s: freeing an abandoned upload is a late commit. Two changes allowed for that, and then each was taken out in favour of the other | **The record was wrong.** Neither was left | The stricter is back: uploads must be freed within 41 s of the last reads (a lease and 3 s, on the slowest clock), and then the old limits apply |
 | † Three tests of sabotage draw identity faults more often | **A weak control.** The seed was cleared without the sabotage, but with other faults | It must also pass with the same faults |
 
 ## The simulator's verdicts
@@ -29,7 +29,7 @@ These four mends were made by the one who checked. Each restores an earlier verd
 | † The router's `NoRoom` is "try again" | As strict. The judge takes it like any change given up, and a healed cluster must still take mail |
 | The store's simulation excuses only a checkpoint's own block that was bad at a start, and plays the peers' part. The writer no longer reads the blocks that it used to be excused for | Excuses less |
 | Added: `two leaders`, `broken promise`, `stuck`, and the whole-state checks of `store`, `replica` and `mail` | Only more ways to fail |
-| The check of I9 followed a node, so after twins were exchanged it blamed one for an uncommitted record in the other's ring. It now keeps each disk's log apart | Not yet checked |
+| The check of I9 followed a node, so after twins were exchanged it blamed one for an uncommitted record in the other's ring. It now keeps each disk's log apart | Right for an empty disk, but **looser** for a clone: it began with no log on record, so it could drop what it was copied with. It now inherits the original's; that mend only adds checks, and is not yet checked. As before, a page that one twin saw right counts for both |
 
 ## The simulator's faults and scenarios
 
@@ -71,3 +71,4 @@ These four mends were made by the one who checked. Each restores an earlier verd
 | `test_power.AtRest`, which is new, excuses a file that was empty: it only reserves space | Any lost byte, folder or other name still fails it |
 | `test_admin`'s whole-status test is unchanged. `candor dev` said `ready` before its own writes had reached every copy | The product was fixed |
 | `test_long_faults.DisksFillUp` gives the last round's mail 10 s to be freed, as `test_space` does, and allows "try again" from just before its kill, not just after. The disks may still be full then | Not yet checked. One round, as in the suite, must still take over ten messages and then refuse with `452` |
+| † `a_copy_that_has_lost_its_roots_...` and `test_copies_of_a_tiny_message_...` share a function and a constant with new tests. The rig of `host` gives its folder id through a function | The same values and assertions |

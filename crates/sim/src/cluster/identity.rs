@@ -121,7 +121,7 @@ impl Cluster {
         if is_clone {
             machine.device = self.nodes[node].device.duplicate(&mut self.random);
         }
-        self.sources.note_new_spare(node);
+        self.sources.note_new_spare(node, is_clone);
         let missed = Vec::new();
         (self.identities.spares).insert(node, Spare { machine, missed });
     }

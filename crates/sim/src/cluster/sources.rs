@@ -14,13 +14,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::world::{PerNode, others};
 use crate::store::format::whole_page;
 
+#[derive(Clone)]
 struct Entry {
     lsn: Lsn,
     pages: Vec<PageId>,
 }
 
 /// The log on one disk.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Log {
     /// The records in the ring, and the point after the last.
     ring: VecDeque<Entry>,
@@ -58,8 +59,13 @@ impl Sources {
         self.0[node].was_out_of_room = true;
     }
 
-    pub fn note_new_spare(&mut self, node: NodeId) {
-        self.0[node].spare_log = Log::default();
+    /// A clone must keep the log that it was copied with, like the original.
+    pub fn note_new_spare(&mut self, node: NodeId, is_clone: bool) {
+        let ours = &mut self.0[node];
+        ours.spare_log = match is_clone {
+            true => ours.log.clone(),
+            false => Log::default(),
+        };
     }
 
     pub fn note_exchange(&mut self, node: NodeId) {
