@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_replica::NodeId;
-use candor_store::{Epoch, LogPoint, Lsn, Position, Store, claimed_version};
+use candor_replica::{NodeId, Replica};
+use candor_store::{Epoch, LogPoint, Lsn, Position, claimed_version};
 
 use super::timelines::{Chain, Timelines};
 use super::world::{Cluster, PerNode};
@@ -80,7 +80,8 @@ impl Logs {
 
     /// Called whenever the store may have changed. A new record needs I/O before it is applied, so
     /// none can slip by unseen.
-    pub fn inspect(&mut self, node: NodeId, store: &Store, now: Duration) {
+    pub fn inspect(&mut self, node: NodeId, replica: &Replica, now: Duration) {
+        let store = replica.store();
         let state = Some((store.end(), store.durable(), store.committed()));
         if self.is_blind || std::mem::replace(&mut self.last_seen[node], state) == state {
             return;
@@ -114,9 +115,23 @@ impl Logs {
             durable = logged.parent;
         }
         let (timeline, latest) = (store.committed_timeline(), self.timelines.current);
+        if timeline < latest && self.has_later_commit(timeline, replica.status().epoch, committed) {
+            return;
+        }
         self.switch_to(timeline, committed);
         self.commit(node, committed, now);
         self.switch_to(timeline.max(latest), committed);
+    }
+
+    /// Whether a timeline after `timeline`, which began by the `promised` epoch, has committed `point`.
+    /// A forced activation may keep records that the old timeline had cut. A copy that catches up
+    /// commits them before it reaches the record that starts the new timeline.
+    fn has_later_commit(&self, timeline: Epoch, promised: Epoch, point: LogPoint) -> bool {
+        let earlier = (self.timelines.chains.iter()).map(|(&first, chain)| (first, &chain.history));
+        earlier
+            .chain([(self.timelines.current, &self.history)])
+            .filter(|&(first, _)| timeline < first && first <= promised)
+            .any(|(_, history)| history.get(&point.position) == Some(&point))
     }
 
     /// If the timeline is new, `point` lies in it.

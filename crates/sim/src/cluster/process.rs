@@ -306,7 +306,7 @@ impl Cluster {
         let checks = self.mail_state.follow(database.replica());
         self.totals.add(Path::MailStateChecked, checks);
         let store = database.replica().store();
-        self.logs.inspect(node, store, self.now);
+        self.logs.inspect(node, database.replica(), self.now);
         self.sources.inspect(node, store);
         store.check_invariants();
         machine.logged_version = store.applied().mark;
