@@ -71,5 +71,5 @@ These four mends were made by the one who checked. A third person has since chec
 | `harness/block.py` asks where a file lies through `ctypes`. `fcntl.ioctl` stopped all threads while a device hung | The same call, seeds, load and limits |
 | `test_power.AtRest`, which is new, excuses a file that was empty: it only reserves space | Any lost byte, folder or other name still fails it |
 | `test_admin`'s whole-status test is unchanged. `candor dev` said `ready` before its own writes had reached every copy | The product was fixed |
-| `test_long_faults.DisksFillUp` gives the last round's mail 10 s to be freed, as `test_space` does, and allows "try again" from just before its kill, not just after. The disks may still be full then | Not yet checked. One round, as in the suite, must still take over ten messages and then refuse with `452` |
+| `test_long_faults.DisksFillUp` gives the last round's mail 10 s to be freed, as `test_space` does, and allows "try again" from just before its kill, not just after. The disks may still be full then | Right for later rounds, but **looser** in the first, which the suite runs: empty disks could refuse mail for 10 s. The first round is now as it was before |
 | † `a_copy_that_has_lost_its_roots_...` and `test_copies_of_a_tiny_message_...` share a function and a constant with new tests. The rig of `host` gives its folder id through a function | The same values and assertions |

@@ -288,11 +288,17 @@ class DisksFillUp(Variants, FaultCase):
         cluster.wait_healthy()
         return SkewedLoad(cluster)
 
-    def flood_until_refused(self, node):
+    def kill_one(self, away, is_repeat):
+        """After an earlier round the disks may still be full, so any node may refuse mail."""
+        self.load.excuse(*(self.cluster.nodes if is_repeat else [away]))
+        away.kill()
+
+    def flood_until_refused(self, node, is_repeat):
+        self.load.excuse(*self.cluster.nodes)
         since, most = time.monotonic(), 2 * self.disk_mib * MIB // FLOOD_MESSAGE_BYTES
         saved = self.flood(node, most)
         # The last round's mail is freed in the background.
-        while saved <= 10 and time.monotonic() < since + FREEING_SECONDS:
+        while is_repeat and saved <= 10 and time.monotonic() < since + FREEING_SECONDS:
             time.sleep(0.1)
             saved += self.flood(node, most)
         self.note(f"refused after {saved} messages and {time.monotonic() - since:.1f} s")
@@ -301,11 +307,10 @@ class DisksFillUp(Variants, FaultCase):
         self.assertGreater(saved, 10)
 
     def test_with_mail_and_nodes_restart_meanwhile(self):
-        for _ in range(ROUNDS):
+        for number in range(ROUNDS):
             away, *others = self.dice.sample(self.cluster.nodes, 3)
-            self.load.excuse(*self.cluster.nodes)
-            away.kill()
-            self.flood_until_refused(others[0])
+            self.kill_one(away, is_repeat=number > 0)
+            self.flood_until_refused(others[0], is_repeat=number > 0)
             away.start()
             self.restart(*self.dice.sample(self.cluster.nodes, self.dice.randint(1, 3)))
             self.cluster.wait_healthy()
@@ -315,13 +320,12 @@ class DisksFillUp(Variants, FaultCase):
         self.check_history()
 
     def test_with_the_last_source_of_pages_that_two_disks_never_take(self):
-        for _ in range(ROUNDS):
+        for number in range(ROUNDS):
             away, *liars = self.dice.sample(self.cluster.nodes, 3)
-            self.load.excuse(*self.cluster.nodes)
-            away.kill()
+            self.kill_one(away, is_repeat=number > 0)
             for node in liars:
                 node.fault(**DROP_ALL_PAGES)
-            self.flood_until_refused(liars[0])
+            self.flood_until_refused(liars[0], is_repeat=number > 0)
             self.assertTrue(all(map(segment_bytes, liars)))
             # A restart ends the lying, and leaves nothing in memory to repair from.
             self.restart(*liars)
