@@ -29,8 +29,8 @@ These four mends were made by the one who checked. A third person has since chec
 | † The router's `NoRoom` is "try again" | As strict. The judge takes it like any change given up, and a healed cluster must still take mail |
 | The store's simulation excuses only a checkpoint's own block that was bad at a start, and plays the peers' part. The writer no longer reads the blocks that it used to be excused for | Excuses less |
 | Added: `two leaders`, `broken promise`, `stuck`, and the whole-state checks of `store`, `replica` and `mail` | Only more ways to fail |
-| The check of I9 followed a node, so after twins were exchanged it blamed one for an uncommitted record in the other's ring. It now keeps each disk's log apart | Right for an empty disk, but **looser** for a clone: it began with no log on record, so it could drop what it was copied with. It now inherits the original's; that mend only adds checks, and is not yet checked. As before, a page that one twin saw right counts for both |
-| `forked log` was a false alarm in `forced` seeds 100, 360 and 591. A force kept records that the old timeline had cut, and a copy that was catching up committed them before it reached the new timeline's first record. Such a commit now passes, but only if a later timeline has committed that very record, by hash, and the copy has promised that timeline's epoch or a later one. Runs without an operator are judged as before | Not yet checked |
+| The check of I9 followed a node, so after twins were exchanged it blamed one for an uncommitted record in the other's ring. It now keeps each disk's log apart | Right for an empty disk, but **looser** for a clone: it began with no log on record, so it could drop what it was copied with. It now inherits the original's; that mend only adds checks, as a third reader confirmed. As before, a page that one twin saw right counts for both |
+| `forked log` was a false alarm in `forced` seeds 100, 360 and 591. A force kept records that the old timeline had cut, and a copy that was catching up committed them before it reached the new timeline's first record. Such a commit now passes, but only if a later timeline has committed that very record, by hash, and the copy has promised that timeline's epoch or a later one. Runs without an operator are judged as before | Narrower than the old check only in that one case. A copy that commits any other record, or has not promised the new timeline, still fails |
 
 ## The simulator's faults and scenarios
 
