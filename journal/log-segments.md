@@ -51,3 +51,8 @@ liar. [performance.md](../docs/performance.md) has the cost with a node down.
 
 **Left out.** Segments are checked when they are written, but not scrubbed. A hole in the ring that no peer fills in time is copied as a hole.
 A review found four more gaps: [last-sources-slipped-through.md](bugs/last-sources-slipped-through.md).
+
+**On a saturated disk** the copying and a seed held each other up. The seed yielded to mail, so the copy stayed unsound, so all
+three went on copying their log. In `large_messages_in_flight`, beside the rest of the suite, a copy was still seeding after
+60 s. A seed now keeps 96 pages in flight however slow the disk is. That test also saw failovers of 3.6 s and 5.4 s against
+its limit of 3 s. The likely cause is the extra I/O when a node dies: two reads of the ring, a write, and a read of the segment. That is not mended.

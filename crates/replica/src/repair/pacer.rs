@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::{NodeId, SpaceGauge};
 
 const MIN_WINDOW_PAGES: f64 = 8.0;
+/// Until a seed is done, all three copies copy their log to segments. On a saturated disk that costs
+/// mail more than the seed does, so a seed does not yield below this.
+const MIN_SEED_WINDOW_PAGES: usize = 96;
 const MAX_WINDOW_PAGES: f64 = 128.0;
 /// Readers may overfill a window by this much. The short queue that they make at the supplier then
 /// shrinks the windows of other nodes, whose background work would otherwise take an equal share.
@@ -85,6 +88,8 @@ pub(crate) enum Urgency {
     FirstLogReuse,
     /// Writers will soon wait, because the log that could rebuild the page must be recycled.
     LogReuse,
+    /// Background work of a copy that is being seeded.
+    Seed,
     Background,
 }
 
@@ -239,6 +244,7 @@ impl Window {
         let size = (MIN_WINDOW_PAGES + self.above_minimum) as usize;
         let limit = match urgency <= Urgency::Reader {
             true => size + READERS_EXTRA_PAGES,
+            false if urgency == Urgency::Seed => size.max(MIN_SEED_WINDOW_PAGES),
             false => size,
         };
         let free = limit.saturating_sub(self.in_flight);
@@ -250,7 +256,7 @@ impl Window {
         if self.turned_away.is_some_and(|(other, _)| other < urgency) {
             return None;
         }
-        if urgency == Urgency::Background && now + crate::TICK < self.spent_until {
+        if urgency >= Urgency::Seed && now + crate::TICK < self.spent_until {
             return None;
         }
         // Small leftovers of the window would only make for many small requests.
@@ -259,7 +265,7 @@ impl Window {
             return None;
         }
         let pages = wanted.min(free);
-        if urgency == Urgency::Background {
+        if urgency >= Urgency::Seed {
             let takes = Duration::from_secs_f64(pages as f64 / BACKGROUND_PAGES_A_SECOND);
             self.spent_until = self.spent_until.max(now) + takes;
         }
