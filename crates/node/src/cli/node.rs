@@ -7,7 +7,7 @@ use candor_replica::NodeId;
 use candor_tls::Connector;
 use reqwest::Method;
 
-use super::client::{Rejection, Target};
+use super::client::Target;
 use crate::admin::nodes::Move;
 use crate::config::{Config, CoordinatorChoice};
 use crate::process::say;
@@ -15,6 +15,8 @@ use crate::process::say;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Let a node run at a new address, and shut out any process of it at the old one
+    ///
+    /// With --config, this writes to the coordinator that the file names, and needs no running node.
     Moved {
         /// The node's number
         node: u32,
@@ -30,14 +32,11 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self::Moved { node, to, target } = self;
         let (path, request) = (["nodes", &node.to_string(), "moved"], Move { to });
-        let answer = target.client()?.change(Method::POST, &path, &request).await;
-        match (answer, target.config()) {
-            (Ok(_), _) => {}
-            // When all nodes have moved, none is admitted to take the request.
-            (Err(error), Some(file)) if !error.is::<Rejection>() => {
-                record_directly(&Config::load(file)?, NodeId(node), request).await?;
-            }
-            (Err(error), _) => return Err(error),
+        match target.config() {
+            // The nodes that a config lists may all have moved. In a clone's config they may also
+            // be the original's, which would record the move in the wrong coordinator.
+            Some(file) => record_directly(&Config::load(file)?, NodeId(node), request).await?,
+            None => drop((target.client()?.change(Method::POST, &path, &request)).await?),
         }
         say(format_args!(
             "node {node} may now run only at {to}. Start it there. If its name does not follow \
