@@ -29,6 +29,14 @@ The address is the one that the host really has. A restart on the same kernel ho
 last process dead: it is admitted by one read. After a reboot it *challenges* the recorded process, and takes over after
 2 s of silence. Peers compare the record at each new link and at each change, so the loser need not reach etcd.
 
+**Clones.** Peers at first took any *later generation* of a node on its word, since their own view of etcd may lag. But a
+clone counts on from the same number in its copy of etcd. Two cloned nodes, moved there and still listing the third's
+address, displaced the originals at that node, and 7 of 12 messages acknowledged through it went to the clone (`test_clones`).
+Now an admitted process must be the one that the peer's own coordinator names. The price: a node that is cut off from
+etcd does not link to a peer that has rebooted. One that is not admitted may still link from the recorded address, and ends
+that link when it is admitted. We rejected comparing etcd's cluster id: cloned machines share it, and a restore may change it.
+`node moved --config` also used to ask any node that the file listed, so a clone's config moved the original.
+
 **The layout** is stored in the folder and the coordinator only once a commit has proved it. Storing it at the first start
 let one wrong config shut out the right one.
 

@@ -3,7 +3,8 @@
 //! The coordinator records each node's address and process. A process leaves the databases' records
 //! alone until it is admitted, and stops if another takes its place (`rule`). Peers check the same
 //! record before they keep a link (`roster`), so a replaced process is shut out even if it cannot
-//! learn that itself. Replication is safe without all this, but twins would keep deposing each other.
+//! learn that itself. Under one coordinator replication is safe without all this, though twins would
+//! keep deposing each other. A clone with a coordinator of its own is kept out by the roster alone.
 
 mod record;
 mod roster;
@@ -18,8 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, CoordinatorError};
 pub use record::{NodeRecord, Process};
-pub(crate) use roster::Credential;
-pub use roster::Roster;
+pub use roster::{Credential, Roster};
 pub use rule::Refusal;
 use rule::{State, Step};
 
@@ -55,7 +55,7 @@ impl Applicant {
         let mut fresh_starts = coordinator.fresh_starts();
         loop {
             if !roster.is_admitted() {
-                roster.set_own(0, *address.borrow_and_update());
+                self.show(roster, 0, *address.borrow_and_update());
             }
             let wait = match self.settle(coordinator, roster, &mut state).await {
                 Ok(Some(refusal)) => return refusal,
@@ -106,9 +106,9 @@ impl Applicant {
                     if !roster.is_admitted() {
                         self.warn_of_other_folder(last.as_ref());
                     }
-                    roster.set_own(generation, Some(address));
+                    self.show(roster, generation, Some(address));
                 }
-                _ => roster.set_own(0, *self.address.borrow()),
+                _ => self.show(roster, 0, *self.address.borrow()),
             }
             match step {
                 Step::Wait => {
@@ -122,6 +122,10 @@ impl Applicant {
                 Step::Write(new) => stored = coordinator.swap_node(self.node, stored, &new).await?,
             }
         }
+    }
+
+    fn show(&self, roster: &Roster, generation: u64, address: Option<SocketAddr>) {
+        roster.set_own(Credential::new(generation, address, self.process.port_key));
     }
 
     fn warn_of_other_folder(&self, last: Option<&Process>) {

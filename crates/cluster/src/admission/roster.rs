@@ -16,10 +16,12 @@ pub struct Credential {
     pub generation: u64,
     /// A hash of its address, or zero while it does not know that.
     pub address: u64,
+    /// See [`super::Process::port_key`]. Zero in a record that names no process.
+    pub port_key: u64,
 }
 
 impl Credential {
-    fn new(generation: u64, address: Option<SocketAddr>) -> Self {
+    pub fn new(generation: u64, address: Option<SocketAddr>, port_key: u64) -> Self {
         let hash = |address: SocketAddr| {
             let hash = blake3::hash(address.to_string().as_bytes());
             u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"))
@@ -27,7 +29,13 @@ impl Credential {
         Self {
             generation,
             address: address.map_or(0, hash),
+            port_key,
         }
+    }
+
+    /// The generation proves nothing here: a clone's coordinator counts on from the same number.
+    fn names(self, shown: Self) -> bool {
+        self.port_key != 0 && (self.address, self.port_key) == (shown.address, shown.port_key)
     }
 }
 
@@ -56,20 +64,35 @@ impl Roster {
         *self.0.own.borrow()
     }
 
-    /// A process that is not admitted yet may link from the recorded address, so that a node which
-    /// restarts while the coordinator is down can still pass requests on.
-    pub(crate) fn allows(&self, node: NodeId, shown: Credential) -> bool {
-        (self.0.recorded.borrow().get(&node)).is_none_or(|recorded| {
-            shown.generation > recorded.generation
-                || (shown.address == recorded.address
-                    && [0, recorded.generation].contains(&shown.generation))
+    fn recorded(&self, node: NodeId) -> Option<Credential> {
+        self.0.recorded.borrow().get(&node).copied()
+    }
+
+    /// Zero if no process is recorded.
+    pub(crate) fn port_key_of(&self, node: NodeId) -> u64 {
+        self.recorded(node).map_or(0, |recorded| recorded.port_key)
+    }
+
+    /// An admitted process must be the one that this node's coordinator names. One that is not
+    /// admitted yet may link from the recorded address, so that a node which restarts while the
+    /// coordinator is down can still pass requests on.
+    pub fn allows(&self, node: NodeId, shown: Credential) -> bool {
+        self.recorded(node).is_none_or(|recorded| {
+            recorded.names(shown) || (shown.generation == 0 && shown.address == recorded.address)
         })
     }
 
-    /// Ends once `allows` no longer holds.
+    /// Ends once `allows` no longer holds. But a process that has been named outlasts an older
+    /// record: the coordinator was restored, and the process is about to put its own back.
     pub(crate) async fn await_replacement(&self, node: NodeId, shown: Credential) {
-        let mut changes = self.changes();
-        while self.allows(node, shown) {
+        let (mut changes, mut was_named) = (self.changes(), false);
+        loop {
+            let recorded = self.recorded(node).unwrap_or_default();
+            was_named |= recorded.names(shown);
+            let has_gone_back = was_named && recorded.generation < shown.generation;
+            if !has_gone_back && !self.allows(node, shown) {
+                return;
+            }
             changes.changed().await.expect("`self` has the sender");
         }
     }
@@ -78,14 +101,13 @@ impl Roster {
         self.0.recorded.subscribe()
     }
 
-    pub(super) fn set_own(&self, generation: u64, address: Option<SocketAddr>) {
-        self.0
-            .own
-            .send_replace(Credential::new(generation, address));
+    pub(crate) fn set_own(&self, credential: Credential) {
+        self.0.own.send_replace(credential);
     }
 
-    pub(super) fn note(&self, node: NodeId, record: &NodeRecord) {
-        let credential = Credential::new(record.generation, Some(record.address));
+    pub fn note(&self, node: NodeId, record: &NodeRecord) {
+        let port_key = record.process.as_ref().map_or(0, |it| it.port_key);
+        let credential = Credential::new(record.generation, Some(record.address), port_key);
         self.0.recorded.send_modify(|recorded| {
             recorded.insert(node, credential);
         });

@@ -12,11 +12,11 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::Peer;
+use super::credentials::Terms;
 use super::handshake::{self, Caller, HandshakeError, Identity};
 use super::throttle::FailureLog;
 use super::wire::{PeerTls, Wire};
 use crate::Crowd;
-use crate::admission::Credential;
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// Handshakes that may be pending, beyond those of every peer dialling at once.
@@ -26,7 +26,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 pub struct Arrival {
     pub caller: Caller,
-    pub credential: Credential,
+    pub terms: Terms,
     pub stream: Wire,
 }
 
@@ -79,15 +79,13 @@ impl Port {
             return Err(HandshakeError::Certificate(caller.node));
         }
         let (peer, inbox) = &self.inboxes[&caller.node];
-        let credential = peer
-            .exchange_credentials(stream.stream(), caller.run)
-            .await?;
+        let terms = peer.agree_on_terms(stream.stream(), caller.run).await?;
         super::trial::accept(stream.stream()).await?;
         // This fails only as the runtime shuts down.
         let _ = inbox
             .send(Arrival {
                 caller,
-                credential,
+                terms,
                 stream,
             })
             .await;

@@ -18,7 +18,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 const MAGIC: [u8; 8] = *b"candorlk";
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 
 /// The key that every node of a cluster holds.
 #[derive(Clone)]
@@ -89,7 +89,7 @@ pub enum HandshakeError {
     Secret(NodeId),
     #[error(
         "the other end is not the process that is registered as node {0}, and is shut out; \
-         check whether that node's config runs twice"
+         check whether that node's config runs twice, also in a clone of the cluster"
     )]
     NotAdmitted(NodeId),
 }

@@ -4,7 +4,7 @@
 //! the node with the lower id dials. One task for each peer (`peer.rs`) owns that link's state.
 
 mod accept;
-mod credentials;
+pub(crate) mod credentials;
 pub(crate) mod framing;
 pub(crate) mod handshake;
 mod lane;

@@ -13,13 +13,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::accept::{Arrival, in_time};
+use super::credentials::Terms;
 use super::handshake::{self, HandshakeError, Identity, Purpose, RunId};
 use super::lane::{read_lane, write_lane};
 use super::queue::frame_queue;
 use super::throttle::FailureLog;
 use super::wire::{PeerTls, Wire};
 use super::{Lane, LinkHandler, Peer, trial};
-use crate::admission::Credential;
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
@@ -33,7 +33,7 @@ const KNOCK: Purpose = Purpose {
 /// The makings of a link to one process.
 struct Streams {
     run: RunId,
-    credential: Credential,
+    terms: Terms,
     /// One connection for each lane, in the order of [`Lane::ALL`].
     lanes: [Wire; 3],
 }
@@ -98,27 +98,23 @@ impl PeerTask {
                 attempt,
             })
         };
-        let ((run, credential, log), (calls_run, _, calls), (bulk_run, _, bulk)) =
+        let ((run, terms, log), (calls_run, _, calls), (bulk_run, _, bulk)) =
             tokio::try_join!(dial(Lane::Log), dial(Lane::Calls), dial(Lane::Bulk))?;
         if run != calls_run || run != bulk_run {
             return Err(io::Error::other("it restarted during the handshake").into());
         }
         let lanes = [log, calls, bulk];
-        Ok(Streams {
-            run,
-            credential,
-            lanes,
-        })
+        Ok(Streams { run, terms, lanes })
     }
 
-    async fn dial(&self, purpose: Purpose) -> Result<(RunId, Credential, Wire), HandshakeError> {
+    async fn dial(&self, purpose: Purpose) -> Result<(RunId, Terms, Wire), HandshakeError> {
         in_time(async {
             let (stream, node) = (self.peer.address.connect().await?, self.peer.node);
             let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
             let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
-            let credential = self.peer.exchange_credentials(wire.stream(), run).await?;
+            let terms = self.peer.agree_on_terms(wire.stream(), run).await?;
             trial::dial(wire.stream()).await?;
-            Ok((run, credential, wire))
+            Ok((run, terms, wire))
         })
         .await
     }
@@ -160,7 +156,7 @@ impl PeerTask {
         let node = self.peer.node;
         let [log, calls, bulk] = Lane::ALL.map(|_| frame_queue());
         *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
-        *self.peer.linked.lock() = Some((streams.run, streams.credential));
+        *self.peer.linked.lock() = Some((streams.run, streams.terms.credential));
         tracing::info!("the link to node {node} is up");
         self.handler.up(node);
 
@@ -183,9 +179,7 @@ impl PeerTask {
                 Err(error) => (error.to_string(), None),
             },
             replacement = replaced => ("the peer has started anew".to_owned(), Some(replacement)),
-            () = self.peer.roster.await_replacement(node, streams.credential) => {
-                ("that process is no longer the registered one".to_owned(), None)
-            }
+            reason = self.peer.await_lapse(streams.terms) => (reason.to_owned(), None),
         };
 
         let queues = self.peer.queues.write().take();
@@ -225,7 +219,7 @@ impl Gathering {
         loop {
             let Arrival {
                 caller,
-                credential,
+                terms,
                 stream,
             } = next_arrival(&mut self.arrivals).await;
             let Purpose { channel, attempt } = caller.purpose;
@@ -240,11 +234,7 @@ impl Gathering {
             match std::mem::take(&mut self.lanes) {
                 [Some(log), Some(calls), Some(bulk)] => {
                     let (run, lanes) = (caller.run, [log, calls, bulk]);
-                    return Streams {
-                        run,
-                        credential,
-                        lanes,
-                    };
+                    return Streams { run, terms, lanes };
                 }
                 partial => self.lanes = partial,
             }

@@ -103,8 +103,8 @@ async fn each_mismatch_is_named() {
     let outcomes = shake(&node(4), &node(2), |_, _| {}).await;
     assert!(matches!(outcomes, (Err(_), Err(E::UnknownNode(NodeId(4))))));
 
-    let outcomes = shake(&node(1), &node(2), |_, message| message[8] = 5).await;
-    assert!(matches!(outcomes, (Err(E::Version(5)), Err(E::Version(5)))));
+    let outcomes = shake(&node(1), &node(2), |_, message| message[8] = 4).await;
+    assert!(matches!(outcomes, (Err(E::Version(4)), Err(E::Version(4)))));
 }
 
 #[tokio::test]
