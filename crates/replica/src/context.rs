@@ -209,6 +209,11 @@ impl Context {
         self.notice(Notice::Finding(finding));
     }
 
+    /// Whether a seed's pages are still pending. Each bad page has a case, so any others are a seed's.
+    pub fn lacks_seeded_pages(&self) -> bool {
+        self.store.pending().len() > self.cases.len() as u64
+    }
+
     pub fn disk_works(&self) -> bool {
         let oldest = self.io_started.values().next();
         self.store.refused_write().is_none()

@@ -366,7 +366,7 @@ impl Replica {
             role: RoleName::Activating,
             epoch: cx.promised(),
             caught_up: false,
-            seeding: store.is_seeding() || store.pending().len() > cx.cases.len() as u64,
+            seeding: store.is_seeding() || cx.lacks_seeded_pages(),
             log_end: store.end().position,
             applied: store.applied().position,
             counts: cx.cases.counts,

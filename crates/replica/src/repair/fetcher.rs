@@ -279,8 +279,7 @@ impl Fetcher {
         // A page that is only probably out of date may be right on this disk after all.
         let is_unread = cx.store.damage(first).is_none();
         pages.retain(|&page| cx.store.damage(page).is_none() == is_unread);
-        // Each bad page has a case. Other pending pages are a seed's.
-        let urgency = match cx.store.pending().len() > cx.cases.len() as u64 {
+        let urgency = match cx.lacks_seeded_pages() {
             true => Urgency::Seed,
             false => Urgency::Background,
         };
