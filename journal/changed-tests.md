@@ -73,3 +73,5 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_admin`'s whole-status test is unchanged. `candor dev` said `ready` before its own writes had reached every copy | The product was fixed |
 | `test_long_faults.DisksFillUp` gives the last round's mail 10 s to be freed, as `test_space` does, and allows "try again" from just before its kill, not just after. The disks may still be full then | Right for later rounds, but **looser** in the first, which the suite runs: empty disks could refuse mail for 10 s. The first round is now as it was before |
 | † `a_copy_that_has_lost_its_roots_...` and `test_copies_of_a_tiny_message_...` share a function and a constant with new tests. The rig of `host` gives its folder id through a function | The same values and assertions |
+| The two `the_last_whole_copy_...` scenarios moved from `sources.rs` to `seeds.rs`, word for word | Not checked yet |
+| `each_mismatch_is_named` shows link version 4 as the wrong one, since 5 is now right | Not checked yet |

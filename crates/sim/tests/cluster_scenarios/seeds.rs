@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use candor_disk::FileKind;
-use candor_replica::RepairSettings;
-use candor_sim::cluster::{NODES, Path};
+use candor_replica::{NodeId, RepairSettings};
+use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::MIN_LOG_BYTES;
 
 use crate::damage::*;
+use crate::sources::only;
 use crate::{PROMPT, SECOND, scenario};
 
 #[test]
@@ -64,5 +65,50 @@ fn seed_logs_with_holes(absence: Duration) {
         cluster.set_repair(unscrubbed());
         cluster.await_health();
         cluster.read_inbox(first, COLD).unwrap();
+    });
+}
+
+#[test]
+fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_by_one_that_lacks_them() {
+    seed_the_last_whole_copy(Cluster::pause, Cluster::resume);
+}
+
+#[test]
+fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_straight_after_a_restart() {
+    seed_the_last_whole_copy(Cluster::kill, Cluster::start);
+}
+
+/// In the end no copy has these pages. One has older images, and another has the log since.
+fn seed_the_last_whole_copy(stop: fn(&mut Cluster, NodeId), go_on: fn(&mut Cluster, NodeId)) {
+    scenario(|cluster, [liar, keeper, whole]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        cluster.deliver_to(liar, COLD, 1_000).unwrap();
+        cluster.kill(keeper);
+        lap_the_ring(cluster);
+        cluster.deliver_to(liar, COLD, 1_000).unwrap();
+        cluster.run_for(PROMPT);
+        stop(cluster, whole);
+        // Or it might catch up from what was waiting for it, and need no seed.
+        cluster.block(liar, whole);
+
+        cluster.set_repair(only(false, false, true));
+        cluster.start(keeper);
+        cluster.deliver_to(liar, COLD, 1_000).unwrap();
+        cluster.run_for(4 * SECOND);
+        cluster.wipe_disk(liar);
+        cluster.start(liar);
+        cluster.run_for(4 * SECOND);
+        cluster.kill(keeper);
+        cluster.heal_network();
+        go_on(cluster, whole);
+        cluster.run_for(8 * SECOND);
+        assert_eq!(cluster.count(Path::Seeding), 3);
+
+        cluster.set_repair(unscrubbed());
+        cluster.start(keeper);
+        cluster.run_for(20 * SECOND);
+        cluster.await_health();
+        cluster.read_inbox(whole, COLD).unwrap();
     });
 }

@@ -9,7 +9,7 @@ use crate::damage::*;
 use crate::{PROMPT, SECOND, assert_delivers_within, scenario};
 
 /// The simulation itself fails a run that uses a source which is off.
-fn only(exact_patches: bool, newer_patches: bool, log_rebuilds: bool) -> RepairSettings {
+pub fn only(exact_patches: bool, newer_patches: bool, log_rebuilds: bool) -> RepairSettings {
     RepairSettings {
         exact_patches,
         newer_patches,
@@ -382,51 +382,6 @@ fn a_page_that_only_a_dead_copy_has_is_repaired_when_that_returns() {
         cluster.start(dead);
         assert_mended_within(cluster, &NODES, 3 * SECOND);
         assert_is_lifted(cluster, COLD);
-    });
-}
-
-#[test]
-fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_by_one_that_lacks_them() {
-    seed_the_last_whole_copy(Cluster::pause, Cluster::resume);
-}
-
-#[test]
-fn the_last_whole_copy_keeps_its_pages_when_it_is_seeded_straight_after_a_restart() {
-    seed_the_last_whole_copy(Cluster::kill, Cluster::start);
-}
-
-/// In the end no copy has these pages. One has older images, and another has the log since.
-fn seed_the_last_whole_copy(stop: fn(&mut Cluster, NodeId), go_on: fn(&mut Cluster, NodeId)) {
-    scenario(|cluster, [liar, keeper, whole]| {
-        cluster.set_repair(unscrubbed());
-        stop_clients(cluster);
-        cluster.deliver_to(liar, COLD, 1_000).unwrap();
-        cluster.kill(keeper);
-        lap_the_ring(cluster);
-        cluster.deliver_to(liar, COLD, 1_000).unwrap();
-        cluster.run_for(PROMPT);
-        stop(cluster, whole);
-        // Or it might catch up from what was waiting for it, and need no seed.
-        cluster.block(liar, whole);
-
-        cluster.set_repair(only(false, false, true));
-        cluster.start(keeper);
-        cluster.deliver_to(liar, COLD, 1_000).unwrap();
-        cluster.run_for(4 * SECOND);
-        cluster.wipe_disk(liar);
-        cluster.start(liar);
-        cluster.run_for(4 * SECOND);
-        cluster.kill(keeper);
-        cluster.heal_network();
-        go_on(cluster, whole);
-        cluster.run_for(8 * SECOND);
-        assert_eq!(cluster.count(Path::Seeding), 3);
-
-        cluster.set_repair(unscrubbed());
-        cluster.start(keeper);
-        cluster.run_for(20 * SECOND);
-        cluster.await_health();
-        cluster.read_inbox(whole, COLD).unwrap();
     });
 }
 
