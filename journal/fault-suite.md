@@ -12,7 +12,7 @@ documents, without sight of the code. Each of the 38 bugs is in [bugs/](bugs/).
 | all those faults mixed at random (`tests/soak`) | what an operator would be told | 6 | 1 |
 | the simulations of a cluster and of a store | rare timings, with the real state machines | 8 | 4 |
 | the model | every order of events, in a small world | 2 | 1 |
-| 18 fuzzers, with checksums made right again | what lies behind a checksum | 7 | 0 |
+| 20 fuzzers, with checksums made right again | what lies behind a checksum | 7 | 0 |
 | reading the code as an adversary | what no test was aimed at | 9 | 3 |
 
 **What we learned.**

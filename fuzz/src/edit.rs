@@ -41,7 +41,7 @@ pub enum Number {
 }
 
 impl Number {
-    fn replacing(self, old: u64) -> u64 {
+    pub fn replacing(self, old: u64) -> u64 {
         match self {
             Self::Add(step) => old.wrapping_add_signed(step.into()),
             Self::Near { power, offset } => {

@@ -20,7 +20,10 @@ pub use storage_secret::StorageSecret;
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {
+    pub use crate::admission::Credential;
+    pub use crate::admission::rule::{State, Step, decide};
     pub use crate::coordinator::records::{Commits, Record};
+    pub use crate::links::credentials::exchange_credentials;
     pub use crate::links::framing::FrameReader;
     pub use crate::links::handshake::{Identity, Purpose, RunId, accept, dial};
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use candor_disk::{DatabaseId, FileKind, MemoryDisk};
-use candor_store::{Config, Epoch, Event, Interrupt, JobId, Lsn, MIN_LOG_BYTES};
+use candor_store::{Config, Epoch, Event, Interrupt, JobId, Lsn, MIN_LOG_BYTES, SegmentOutcome};
 use candor_store::{OpenMode, PAYLOAD_BYTES, PageCache, PageId, Payload, Position, ReadId, Store};
 use serde::{Deserialize, Serialize};
 
@@ -81,7 +81,7 @@ static ORIGINAL: LazyLock<Original> = LazyLock::new(|| {
     }
 });
 
-fn config() -> Config {
+pub fn config() -> Config {
     Config {
         log_bytes: MIN_LOG_BYTES,
         reads_back: true,
@@ -95,6 +95,19 @@ pub fn run(kinds: &[FileKind], input: &[u8]) {
     let chosen: Vec<_> = (0..things.len())
         .filter(|&it| kinds.contains(&things[it].file))
         .collect();
+    let is_forged = tamper(&disk, &mut things, &chosen, input);
+    let Some(mut copy) = Copy::open(disk, OpenMode::Salvage) else {
+        return;
+    };
+    let patches: Vec<_> = things
+        .iter()
+        .filter(|it| it.file == FileKind::Pages)
+        .collect();
+    copy.exercise(&patches, is_forged);
+}
+
+/// Takes the input's steps on the `chosen` things. Returns whether any was forged.
+pub fn tamper(disk: &MemoryDisk, things: &mut [Thing], chosen: &[usize], input: &[u8]) -> bool {
     let index = |thing: u8| chosen[usize::from(thing) % chosen.len()];
     let mut is_forged = false;
     for step in steps(input, 8) {
@@ -105,24 +118,24 @@ pub fn run(kinds: &[FileKind], input: &[u8]) {
                 edit,
             } => {
                 is_forged = true;
-                let before = things.clone();
+                let before = things.to_vec();
                 things[index(thing)].edit(&edit);
                 if mends_digests {
-                    things::mend_digests(&mut things, NEWEST_MAP, &config());
+                    things::mend_digests(things, NEWEST_MAP, &config());
                 }
-                things::reseal(&mut things, &before);
+                things::reseal(things, &before);
                 for (thing, _) in things
                     .iter()
                     .zip(before)
                     .filter(|(new, old)| new.bytes != old.bytes)
                 {
-                    thing.write(&disk, &config());
+                    thing.write(disk, &config());
                 }
             }
             Step::Damage { thing, edit } => {
                 let mut thing = things[index(thing)].clone();
                 edit.apply_within(&mut thing.bytes);
-                thing.write(&disk, &config());
+                thing.write(disk, &config());
             }
             Step::Misdirect { thing, source } => {
                 let bytes = things[usize::from(source) % things.len()].bytes.clone();
@@ -130,7 +143,7 @@ pub fn run(kinds: &[FileKind], input: &[u8]) {
                     bytes,
                     ..things[index(thing)]
                 }
-                .write(&disk, &config());
+                .write(disk, &config());
             }
             Step::Truncate { thing, kept } => {
                 let Thing { file, offset, .. } = things[index(thing)];
@@ -138,14 +151,7 @@ pub fn run(kinds: &[FileKind], input: &[u8]) {
             }
         }
     }
-    let Some(mut copy) = Copy::open(disk, OpenMode::Salvage) else {
-        return;
-    };
-    let patches: Vec<_> = things
-        .iter()
-        .filter(|it| it.file == FileKind::Pages)
-        .collect();
-    copy.exercise(&patches, is_forged);
+    is_forged
 }
 
 /// Edits of every kind at the `offsets`, and extreme numbers all over the `fields`.
@@ -182,20 +188,22 @@ pub fn seeds(offsets: &[i16], fields: Range<i16>) -> Vec<Vec<u8>> {
     steps.iter().map(|step| script([step])).collect()
 }
 
-struct Copy {
-    store: Store,
-    disk: MemoryDisk,
+pub struct Copy {
+    pub store: Store,
+    pub disk: MemoryDisk,
 }
 
 impl Copy {
-    fn open(disk: MemoryDisk, mode: OpenMode) -> Option<Self> {
+    pub fn open(disk: MemoryDisk, mode: OpenMode) -> Option<Self> {
         let store = Store::open(config(), PageCache::new(1 << 20), mode)
             .finish(&disk)
             .ok()?;
         Some(Self { store, disk })
     }
 
-    fn settle(&mut self) {
+    /// Returns how the operations on segments ended.
+    pub fn settle(&mut self) -> Vec<SegmentOutcome> {
+        let mut outcomes = Vec::new();
         for _ in 0..MAX_EVENTS {
             match self.store.poll() {
                 Some(Event::Io(id, request)) => self.store.complete(id, request.run(&self.disk)),
@@ -204,13 +212,15 @@ impl Copy {
                         self.store.patch(page, &image);
                     }
                 }
+                Some(Event::Segment(outcome)) => outcomes.push(outcome),
                 Some(_) => {}
-                None => return,
+                None => break,
             }
         }
+        outcomes
     }
 
-    fn commit(&mut self) {
+    pub fn commit(&mut self) {
         self.store.commit(self.store.end().position);
         self.settle();
     }
@@ -225,7 +235,7 @@ impl Copy {
         result.ok()
     }
 
-    fn edit(&mut self, page: PageId) -> Option<Payload> {
+    pub fn edit(&mut self, page: PageId) -> Option<Payload> {
         let at = self.store.end().position.0 as usize % 1000;
         self.job(|store| {
             store.write(JOB, |pages| {
@@ -237,9 +247,20 @@ impl Copy {
         })
     }
 
+    /// Changes every byte of the page, which takes much log.
+    pub fn fill(&mut self, page: PageId) {
+        let change = |payload: &mut Payload| *payload = [payload[0] % 2 + 1; PAYLOAD_BYTES];
+        self.job(|store| store.write(JOB, |pages| pages.edit(page).map(change)))
+            .expect("the page is sound");
+    }
+
+    pub fn read(&mut self, page: PageId) -> Option<Payload> {
+        self.job(|store| store.read(JOB, |pages| pages.read(page).copied()))
+    }
+
     fn read_all(&mut self, is_forged: bool) {
         for page in (0..PAGES).map(PageId) {
-            let found = self.job(|store| store.read(JOB, |pages| pages.read(page).copied()));
+            let found = self.read(page);
             let original = ORIGINAL.payloads.get(&(page, self.store.version(page)));
             let original = original.unwrap_or(&[0; PAYLOAD_BYTES]);
             assert!(

@@ -30,8 +30,16 @@ pub struct Thing {
 impl Thing {
     /// A checksum is only ever named by things that come later in this order.
     pub fn all(disk: &MemoryDisk, config: &Config) -> Vec<Self> {
+        Self::in_files(FileKind::ALL, disk, config)
+    }
+
+    pub fn in_files(
+        kinds: impl IntoIterator<Item = FileKind>,
+        disk: &MemoryDisk,
+        config: &Config,
+    ) -> Vec<Self> {
         let mut things = Vec::new();
-        for file in FileKind::ALL {
+        for file in kinds {
             let bytes = files::contents(disk, config.file(file));
             let mut ranges = sealed::find_all(&bytes);
             if matches!(file, FileKind::MapA | FileKind::MapB) {

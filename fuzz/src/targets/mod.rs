@@ -1,3 +1,4 @@
+pub mod admission;
 pub mod calls;
 pub mod coordinator;
 pub mod host_frame;
@@ -14,5 +15,6 @@ pub mod pack;
 pub mod page;
 pub mod replica;
 pub mod root;
+pub mod segment;
 pub mod tree_pages;
 pub mod unpack;

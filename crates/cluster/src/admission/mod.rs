@@ -8,7 +8,7 @@
 
 mod record;
 mod roster;
-mod rule;
+pub(crate) mod rule;
 
 use std::net::SocketAddr;
 use std::time::Duration;

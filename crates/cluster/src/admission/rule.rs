@@ -13,7 +13,7 @@ use super::{Applicant, NodeRecord};
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum State {
+pub enum State {
     Applying,
     Challenging {
         since: Instant,
@@ -25,7 +25,7 @@ pub(super) enum State {
 }
 
 #[derive(Debug)]
-pub(super) enum Step {
+pub enum Step {
     Wait,
     Write(NodeRecord),
     Refuse(Box<Refusal>),
@@ -60,7 +60,7 @@ pub enum Refusal {
 /// | has another address                         | is refused                            |
 /// | has its address and no process              | registers                             |
 /// | has its address and another process         | challenges it, and replaces it if it is silent |
-pub(super) fn decide(
+pub fn decide(
     me: &Applicant,
     state: &mut State,
     record: Option<&NodeRecord>,
