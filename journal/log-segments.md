@@ -49,7 +49,11 @@ liar. [performance.md](../docs/performance.md) has the cost with a node down.
 - The simulation's random rot never needed a rotten image as the base of a rebuild, in 400 seeds. It took a fault aimed at
   an old page that has just changed; then 7 seeds of 400 notice when that is switched off.
 
-**Left out.** Segments are checked when they are written, but not scrubbed. A hole in the ring that no peer fills in time is copied as a hole.
+**Scrubbing** compares each chunk with a hash in the segment's trailer. Parsing the records would need no hashes, but a segment
+may start inside a record or have the ring's holes, and the disk would be blamed for those. The log is synced before the
+trailer is written, which tells a crash from rot, and costs one more sync for each segment.
+
+**Left out.** A damaged segment is not repaired. One whose trailer is blank at a start passes for cut short, and is not scrubbed. A hole in the ring that no peer fills in time is copied as a hole.
 A review found four more gaps: [last-sources-slipped-through.md](bugs/last-sources-slipped-through.md).
 
 **On a saturated disk** the copying and a seed held each other up. The seed yielded to mail, so the copy stayed unsound, so all

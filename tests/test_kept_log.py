@@ -1,6 +1,7 @@
 """The log outlives its ring for as long as a page may need it (I9)."""
 
 import contextlib
+import os
 import time
 
 from harness import mail, small_disks
@@ -116,6 +117,33 @@ class LyingDisks(KeptLogCase):
         wait_until(lambda: self.third.count("pages_detected"), "the read-back to find the lost write")
         wait_until(lambda: not Pages(self.third, 0).unlike({page: image}), "its repair")
         self.assertIn("is being seeded", "".join(node.logged() for node in self.liars))
+
+
+class Scrubbed(KeptLogCase):
+    def test_rot_in_a_segment_is_an_incident_and_an_alarm_and_the_segment_stays(self):
+        self.start(databases=1, users=2).wait_healthy()
+        victim, other, third = self.cluster.nodes
+        third.kill()
+        messages = self.fill(OWNER, 1.2)
+        segment = min(victim.data.glob("db0/segment-*"), key=lambda path: path.stat().st_mtime)
+        with open(segment, "r+b", buffering=0) as file:
+            file.seek(5000)
+            file.write(b"rot on the disk")
+            os.fsync(file.fileno())
+        for node in (victim, other):
+            node.set_repair(scrub_mib_per_second=256, scrub_every_seconds=1)
+        alarm = lambda node: node.copies()[0]["kept_log_alarm"]
+        wait_until(lambda: alarm(victim), "the scrubber to find it")
+        self.assertIn("is damaged on its disk", self.cluster.command("status").stdout)
+        wait_until(lambda: segment.name in str(self.cluster.incidents()), "an incident")
+        self.assertEqual([it["node"] for it in self.cluster.incidents()], [victim.id])
+        self.assertIsNone(alarm(other))
+        self.assertTrue(segment.exists())
+
+        third.start()
+        self.cluster.wait_healthy()
+        wait_until(lambda: not alarm(victim), "the alarm to end with the need for the segment")
+        self.assert_stored(OWNER, messages)
 
 
 class NodeDownForGood(KeptLogCase):

@@ -95,4 +95,9 @@ pub enum KeptLogAlarm {
          Nothing is discarded, but it takes no new mail. Replace the disk"
     )]
     LastSourcesFillBudget,
+    #[error(
+        "some of the log that it keeps is damaged on its disk, so less could be rebuilt from it. \
+         Nothing is discarded. Restore three sound copies, then replace the disk"
+    )]
+    Damaged,
 }

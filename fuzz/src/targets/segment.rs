@@ -1,4 +1,4 @@
-//! Segments: their names, records, page lists and images, through recovery, rebuilds and deletion.
+//! Segments: their names, records, trailers and images, through recovery, a scrub, deletion and rebuilds.
 //!
 //! The page file has lost its pages and the ring has lapped, so segments are the only source.
 
@@ -119,10 +119,13 @@ pub fn run(input: &[u8]) {
             end.replacing(old.end),
         );
     }
+    let is_untouched = renaming.is_none() && input.is_empty();
     let mut copy = Copy::open(disk, OpenMode::Salvage).expect("no segment keeps a copy shut");
     copy.commit();
     let pages = || (0..PAGES).map(PageId);
     pages().for_each(|page| assert!(copy.read(page).is_none()));
+    let damaged = scrub(&mut copy);
+    assert!(damaged == 0 || !is_untouched, "a sound segment was blamed");
     delete_needless_segments(&mut copy);
     let wanted = pages().map(|page| (page, None)).collect();
     copy.store.rebuild(ReadId(1), wanted, usize::MAX);
@@ -130,10 +133,7 @@ pub fn run(input: &[u8]) {
     for (page, original) in pages().zip(&ORIGINAL.payloads) {
         match copy.read(page) {
             Some(found) => assert!(is_forged || found == *original, "page {page} is wrong"),
-            None => assert!(
-                renaming.is_some() || !input.is_empty(),
-                "page {page} is lost"
-            ),
+            None => assert!(!is_untouched, "page {page} is lost"),
         }
     }
     copy.store.segment_bytes();
@@ -151,6 +151,16 @@ fn rename(disk: &MemoryDisk, old: SegmentName, start: u64, end: u64) {
     if !bytes.is_empty() {
         files::write(disk, new, 0, &bytes);
     }
+}
+
+/// Returns how many segments are damaged.
+fn scrub(copy: &mut Copy) -> usize {
+    copy.store.begin_segment_scrub();
+    while copy.store.segment_scrub_bytes().is_some() {
+        copy.store.scrub_segment();
+        copy.settle();
+    }
+    copy.store.damaged_segments()
 }
 
 fn delete_needless_segments(copy: &mut Copy) {

@@ -97,7 +97,7 @@ const COPY_GAUGES: &[CopyFigure] = &[
     ),
     (
         "copy_kept_log_alarm",
-        "Whether log that should be kept cannot be",
+        "Whether log that should be kept cannot be, or is damaged",
         |copy| copy.kept_log.alarm.is_some().into(),
     ),
     ("pages", "Pages that the copy has", |copy| {

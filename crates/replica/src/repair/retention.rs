@@ -257,6 +257,9 @@ impl Retention {
                 self.pass.add(&pages);
                 self.deletion = Deletion::ReadingBack(name, pages);
             }
+            SegmentOutcome::Scrubbed(finding) => {
+                return finding.into_iter().for_each(|it| cx.report(it));
+            }
             SegmentOutcome::Deleted => self.deletion = Deletion::None,
             SegmentOutcome::NotDeleted(_) => {
                 (self.deletion, self.deletes_after) = (Deletion::None, cx.now + RETRY_DELAY);
@@ -293,7 +296,9 @@ impl Retention {
         if let Some(alarm) = alarm.clone().filter(|_| !was_refusing) {
             cx.notice(Notice::KeptLog(alarm));
         }
-        self.status.alarm = alarm.or(self.has_given_up_log.then_some(KeptLogAlarm::OutOfRoom));
+        self.status.alarm = alarm
+            .or((cx.store.damaged_segments() > 0).then_some(KeptLogAlarm::Damaged))
+            .or(self.has_given_up_log.then_some(KeptLogAlarm::OutOfRoom));
     }
 }
 

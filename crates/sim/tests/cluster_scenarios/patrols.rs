@@ -8,7 +8,7 @@ use candor_store::{MIN_LOG_BYTES, PAGE_BYTES};
 use crate::damage::*;
 use crate::{SECOND, scenario};
 
-fn scrub_once(cluster: &mut Cluster, node: NodeId) {
+pub fn scrub_once(cluster: &mut Cluster, node: NodeId) {
     let passes = counts(cluster, node).scrub_passes;
     cluster.set_repair(RepairSettings::default());
     assert!(cluster.run_until(40 * SECOND, |it| counts(it, node).scrub_passes > passes));

@@ -23,7 +23,7 @@ pub use record::Record;
 pub(crate) use record::RecordBuilder;
 pub(crate) use scan::{Scan, scan};
 pub use segment::SegmentError;
-pub(crate) use segment::{MAX_IMAGES, Segment};
+pub(crate) use segment::{Chunk, MAX_IMAGES, Segment};
 use writer::Writer;
 
 use crate::{Epoch, LogPoint, Position};

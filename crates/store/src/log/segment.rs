@@ -1,7 +1,7 @@
 //! A segment holds what must outlive the ring (I9). It is written once, and never changed.
 //!
 //! ```text
-//! of log:     the ring's blocks from `start` to `end` | envelope, the pages that they change
+//! of log:     the ring's blocks from `start` to `end` | envelope, `Trailer`
 //! of images:  whole pages, one after another. Its name has `start == end`.
 //! ```
 //!
@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use candor_disk::{BLOCK_BYTES, Buffer, DiskError, FileId, FileKind, SegmentName};
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::Record;
@@ -23,8 +24,8 @@ use crate::{envelope, page};
 
 /// Long enough to keep pace with the log on a slow disk, and short enough not to delay a commit.
 const CHUNK_BYTES: u64 = 2 << 20;
-/// Even a list of all pages is shorter.
-const MAX_PAGE_LIST_BYTES: u64 = 32 << 20;
+/// Even one that lists all pages is shorter.
+const MAX_TRAILER_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_IMAGES: usize = 256;
 
 /// Why a segment could not be made. What was written of it has been deleted.
@@ -35,6 +36,53 @@ pub enum SegmentError {
     /// The ring could not be read, or the segment did not read back as it was written.
     #[error(transparent)]
     Damaged(#[from] Finding),
+}
+
+/// What follows a segment's log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Trailer {
+    name: SegmentName,
+    /// Those that the log changes.
+    pub pages: RoaringBitmap,
+    /// The log may start inside a record, or have the ring's holes, so only these can show later damage.
+    pub chunks: Vec<Chunk>,
+}
+
+/// The bytes of one write.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub bytes: usize,
+    hash: u128,
+}
+
+impl Chunk {
+    fn of(bytes: &[u8]) -> Self {
+        Self {
+            bytes: bytes.len(),
+            hash: XxHash3_128::oneshot(bytes),
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        (1..=CHUNK_BYTES).contains(&(self.bytes as u64)) && self.bytes.is_multiple_of(BLOCK_BYTES)
+    }
+
+    /// `chunks` are a file's, from its start.
+    pub fn with_offsets(chunks: &[Self]) -> impl Iterator<Item = (u64, Self)> {
+        chunks.iter().scan(0, |end, &chunk| {
+            Some((std::mem::replace(end, *end + chunk.bytes as u64), chunk))
+        })
+    }
+
+    pub async fn check(self, io: &Io, file: FileId, offset: u64) -> Result<(), Finding> {
+        let (bytes, _) = io.read(file, offset, self.bytes).await?;
+        let (is_whole, damage) = (Self::of(&bytes).hash == self.hash, Damage::Corrupt);
+        is_whole.then_some(()).ok_or(Finding {
+            file,
+            offset,
+            damage,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,8 +138,15 @@ impl Segment {
                 };
                 writer.append(chunk).await?;
             }
-            let (list, _) = envelope::encode(&(self.0, pages), envelope::SEGMENT, config.identity);
-            writer.append(Buffer::padded(&list)).await
+            // The scrubber blames the disk for a bad chunk, so no power cut may leave a trailer without them.
+            io.sync(writer.file).await?;
+            let trailer = Trailer {
+                name: self.0,
+                pages: pages.clone(),
+                chunks: writer.chunks.clone(),
+            };
+            let (trailer, _) = envelope::encode(&trailer, envelope::SEGMENT, config.identity);
+            writer.append(Buffer::padded(&trailer)).await
         };
         let result = copy.await;
         writer.finish(result).await
@@ -109,15 +164,44 @@ impl Segment {
         writer.finish(result).await
     }
 
-    /// The pages that its log changes, unless that list is damaged or was never written.
-    pub async fn read_page_list(self, io: &Io, config: &Config) -> Option<RoaringBitmap> {
+    /// It fails if the trailer is damaged or was never written.
+    pub async fn read_trailer(self, io: &Io, config: &Config) -> Result<Trailer, Finding> {
         let (file, offset) = (self.file(config), self.log_bytes());
-        let bytes = io.length(file).await.ok()?.saturating_sub(offset);
-        let bytes = bytes.clamp(BLOCK_BYTES as u64, MAX_PAGE_LIST_BYTES) as usize;
-        let (list, _) = io.read(file, offset, bytes).await.ok()?;
-        let list = envelope::open(&list, envelope::SEGMENT, config.identity).ok()?;
-        let (name, pages): (SegmentName, RoaringBitmap) = envelope::decode(list).ok()?;
-        (name == self.0 && pages.max() < Some(MAX_PAGES)).then_some(pages)
+        let bytes = length_of(io, file).await?.saturating_sub(offset);
+        let bytes = bytes.clamp(BLOCK_BYTES as u64, MAX_TRAILER_BYTES) as usize;
+        let (bytes, _) = io.read(file, offset, bytes).await?;
+        let whole = envelope::open(&bytes, envelope::SEGMENT, config.identity);
+        let trailer = whole.and_then(envelope::decode).and_then(|it: Trailer| {
+            let is_sound =
+                it.pages.max() < Some(MAX_PAGES) && it.chunks.iter().all(Chunk::is_sound);
+            match (it.name == self.0, is_sound) {
+                (true, true) => Ok(it),
+                (false, _) => Err(Damage::Misplaced),
+                (_, false) => Err(Damage::Corrupt),
+            }
+        });
+        trailer.map_err(|damage| Finding {
+            file,
+            offset,
+            damage,
+        })
+    }
+
+    /// Whether each image is whole, as `known` of them once were.
+    pub async fn check_images(self, io: &Io, config: &Config, known: usize) -> Result<(), Finding> {
+        let (file, offset) = (self.file(config), 0);
+        let written = length_of(io, file).await?.div_ceil(PAGE_BYTES as u64);
+        let damage = match self.read_images(io, config).await {
+            (_, Some(error)) => return Err(error),
+            (whole, _) if whole.len() < known => Damage::Corrupt,
+            (whole, _) if (whole.len() as u64) < written => Damage::Interrupted,
+            _ => return Ok(()),
+        };
+        Err(Finding {
+            file,
+            offset,
+            damage,
+        })
     }
 
     /// The images that are whole, and an error if some others could not be read.
@@ -151,6 +235,14 @@ impl Segment {
     }
 }
 
+async fn length_of(io: &Io, file: FileId) -> Result<u64, Finding> {
+    io.length(file).await.map_err(|error| Finding {
+        file,
+        offset: 0,
+        damage: Damage::Unreadable(error.cause),
+    })
+}
+
 /// What [`read_around_bad_blocks`] got.
 struct PartialRead {
     /// Zeros stand for the blocks that could not be read, and for those beyond the file's end.
@@ -181,8 +273,7 @@ struct Writer<'a> {
     io: &'a Io,
     file: FileId,
     length: u64,
-    /// The length and hash of each chunk.
-    chunks: Vec<(usize, u128)>,
+    chunks: Vec<Chunk>,
 }
 
 impl<'a> Writer<'a> {
@@ -198,7 +289,7 @@ impl<'a> Writer<'a> {
     async fn append(&mut self, chunk: Buffer) -> Result<(), SegmentError> {
         let offset = self.length;
         self.length += chunk.len() as u64;
-        (self.chunks).push((chunk.len(), XxHash3_128::oneshot(&chunk)));
+        self.chunks.push(Chunk::of(&chunk));
         Ok(self
             .io
             .write_buffer(self.file, offset, Arc::new(chunk))
@@ -218,20 +309,9 @@ impl<'a> Writer<'a> {
     }
 
     async fn sync_and_check(&self) -> Result<(), SegmentError> {
-        let (file, mut offset) = (self.file, 0);
-        self.io.sync(file).await?;
-        for &(bytes, hash) in &self.chunks {
-            let (chunk, _) = self.io.read(file, offset, bytes).await?;
-            if XxHash3_128::oneshot(&chunk) != hash {
-                let damage = Damage::Corrupt;
-                return Err(Finding {
-                    file,
-                    offset,
-                    damage,
-                }
-                .into());
-            }
-            offset += bytes as u64;
+        self.io.sync(self.file).await?;
+        for (offset, chunk) in Chunk::with_offsets(&self.chunks) {
+            chunk.check(self.io, self.file, offset).await?;
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ mod invariants;
 mod read_back;
 mod repair;
 mod replicate;
+mod segment_scrub;
 mod segments;
 mod transact;
 mod unread;

@@ -4,12 +4,13 @@
 //! read back first, and must be right on this disk, or have a newer image in another segment.
 //! When to make and to delete one is the caller's choice. One such operation runs at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use candor_disk::SegmentName;
 use roaring::RoaringBitmap;
 
+use super::segment_scrub::Part;
 use super::{Finished, Store};
 use crate::log::{Segment, SegmentError};
 use crate::outbox::Event;
@@ -19,20 +20,24 @@ use crate::{Config, Finding, PAGE_BYTES, PageId, Position, VerifiedPage};
 pub(crate) type Images = Vec<(PageId, VerifiedPage)>;
 
 #[derive(Default)]
-struct Entry {
+pub(super) struct Entry {
     /// The content of a segment of images.
-    images: Option<Images>,
+    pub images: Option<Images>,
     /// Some of its images could not be read, so any page may need it.
     has_unread: bool,
     /// The pages that stopped its deletion when that was last tried.
     needed_by: RoaringBitmap,
     /// It was written and read back since the start. An older one may have been cut short by a crash.
-    is_verified: bool,
+    pub is_verified: bool,
+    /// It failed its last scrub.
+    pub is_damaged: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Segments {
-    entries: BTreeMap<Segment, Entry>,
+    pub(super) entries: BTreeMap<Segment, Entry>,
+    /// What the scrubber has yet to read in this pass.
+    pub(super) unscrubbed: VecDeque<(Segment, Part)>,
     /// The newest image of each page, over all entries.
     images: BTreeMap<PageId, (Segment, VerifiedPage)>,
     next_serial: u32,
@@ -50,6 +55,8 @@ pub enum SegmentOutcome {
     PagesListed(SegmentName, RoaringBitmap),
     Deleted,
     NotDeleted(SegmentError),
+    /// With any damage that was not known.
+    Scrubbed(Option<Finding>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +71,7 @@ pub(crate) enum SegmentIo {
     Written(Segment, Option<Images>, Result<(), SegmentError>),
     Listed(Segment, Option<RoaringBitmap>),
     Deleted(Segment, Result<(), SegmentError>),
+    Scrubbed(Segment, Result<Vec<Part>, Finding>),
 }
 
 /// The disk space that a copy's segments take.
@@ -170,7 +178,9 @@ impl Store {
     fn is_needed(&self, segment: Segment) -> bool {
         let images = self.pager.unconfirmed.images();
         let needs = |page| {
-            let image = images.get(&page);
+            // Saving one that is older than a damaged segment's would change nothing.
+            let saved = self.segments.image(page).map(VerifiedPage::version);
+            let image = images.get(&page).filter(|it| Some(it.version()) >= saved);
             !image.is_some_and(|image| self.replaces(image, page, segment))
                 && !self.has_saved_image(page, segment)
         };
@@ -192,13 +202,14 @@ impl Store {
     fn has_saved_image(&self, page: PageId, segment: Segment) -> bool {
         (self.segments.images.get(&page)).is_some_and(|(holder, image)| {
             match segment.is_of_images() {
+                _ if self.segments.entries[holder].is_damaged => false,
                 true => *holder != segment && !self.segments.entries[&segment].has_unread,
                 false => self.replaces(image, page, segment),
             }
         })
     }
 
-    fn start_segment_io<F>(&mut self, body: impl FnOnce(Io, Config) -> F)
+    pub(super) fn start_segment_io<F>(&mut self, body: impl FnOnce(Io, Config) -> F)
     where
         F: Future<Output = SegmentIo> + Send + 'static,
     {
@@ -216,7 +227,7 @@ impl Store {
         let mut start = self.read_back_from().min(self.log_start());
         start = start.max(self.rebuild_start());
         for (segment, entry) in &self.segments.entries {
-            if entry.is_verified && segment.holds(start) {
+            if entry.is_verified && !entry.is_damaged && segment.holds(start) {
                 start = segment.end();
             }
         }
@@ -246,7 +257,7 @@ impl Store {
         self.start_segment_io(move |io, config| async move {
             let pages = match segment.is_of_images() {
                 true => Some(known),
-                false => segment.read_page_list(&io, &config).await,
+                false => (segment.read_trailer(&io, &config).await.ok()).map(|it| it.pages),
             };
             SegmentIo::Listed(segment, pages)
         });
@@ -313,12 +324,16 @@ impl Store {
             }
             SegmentIo::Deleted(segment, Ok(())) => {
                 self.segments.entries.remove(&segment);
+                (self.segments.unscrubbed).retain(|(other, _)| *other != segment);
                 if segment.is_of_images() {
                     self.segments.index_images();
                 }
                 SegmentOutcome::Deleted
             }
             SegmentIo::Deleted(_, Err(error)) => SegmentOutcome::NotDeleted(error),
+            SegmentIo::Scrubbed(segment, read) => {
+                SegmentOutcome::Scrubbed(self.part_scrubbed(segment, read))
+            }
         };
         self.out.push(Event::Segment(outcome));
     }

@@ -1,4 +1,4 @@
-//! Reads everything, slowly and for ever: pages, then the retained log, then the map and the root.
+//! Reads everything, slowly and for ever: pages, the ring, the segments, then the map and the root.
 //! Its place among the pages is saved with each checkpoint, so a restart does not set it back.
 
 use std::time::Duration;
@@ -19,6 +19,7 @@ enum Stage {
     Resting,
     Pages,
     Log,
+    Segments,
 }
 
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub(super) struct Scrub {
     saved: Duration,
     patrolled: Option<Duration>,
     credit_bytes: u64,
+    /// Credit that is put by, since a part of a segment is read whole.
+    saved_up_bytes: u64,
     reading: Option<ReadId>,
 }
 
@@ -52,6 +55,9 @@ impl Scrub {
             }
             Stage::Log if self.credit_bytes >= READ_BYTES => {
                 log.allow(std::mem::take(&mut self.credit_bytes))
+            }
+            Stage::Segments if Some(self.saved_up_bytes) < cx.store.segment_scrub_bytes() => {
+                self.saved_up_bytes += std::mem::take(&mut self.credit_bytes)
             }
             _ => {}
         }
@@ -81,11 +87,23 @@ impl Scrub {
                 (self.reading, self.credit_bytes) = (Some(id), self.credit_bytes - READ_BYTES);
             }
             Stage::Log if log.is_done() => {
-                cx.store.check_map_in_memory();
-                cx.store.check_metadata();
-                cx.cases.counts.scrub_passes += 1;
-                self.stage = Stage::Resting;
+                cx.store.begin_segment_scrub();
+                self.stage = Stage::Segments;
+                self.advance(cx, log);
             }
+            Stage::Segments => match cx.store.segment_scrub_bytes() {
+                Some(bytes) if self.saved_up_bytes < bytes || !cx.store.can_use_segments() => {}
+                Some(bytes) => {
+                    self.saved_up_bytes -= bytes;
+                    cx.store.scrub_segment();
+                }
+                None => {
+                    cx.store.check_map_in_memory();
+                    cx.store.check_metadata();
+                    cx.cases.counts.scrub_passes += 1;
+                    self.stage = Stage::Resting;
+                }
+            },
             _ => {}
         }
     }
