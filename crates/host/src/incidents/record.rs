@@ -108,7 +108,10 @@ impl Origin {
             node: self.node,
             disk: self.disk.clone(),
             database: file.database,
-            file: file.kind.name().into(),
+            file: match file.kind {
+                FileKind::Segment(name) => name.to_string(),
+                kind => kind.name().into(),
+            },
             page: None,
             offset,
             kind: kind.into(),
