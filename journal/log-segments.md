@@ -58,5 +58,19 @@ A review found four more gaps: [last-sources-slipped-through.md](bugs/last-sourc
 
 **On a saturated disk** the copying and a seed held each other up. The seed yielded to mail, so the copy stayed unsound, so all
 three went on copying their log. In `large_messages_in_flight`, beside the rest of the suite, a copy was still seeding after
-60 s. A seed now keeps 96 pages in flight however slow the disk is. That test also saw failovers of 3.6 s and 5.4 s against
-its limit of 3 s. The likely cause is the extra I/O when a node dies: two reads of the ring, a write, and a read of the segment. That is not mended.
+60 s. A seed now keeps 96 pages in flight however slow the disk is.
+
+That test also saw a failover of 5.4 s, against its limit of 3 s. Three copies of the test on one disk show it at will, and a
+count of each node's I/O by file gave the cause. A copy writes a segment one chunk at a time, and each chunk queued behind all
+the page writes of six databases: 250 to 900 ms for a write that takes 25. The rings filled, and no log was written for seconds.
+
+| three tests at once, 110 s | kills done | median, worst failover |
+|---|--:|---|
+| Segment writes in arrival order | 6 | 2.8 s, 5.5 s |
+| In a queue of their own, beside the pages' | 3 in 70 s | 1.7 s, 1.9 s; but no returning copy ever caught up |
+| **In the pages' queue, at its front** | 12 | 2.1 s, 4.2 s |
+
+The queue of their own failed because the shared queue is also what holds the two survivors to half speed, so that the third
+can catch up. The first guess, that the ring is read twice, is an eighth of the I/O and was not the stall. What is left is
+the price of I9 on a disk that is overloaded threefold: with a node down a byte is moved seven times on each copy, not three.
+Without segments (78fa4cc) the worst was 1.7 s.

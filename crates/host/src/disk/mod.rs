@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use pool::Pool;
 use results::Results;
 use ring::RingThread;
-use share::Share;
+use share::{Priority, Share};
 
 /// About a millisecond of a fast disk's time. More in flight adds waiting, but no speed.
 const PAGE_WRITE_BYTES_IN_FLIGHT: usize = 1 << 20;
@@ -66,9 +66,13 @@ impl DiskQueue {
         if !(is_bulk && matches!(request, Request::Write { .. })) {
             return self.run(request, then);
         }
-        self.page_writes
-            .lock()
-            .add(request.bytes(), (request, then));
+        // A copy writes a segment one chunk at a time, and its writers may be waiting for that.
+        // In arrival order, each chunk would wait for all the pages of every checkpoint.
+        let priority = match kind.is_segment() {
+            true => Priority::High,
+            false => Priority::Normal,
+        };
+        (self.page_writes.lock()).add(priority, request.bytes(), (request, then));
         self.run_page_writes();
         self.page_write_came.notify_one();
     }

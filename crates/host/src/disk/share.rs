@@ -8,11 +8,17 @@ use std::collections::VecDeque;
 /// A device does this much in about the time of one small request more.
 const REQUEST_BYTES: usize = 8 << 10;
 
-/// Lets requests start in the order in which they came, while those under way cost less than a limit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    High,
+    Normal,
+}
+
+/// Lets requests start by priority and then in arrival order, while those under way cost less than a limit.
 pub(super) struct Share<T> {
     limit: usize,
     under_way: usize,
-    waiting: VecDeque<(usize, T)>,
+    waiting: VecDeque<(Priority, usize, T)>,
     /// Requests that started in an earlier round no longer count.
     round: u64,
     has_moved: bool,
@@ -35,8 +41,9 @@ impl<T> Share<T> {
         }
     }
 
-    pub fn add(&mut self, bytes: usize, request: T) {
-        self.waiting.push_back((bytes, request));
+    pub fn add(&mut self, priority: Priority, bytes: usize, request: T) {
+        let place = self.waiting.partition_point(|other| other.0 <= priority);
+        self.waiting.insert(place, (priority, bytes, request));
     }
 
     /// The request that may start now.
@@ -44,7 +51,7 @@ impl<T> Share<T> {
         if self.under_way >= self.limit {
             return None;
         }
-        let (bytes, request) = self.waiting.pop_front()?;
+        let (_, bytes, request) = self.waiting.pop_front()?;
         let (cost, round) = (bytes + REQUEST_BYTES, self.round);
         self.under_way += cost;
         self.has_moved = true;
@@ -78,7 +85,7 @@ mod tests {
     fn requests_start_in_order_as_room_comes_free_and_even_the_largest_starts() {
         let mut share = Share::new(2 * REQUEST_BYTES);
         for (bytes, name) in [(0, 'a'), (1 << 30, 'b'), (0, 'c'), (0, 'd'), (0, 'e')] {
-            share.add(bytes, name);
+            share.add(Priority::Normal, bytes, name);
         }
         let (names, mut taken) = start(&mut share);
         assert_eq!(names, "ab");
@@ -89,9 +96,21 @@ mod tests {
     }
 
     #[test]
+    fn requests_of_high_priority_pass_the_others_but_not_each_other() {
+        let mut share = Share::new(4 * REQUEST_BYTES);
+        for (normal, high) in [('a', 'X'), ('b', 'Y'), ('c', 'Z')] {
+            share.add(Priority::Normal, 0, normal);
+            share.add(Priority::High, 0, high);
+        }
+        assert_eq!(start(&mut share).0, "XYZa");
+    }
+
+    #[test]
     fn a_request_that_hangs_gives_its_room_up_once() {
         let mut share = Share::new(REQUEST_BYTES);
-        "abc".chars().for_each(|name| share.add(0, name));
+        "abc"
+            .chars()
+            .for_each(|name| share.add(Priority::Normal, 0, name));
         let (_, mut hung) = start(&mut share);
         share.step_around_stuck();
         assert_eq!(start(&mut share).0, "");
