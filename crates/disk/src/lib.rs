@@ -24,7 +24,7 @@ pub use counting::{CountingDisk, IoCounts};
 pub use error::{Cause, DiskError, Operation};
 pub use faulty::{
     CutWrite, Damage, Fault, FaultCount, FaultOptions, FaultRates, FaultyDisk, Filter, Ledger,
-    PlanError, Rule, SECTOR_BYTES, StallMode,
+    PlanError, Rule, SECTOR_BYTES, Slowness, StallMode, Throttle,
 };
 pub use file::{DatabaseId, FileId, FileKind, SegmentName};
 pub use file_disk::FileDisk;

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::sectors::{SECTORS_PER_BLOCK, Sectors};
-use super::{Fault, FaultRates, Rule};
+use super::{Fault, FaultRates, Rule, Throttle};
 use crate::block::{BLOCK_STRIDE, Span};
 use crate::{FileId, Operation};
 
@@ -27,6 +27,7 @@ pub(super) struct Chooser {
     pub rates: FaultRates,
     pub script: Vec<Rule>,
     pub full: bool,
+    pub throttle: Throttle,
     /// The files that have been used, which a misdirected write can hit.
     files: BTreeSet<FileId>,
 }
@@ -38,12 +39,17 @@ impl Chooser {
             rates: FaultRates::default(),
             script: Vec::new(),
             full: false,
+            throttle: Throttle::default(),
             files: BTreeSet::new(),
         }
     }
 
     pub fn within(&mut self, range: Range<usize>) -> usize {
         self.random.random_range(range)
+    }
+
+    pub fn wait(&mut self, now: Duration) -> Duration {
+        self.throttle.wait(now, &mut self.random)
     }
 
     pub fn stall(&mut self, operation: Operation, span: Span) -> Option<Duration> {

@@ -17,12 +17,13 @@ mod lies;
 mod medium;
 mod plan;
 mod sectors;
+mod slowness;
 mod unsynced;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -30,6 +31,7 @@ pub use fault::Fault;
 pub use ledger::{Damage, FaultCount, Ledger};
 pub use plan::{FaultOptions, FaultRates, Filter, PlanError, Rule, StallMode};
 pub use sectors::SECTOR_BYTES;
+pub use slowness::{Slowness, Throttle};
 pub use unsynced::CutWrite;
 
 use crate::block::{SharedBlock, Span};
@@ -54,6 +56,8 @@ pub struct FaultyDisk<D> {
     /// Writes share it. Events that concern the whole disk, like a power cut, have it alone.
     gate: RwLock<()>,
     claims: Claims,
+    /// The clock of [`Slowness`] counts from here.
+    started: Instant,
     state: Mutex<State>,
 }
 
@@ -91,6 +95,7 @@ impl<D: Disk> FaultyDisk<D> {
             options,
             gate: RwLock::default(),
             claims: Claims::default(),
+            started: Instant::now(),
             state: Mutex::new(state),
         }
     }
@@ -107,6 +112,13 @@ impl<D: Disk> FaultyDisk<D> {
     pub fn set_rates(&self, rates: FaultRates) -> Result<(), PlanError> {
         rates.validate()?;
         self.state.lock().chooser.rates = rates;
+        Ok(())
+    }
+
+    /// Replaces the slowness that held before. It runs on the real clock, so a simulation uses a
+    /// [`Throttle`] of its own instead.
+    pub fn set_slowness(&self, slowness: Slowness) -> Result<(), PlanError> {
+        self.state.lock().chooser.throttle = Throttle::new(slowness, self.started.elapsed())?;
         Ok(())
     }
 
@@ -133,9 +145,11 @@ impl<D: Disk> FaultyDisk<D> {
 
     fn stall(&self, operation: Operation, span: Span) {
         let mut state = self.state.lock();
-        let Some(stall) = state.chooser.stall(operation, span) else {
+        let struck = state.chooser.stall(operation, span);
+        let stall = struck.unwrap_or_default() + state.chooser.wait(self.started.elapsed());
+        if struck.is_none() && stall.is_zero() {
             return;
-        };
+        }
         state.records.count_injection(Fault::Stall, true);
         match self.options.stalls {
             StallMode::Accumulate => state.stalled = state.stalled.saturating_add(stall),

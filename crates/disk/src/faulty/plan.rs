@@ -23,6 +23,10 @@ pub enum PlanError {
     TooLikely(f64),
     #[error("the cache fault has no probability: start it, and later lose the cache")]
     CacheFaultHasNoRate,
+    #[error("a delay or a stall lasts {0} ms at most")]
+    TooSlow(u64),
+    #[error("a stall must be shorter than the time from one stall to the next")]
+    EndlessStall,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

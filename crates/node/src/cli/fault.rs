@@ -1,6 +1,6 @@
 //! `candor fault`.
 
-use candor_disk::{DatabaseId, Fault};
+use candor_disk::{DatabaseId, Fault, Slowness};
 use candor_replica::NodeId;
 use clap::ArgAction;
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
@@ -14,6 +14,7 @@ use crate::process::say;
 #[derive(clap::Args)]
 #[command(after_help = "Examples, against `candor dev --faulty-disks`:
   candor fault --node 2 rates drop=0.01 tear=0.01 --files pages
+  candor fault --node 2 slow --stall-ms 1000 --stall-every-ms 5000
   candor fault --node 2 show
   candor fault --node 2 clear
 
@@ -66,7 +67,9 @@ enum Order {
         #[arg(long, default_value_t = 1)]
         times: u64,
     },
-    /// End all rates and scripts, and let held-back writes land. The damage stays
+    /// Make every read, write and sync slow. Replaces the earlier slowness
+    Slow(SlowOptions),
+    /// End all rates, scripts and slowness, and let held-back writes land. The damage stays
     Clear,
     /// From now on, writes read back fine but stay in the controller's cache
     StartCacheFault(Scope),
@@ -88,6 +91,26 @@ enum Order {
     },
     /// Empty the node's own page cache, so that its next reads reach the disk
     DropPageCache,
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct SlowOptions {
+    /// Add this much to each call
+    #[arg(long, value_name = "MS")]
+    delay_ms: Option<u64>,
+    /// Add a random time to each call, up to this much
+    #[arg(long, value_name = "MS")]
+    random_delay_ms: Option<u64>,
+    /// Let this many calls through each second, and queue the rest
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    ios_per_second: Option<u32>,
+    /// Stop for this long, now and then again and again
+    #[arg(long, value_name = "MS", requires = "stall_every_ms")]
+    stall_ms: Option<u64>,
+    /// From the start of one stall to the start of the next
+    #[arg(long, value_name = "MS", requires = "stall_ms")]
+    stall_every_ms: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -159,7 +182,20 @@ impl Order {
                 },
                 "the fault waits for a call that it can strike",
             ),
-            Self::Clear => (FaultAction::Clear {}, "rates and scripts have ended"),
+            Self::Slow(options) => (
+                FaultAction::Slow(Slowness {
+                    delay_ms: options.delay_ms.unwrap_or(0),
+                    random_delay_ms: options.random_delay_ms.unwrap_or(0),
+                    ios_per_second: options.ios_per_second.unwrap_or(0),
+                    stall_ms: options.stall_ms.unwrap_or(0),
+                    stall_every_ms: options.stall_every_ms.unwrap_or(0),
+                }),
+                "the disk is slow until `clear`",
+            ),
+            Self::Clear => (
+                FaultAction::Clear {},
+                "rates, scripts and slowness have ended",
+            ),
             Self::StartCacheFault(scope) => (
                 FaultAction::StartCacheFault {
                     files: scope.files,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use candor_disk::{DatabaseId, Fault, FileId, FileKind, Filter};
+use candor_disk::{DatabaseId, Fault, FileId, FileKind, Filter, Slowness};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,7 +16,9 @@ pub enum FaultAction {
         #[serde(default)]
         databases: Vec<DatabaseId>,
     },
-    /// Ends rates and scripts, and lets held-back writes land. The damage stays.
+    /// Replaces the slowness that held before.
+    Slow(Slowness),
+    /// Ends rates, scripts and slowness, and lets held-back writes land. The damage stays.
     Clear {},
     Script {
         fault: Fault,

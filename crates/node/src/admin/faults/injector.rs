@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use candor_disk::{DatabaseId, Disk, DiskError, Fault, FaultRates, FaultyDisk, PlanError, Rule};
+use candor_disk::{
+    DatabaseId, Disk, DiskError, Fault, FaultRates, FaultyDisk, PlanError, Rule, Slowness,
+};
 use candor_store::{PAGE_BYTES, PageId};
 
 use super::{FaultAction, FaultLedger, FileName};
@@ -71,7 +73,9 @@ impl Injector {
                     ..FaultRates::default()
                 })?;
             }
+            FaultAction::Slow(slowness) => self.disk.set_slowness(slowness)?,
             FaultAction::Clear {} => {
+                self.disk.set_slowness(Slowness::default())?;
                 self.disk.set_rates(FaultRates::default())?;
                 self.disk.clear_script();
                 self.scripts.store(0, Ordering::Relaxed);

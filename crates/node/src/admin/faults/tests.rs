@@ -66,6 +66,9 @@ fn a_bad_order_is_refused_with_its_reason_and_changes_nothing() {
         (script(json!({"fault": "lost-cache"})), "cannot be scripted"),
         (script(json!({"page": 1})), "only the file"),
         (script(json!({"times": 0})), "at least 1"),
+        (json!({"action": "slow", "delay": 1}), "`delay`"),
+        (json!({"action": "slow", "delay_ms": 1 << 30}), "at most"),
+        (json!({"action": "slow", "stall_ms": 9}), "must be shorter"),
         (flip, "the file has 0 bytes"),
     ];
     for (body, words) in cases {
