@@ -1,7 +1,8 @@
-//! A throwaway `candor dev` cluster. Dropping it ends its processes and deletes its data.
+//! A throwaway `candor dev` cluster, or one that already runs. Dropping the first kind ends its
+//! processes and deletes its data.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -41,12 +42,18 @@ pub struct Node {
     pub imap: SocketAddr,
     pub imaps: Option<SocketAddr>,
     pub lmtp: SocketAddr,
-    pub data_dir: PathBuf,
     admin: SocketAddr,
     peer: SocketAddr,
+    // A cluster on other machines has none of these.
+    #[serde(default)]
+    pub data_dir: PathBuf,
+    #[serde(default)]
     pid: i32,
+    #[serde(default)]
     config: PathBuf,
+    #[serde(default)]
     log: PathBuf,
+    #[serde(default)]
     command: Vec<String>,
 }
 
@@ -84,6 +91,11 @@ pub struct Site {
     /// The server's program [default: `candor`, beside this one]
     #[arg(long)]
     candor: Option<PathBuf>,
+    /// Use a running cluster, described like `cluster.json`: `admin_token`, `ca_file`, and `nodes` with
+    /// `id`, `imap`, `imaps`, `lmtp`, `admin` and `peer`. Its accounts, from user0@example.test up, must
+    /// have the password "bench" and no mail
+    #[arg(long, value_name = "FILE", conflicts_with = "candor")]
+    pub cluster: Option<PathBuf>,
 }
 
 impl Site {
@@ -107,7 +119,7 @@ pub struct Cluster {
     /// Present if the cluster uses TLS.
     pub ca_file: Option<PathBuf>,
     admins: Vec<Admin>,
-    group: ProcessGroup,
+    group: Option<ProcessGroup>,
     pub folder: TempDir,
 }
 
@@ -126,6 +138,9 @@ impl Drop for ProcessGroup {
 impl Cluster {
     /// The `options` are those of `candor dev`.
     pub async fn start(site: &Site, options: &str) -> anyhow::Result<Self> {
+        if let Some(manifest) = &site.cluster {
+            return Self::described_in(manifest, None, site.folder()?);
+        }
         let beside = std::env::current_exe()?.with_file_name("candor");
         let program = site.candor.as_ref().unwrap_or(&beside);
         let folder = site.folder()?;
@@ -149,11 +164,20 @@ impl Cluster {
         ensure!(line.starts_with("ready"), "`candor dev` did not start");
         tokio::spawn(async move { tokio::io::copy(&mut output, &mut tokio::io::sink()).await });
 
+        Self::described_in(&folder.path().join("cluster.json"), Some(group), folder)
+    }
+
+    fn described_in(
+        manifest: &Path,
+        group: Option<ProcessGroup>,
+        folder: TempDir,
+    ) -> anyhow::Result<Self> {
+        let text = std::fs::read(manifest).with_context(|| format!("cannot read {manifest:?}"))?;
         let Manifest {
             nodes,
             admin_token,
             ca_file,
-        } = serde_json::from_slice(&std::fs::read(folder.path().join("cluster.json"))?)?;
+        } = serde_json::from_slice(&text)?;
         let admins = nodes
             .iter()
             .map(|it| Admin::new(it.admin, &admin_token, ca_file.as_deref()));
@@ -230,6 +254,7 @@ impl Cluster {
     }
 
     async fn restart_nodes(&mut self) -> anyhow::Result<()> {
+        let group = (self.group.as_mut()).context("only a cluster of our own can be restarted")?;
         let pid = |node: &Node| Pid::from_raw(node.pid).context("no process id");
         for node in &self.nodes {
             kill_process(pid(node)?, Signal::TERM)?;
@@ -246,10 +271,10 @@ impl Cluster {
                 .args(&node.command[1..])
                 .stdout(Stdio::null())
                 .stderr(std::fs::File::options().append(true).open(&node.log)?)
-                .process_group(self.group.id.as_raw_nonzero().get())
+                .process_group(group.id.as_raw_nonzero().get())
                 .spawn()?;
             node.pid = child.id().context("no process id")?.cast_signed();
-            self.group.members.push(child);
+            group.members.push(child);
         }
         self.await_health().await
     }

@@ -5,11 +5,13 @@ use candor_bench::{folders, idle, logins, mixes, storm};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Benchmarks of real mail servers on this machine
+/// Benchmarks of real mail servers
 #[derive(Parser)]
 enum Command {
     /// Everyday work against Candor or any other server: its cost, its latency and its highest rate
     Mix(Box<mixes::Options>),
+    /// A server's peak load on each node for as long as you like, with a record of each wait
+    Peak(mixes::peak::Options),
     /// Lose many pages at once under load, and time the mail and the repair
     Storm(storm::Options),
     /// Compare what everyday commands cost in a large folder and in a small one
@@ -25,6 +27,7 @@ async fn main() -> anyhow::Result<ExitCode> {
     let run = async {
         match Command::parse() {
             Command::Mix(options) => mixes::run(*options).await,
+            Command::Peak(options) => mixes::peak::run(options).await,
             Command::Storm(options) => storm::run(options).await,
             Command::Folders(options) => folders::run(options).await,
             Command::Idle(options) => idle::run(options).await,

@@ -27,6 +27,10 @@ impl Connection {
         Self(BufReader::new(Box::new(stream)))
     }
 
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        self.0.into_inner()
+    }
+
     pub async fn send(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
         self.0.write_all(bytes).await?;
         Ok(self.0.flush().await?)

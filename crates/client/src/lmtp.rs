@@ -16,9 +16,26 @@ impl Lmtp {
     pub async fn greet(stream: impl Stream) -> anyhow::Result<Self> {
         let mut client = Self(Connection::over(stream));
         client.expect("220").await?;
-        client.0.send(b"LHLO bench.example.test\r\n").await?;
-        client.expect("250").await?;
+        client.say_hello().await?;
         Ok(client)
+    }
+
+    /// Greets, and goes on with STARTTLS. `handshake` is given the connection for that.
+    pub async fn greet_with_tls<S: Stream, F: Future<Output = std::io::Result<S>>>(
+        stream: impl Stream,
+        handshake: impl FnOnce(Box<dyn Stream>) -> F,
+    ) -> anyhow::Result<Self> {
+        let mut plain = Self::greet(stream).await?;
+        plain.0.send(b"STARTTLS\r\n").await?;
+        plain.expect("220").await?;
+        let mut client = Self(Connection::over(handshake(plain.0.into_stream()).await?));
+        client.say_hello().await?;
+        Ok(client)
+    }
+
+    async fn say_hello(&mut self) -> anyhow::Result<()> {
+        self.0.send(b"LHLO bench.example.test\r\n").await?;
+        self.expect("250").await
     }
 
     /// `Ok` means saved. The message must end with CRLF.

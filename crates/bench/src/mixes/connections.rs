@@ -1,25 +1,43 @@
 //! Connections to the server, which are kept for the next operation, and patience with its refusals.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use candor_client::QuickAck;
 use candor_client::imap::Imap;
 use candor_client::lmtp::Lmtp;
+use candor_client::{QuickAck, Stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_rustls::TlsConnector;
 
-use crate::cluster::PASSWORD;
+use crate::cluster::{Cluster, PASSWORD};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const REFUSALS_TO_SHOW: u64 = 3;
 
 /// One way into the server.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Door {
     pub imap: SocketAddr,
     pub lmtp: SocketAddr,
+    /// With this, `imap` takes TLS from the first byte, and LMTP uses STARTTLS.
+    pub tls: Option<TlsConnector>,
+}
+
+impl Door {
+    /// One for each node, with TLS if the cluster has it.
+    pub fn all_of(cluster: &Cluster) -> anyhow::Result<Vec<Self>> {
+        let trust = candor_tls::verifying_client(cluster.ca_file.as_deref())?;
+        let tls = TlsConnector::from(Arc::new(trust));
+        let doors = cluster.nodes.iter().map(|node| Self {
+            imap: node.imaps.unwrap_or(node.imap),
+            lmtp: node.lmtp,
+            tls: node.imaps.map(|_| tls.clone()),
+        });
+        Ok(doors.collect())
+    }
 }
 
 pub struct Pool<T> {
@@ -67,22 +85,36 @@ impl Doors {
     }
 
     pub async fn sender(&self, door: usize) -> anyhow::Result<Lmtp> {
-        Lmtp::greet(self.connect(door, |it| it.lmtp).await?).await
+        let (stream, door) = self.connect(door, |it| it.lmtp).await?;
+        let name = door.lmtp.ip().into();
+        match &door.tls {
+            Some(tls) => Lmtp::greet_with_tls(stream, |plain| tls.connect(name, plain)).await,
+            None => Lmtp::greet(stream).await,
+        }
     }
 
     /// With INBOX selected.
     pub async fn session(&self, door: usize, address: &str) -> anyhow::Result<Imap> {
-        let stream = self.connect(door, |it| it.imap).await?;
+        let (stream, door) = self.connect(door, |it| it.imap).await?;
+        let stream: Box<dyn Stream> = match &door.tls {
+            Some(tls) => Box::new(tls.connect(door.imap.ip().into(), stream).await?),
+            None => Box::new(stream),
+        };
         let mut session = Imap::log_in(stream, address, PASSWORD).await?;
         session.exchange("SELECT INBOX").await?;
         Ok(session)
     }
 
     /// Takes the next door if that one is shut, as a load balancer would.
-    async fn connect(&self, door: usize, port: fn(Door) -> SocketAddr) -> anyhow::Result<QuickAck> {
-        match QuickAck::connect(port(self.all[door])).await {
-            Ok(stream) => Ok(stream),
-            Err(_) => QuickAck::connect(port(self.all[(door + 1) % self.all.len()])).await,
+    async fn connect(
+        &self,
+        door: usize,
+        port: fn(&Door) -> SocketAddr,
+    ) -> anyhow::Result<(QuickAck, &Door)> {
+        let (usual, next) = (&self.all[door], &self.all[(door + 1) % self.all.len()]);
+        match QuickAck::connect(port(usual)).await {
+            Ok(stream) => Ok((stream, usual)),
+            Err(_) => Ok((QuickAck::connect(port(next)).await?, next)),
         }
     }
 

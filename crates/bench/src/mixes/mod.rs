@@ -11,6 +11,7 @@ mod loops;
 mod mailbox;
 mod meter;
 mod mix;
+pub mod peak;
 mod report;
 mod search;
 mod server;
@@ -110,7 +111,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
             options.mix,
             seed,
             options.skew,
-            server.doors(),
+            server.doors()?,
             door_of,
         )),
         options: &options,

@@ -24,10 +24,13 @@ fn latencies<'a>(samples: impl Iterator<Item = &'a Sample>) -> Latencies {
     Latencies::new(samples.map(Sample::latency))
 }
 
+/// Whether the limit on the p99 is about operations like this one.
+pub fn is_limited(sample: &Sample) -> bool {
+    matches!(sample.kind, Kind::Deliver | Kind::Open) && sample.bytes <= MAX_LIMITED_BYTES
+}
+
 pub fn is_too_slow(sample: &Sample) -> bool {
-    matches!(sample.kind, Kind::Deliver | Kind::Open)
-        && sample.bytes <= MAX_LIMITED_BYTES
-        && sample.latency().as_secs_f64() * 1e3 > P99_LIMIT_MS
+    is_limited(sample) && sample.latency().as_secs_f64() * 1e3 > P99_LIMIT_MS
 }
 
 /// The worse of the two, in milliseconds.

@@ -121,6 +121,10 @@ impl Server {
         users: usize,
         with_faulty_disks: bool,
     ) -> anyhow::Result<Self> {
+        ensure!(
+            options.site.cluster.is_none(),
+            "costs can be measured only on this machine: use `peak` with --cluster"
+        );
         meter::adopt_orphans()?;
         let Some(start) = &options.start else {
             let faulty = if with_faulty_disks {
@@ -156,6 +160,7 @@ impl Server {
         let door = Door {
             imap: options.imap.unwrap_or(local(port)),
             lmtp: options.lmtp.unwrap_or(local(port + 1)),
+            tls: None,
         };
         let server = Other { door, stop, folder };
         let status = tokio::process::Command::from(start).status().await?;
@@ -185,15 +190,10 @@ impl Server {
         }
     }
 
-    pub fn doors(&self) -> Vec<Door> {
+    pub fn doors(&self) -> anyhow::Result<Vec<Door>> {
         match self {
-            Self::Candor(cluster) => (cluster.nodes.iter())
-                .map(|it| Door {
-                    imap: it.imap,
-                    lmtp: it.lmtp,
-                })
-                .collect(),
-            Self::Other(other) => vec![other.door],
+            Self::Candor(cluster) => Door::all_of(cluster),
+            Self::Other(other) => Ok(vec![other.door.clone()]),
         }
     }
 
@@ -208,7 +208,7 @@ impl Server {
                 let homes = homes(cluster, users).await?;
                 Ok(homes.iter().map(|home| home.node as usize - 1).collect())
             }
-            _ => Ok((0..self.doors().len()).cycle().take(users).collect()),
+            _ => Ok((0..self.doors()?.len()).cycle().take(users).collect()),
         }
     }
 

@@ -131,10 +131,28 @@ impl Users {
 
     /// One operation of the mix. Everybody must have mail already.
     pub async fn act(&self, random: &mut ChaCha8Rng, intended: Instant) -> anyhow::Result<Sample> {
+        let sample = self.act_if(random, intended, |_| Some(())).await?;
+        Ok(sample.expect("every user is admitted"))
+    }
+
+    /// The same, unless `admit` turns the chosen user away. Its result is held during the operation.
+    pub async fn act_if<T>(
+        &self,
+        random: &mut ChaCha8Rng,
+        intended: Instant,
+        admit: impl Fn(UserId) -> Option<T>,
+    ) -> anyhow::Result<Option<Sample>> {
         let kind = self.mix.choose(random);
-        let (user, plan) = loop {
-            if let Some(planned) = self.plan(kind, random) {
-                break planned;
+        let (user, plan, _admission) = loop {
+            let user = match kind {
+                Kind::Deliver | Kind::Login => self.everyone.choose(random),
+                _ => self.connected.choose(random),
+            };
+            let Some(admission) = admit(user) else {
+                return Ok(None);
+            };
+            if let Some(plan) = self.plan(kind, user, random) {
+                break (user, plan, admission);
             }
             tokio::task::yield_now().await;
         };
@@ -143,14 +161,14 @@ impl Users {
             _ => None,
         };
         let bytes = (self.carry_out(user, plan).await).with_context(|| format!("{kind:?}"))?;
-        Ok(Sample {
+        Ok(Some(Sample {
             kind,
             user,
             opened,
             intended,
             ended: Instant::now(),
             bytes,
-        })
+        }))
     }
 
     /// Returns the message's size.
@@ -166,11 +184,12 @@ impl Users {
         self.carry_out(user, list).await.map(drop)
     }
 
-    fn plan(&self, kind: Kind, random: &mut ChaCha8Rng) -> Option<(UserId, Plan)> {
-        let user = match kind {
-            Kind::Deliver | Kind::Login => self.everyone.choose(random),
-            _ => self.connected.choose(random),
-        };
+    /// Logs in and out.
+    pub async fn log_in_once(&self, user: UserId) -> anyhow::Result<()> {
+        self.carry_out(user, Plan::Login).await.map(drop)
+    }
+
+    fn plan(&self, kind: Kind, user: UserId, random: &mut ChaCha8Rng) -> Option<Plan> {
         let mailbox = || self.all[user.0].mailbox.lock();
         let plan = match kind {
             Kind::Deliver => {
@@ -194,7 +213,7 @@ impl Users {
             Kind::Poll => Plan::Poll,
             Kind::Login => Plan::Login,
         };
-        Some((user, plan))
+        Some(plan)
     }
 
     async fn carry_out(&self, user: UserId, plan: Plan) -> anyhow::Result<usize> {
