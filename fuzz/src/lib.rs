@@ -34,6 +34,6 @@ macro_rules! list {
 
 list! {
     lmtp imap mime_scan mime_structure mime_text pack unpack
-    link host_frame calls coordinator admission replica
+    link host_frame calls coordinator admission replica keeper
     page tree_pages mail_pages log segment map root
 }

@@ -10,12 +10,13 @@ PORTS_PER_BLOCK = 40
 _claims = []
 
 
-def claim_ports():
-    """Returns the first of a block of free ports, which stays ours until this process ends."""
-    blocks = list(range(20000, 30000, PORTS_PER_BLOCK))
+def claim_ports(count=PORTS_PER_BLOCK - 1):
+    """Returns the first of `count` free ports, which stay ours until this process ends."""
+    size = (count // PORTS_PER_BLOCK + 1) * PORTS_PER_BLOCK
+    blocks = list(range(20000, 30000 - size + 1, PORTS_PER_BLOCK))
     random.SystemRandom().shuffle(blocks)
     for first in blocks:
-        last = first + PORTS_PER_BLOCK - 1
+        last = first + size - 1
         try:
             # Listening on the last port is the claim that other tests see.
             _claims.append(socket.create_server(("127.0.0.1", last)))

@@ -1,8 +1,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use candor_cluster::{
@@ -103,6 +103,7 @@ pub(crate) struct Shared {
     /// One for each database of the cluster, by number.
     pub routes: Vec<SharedRoute>,
     pub questions: OpenQuestions,
+    pub keeper: OnceLock<crate::Keeper>,
     pub debts: Debts,
     pub foreign_copies: AtomicUsize,
     pub fatal: watch::Sender<Option<String>>,
@@ -156,6 +157,7 @@ impl Host {
                 .map(|id| SharedRoute::new(Route::new(me, run, layout.copies(id))))
                 .collect(),
             questions: OpenQuestions::new(&layout.nodes),
+            keeper: OnceLock::new(),
             debts: Debts::default(),
             foreign_copies: AtomicUsize::new(0),
             fatal: watch::Sender::new(None),

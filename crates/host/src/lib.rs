@@ -7,6 +7,7 @@ mod disk;
 mod forcing;
 mod host;
 mod incidents;
+mod keeper;
 mod lifecycle;
 mod peers;
 mod push;
@@ -18,6 +19,7 @@ mod wire;
 
 pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
+pub use keeper::Keeper;
 pub use push::Lookout;
 pub use router::Caller;
 #[cfg(feature = "fuzzing")]

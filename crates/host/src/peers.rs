@@ -149,6 +149,7 @@ impl Host {
                 self.obey_force(database, &loss);
                 self.respond(asker, Response::Nothing);
             }
+            Question::Keeper(message) => self.respond(asker, self.keeper_response(&message)),
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Incidents { limit } => {
                 let host = self.clone();

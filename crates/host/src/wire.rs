@@ -45,6 +45,7 @@ pub(crate) enum Question {
     /// With the end of the log that a forced activation keeps.
     KeepEvidence(DatabaseId, Lsn),
     Force(DatabaseId, Box<Loss>),
+    Keeper(Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +58,7 @@ pub(crate) enum Response {
     Evidence(Result<Option<String>, String>),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,
+    Keeper(Vec<u8>),
 }
 
 impl Frame {

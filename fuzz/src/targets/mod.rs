@@ -3,6 +3,7 @@ pub mod calls;
 pub mod coordinator;
 pub mod host_frame;
 pub mod imap;
+pub mod keeper;
 pub mod link;
 pub mod lmtp;
 pub mod log;

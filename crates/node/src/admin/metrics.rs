@@ -173,6 +173,7 @@ pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
         "Log lines that standard error would not take",
         dropped,
     );
+    admin.passwords.register_metrics(&mut registry);
     if let Some(report) = admin.host().report(admin.host().me()).await {
         add_copies(&mut registry, &report);
         add_quarantine(&mut registry, &report);

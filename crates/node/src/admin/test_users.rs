@@ -1,6 +1,8 @@
 //! Very many accounts with one password, for tests and benchmarks.
 //!
 //! They share a salt, which real accounts must not. So they take seconds to make, not an hour.
+//! Each stored hash still differs, by its key id, so each costs logins what a real account's does.
+//! Their keepers are told the password, as if each had logged in before.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
-use crate::login::{Rank, Secret, Verdict, read_account};
+use crate::login::{Rank, Secret, Verdict, read_account, with_key_id, without_key_id};
 
 pub(super) const MAX_BYTES: usize = 16 << 20;
 const DATABASES_AT_ONCE: usize = 16;
@@ -64,40 +66,59 @@ impl Wanted<'_> {
         // In order, each batch touches few pages.
         addresses.sort();
         addresses.dedup();
-        let account = Account {
-            password_hash: self.hash.clone(),
-            quota_bytes: None,
-        };
         let mut total = 0;
         for batch in addresses.chunks(MAX_NEW_ACCOUNTS) {
-            let accounts = batch
-                .iter()
-                .map(|address| (address.clone(), account.clone()));
+            let mut hashes = Vec::from_iter(batch.iter().map(|it| self.hash_for(it)));
+            let accounts = (batch.iter().cloned()).zip(hashes.iter().map(|hash| Account {
+                password_hash: hash.clone(),
+                quota_bytes: None,
+            }));
             let create = Change::CreateAccounts(accounts.collect());
             let Answer::Created(created) = self.admin.change(&batch[0], create).await? else {
                 return Err(Refusal::Unavailable);
             };
             total += created;
             if created as usize != batch.len() {
+                hashes.clear();
                 for some in batch.chunks(CHECKS_AT_ONCE) {
-                    try_join_all(some.iter().map(|address| self.fix_password(address))).await?;
+                    hashes.extend(try_join_all(some.iter().map(|it| self.fix_password(it))).await?);
                 }
             }
+            (self.admin.passwords)
+                .vouch_for(&hashes, self.password.as_bytes())
+                .await;
         }
         Ok(total)
     }
 
-    /// Accounts that were made together share a hash, so all but the first check is remembered.
-    async fn fix_password(&self, address: &Address) -> Result<(), Refusal> {
+    fn hash_for(&self, address: &Address) -> String {
+        let mut id = [0; 8];
+        blake3::Hasher::new()
+            .update(address.as_str().as_bytes())
+            .finalize_xof()
+            .fill(&mut id);
+        with_key_id(&self.hash, id)
+    }
+
+    /// Returns the account's hash, which the password fits.
+    async fn fix_password(&self, address: &Address) -> Result<String, Refusal> {
         let Self {
             admin, password, ..
         } = self;
         let stored = read_account(&admin.service, address).await?.0.password_hash;
-        let check = (admin.passwords).verify(&stored, password.as_bytes(), Rank::FIRST);
-        if check.await? == Verdict::Wrong {
-            let hash = self.hash.clone();
-            admin.change(address, Change::SetPassword { hash }).await?;
-        }
-        Ok(())
+        // Accounts that were made together share this, so all but the first check is remembered.
+        let shared = without_key_id(&stored);
+        let check = (admin.passwords).verify(&shared, password.as_bytes(), Rank::FIRST);
+        let hash = self.hash_for(address);
+        let change = match check.await? {
+            Verdict::Right => return Ok(stored),
+            Verdict::RightButWeak(_) => Change::Rehash {
+                from: stored,
+                to: hash.clone(),
+            },
+            Verdict::Wrong => Change::SetPassword { hash: hash.clone() },
+        };
+        admin.change(address, change).await?;
+        Ok(hash)
     }
 }

@@ -1,12 +1,13 @@
 //! Who may log in.
 //!
-//! The `gate` takes each attempt past the `throttle` to `passwords`, which remembers right ones and
-//! has the `pool` work out the rest. `schemes` knows the kinds of hash, and `seats` counts
-//! connections.
+//! The `gate` takes each attempt past the `throttle` to `passwords`, which remembers right ones, asks
+//! their keepers over `peers`, and has the `pool` work out the rest. `schemes` knows the kinds of
+//! hash, and `seats` counts connections.
 
 mod gate;
 pub mod passwd_file;
 mod passwords;
+mod peers;
 mod pool;
 mod schemes;
 mod seats;
@@ -16,9 +17,10 @@ use candor_mail::{Account, Address, Answer, Incarnation, Operation, Query, Refus
 use candor_protocol::MailService;
 
 pub use gate::{Gate, Visitor};
-pub use passwords::{Passwords, Verdict};
+pub use passwords::{Passwords, Undecided, Verdict};
+pub use peers::start_keepers;
 pub use pool::Rank;
-pub use schemes::{BadPassword, Secret};
+pub use schemes::{BadPassword, Secret, with_key_id, without_key_id};
 
 pub async fn read_account(
     service: &impl MailService,

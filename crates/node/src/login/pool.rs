@@ -8,10 +8,13 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
+use rustix::process::setpriority_process;
 
 const MAX_THREADS: usize = 4;
 /// Several seconds of work. Beyond that, it is kinder to say "try again".
 const QUEUE_PER_THREAD: usize = 256;
+/// On a core that both want, mail gets three quarters. With less, a busy node would let nobody in.
+const NICENESS: i32 = 5;
 
 /// Lower goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +74,8 @@ impl Pool {
     }
 
     fn work(&self) {
+        // On Linux each thread has its own priority. Where this is refused, mail only shares more.
+        let _ = setpriority_process(Some(rustix::thread::gettid()), NICENESS);
         loop {
             while self.do_next() {}
             (self.has_work).wait_while(&mut self.queue.lock(), |queue| queue.jobs.is_empty());

@@ -15,7 +15,7 @@ use super::tls::NodeTls;
 use crate::admin::faults::Injector;
 use crate::admin::{self, Admin};
 use crate::config::Config;
-use crate::login::{Gate, Passwords};
+use crate::login::{Gate, Passwords, start_keepers};
 
 /// For all the messages on their way in, however many and large they are.
 const INTAKE_BYTES: usize = 128 << 20;
@@ -77,7 +77,7 @@ impl Doors {
         coordinator: Coordinator,
         injector: Option<Injector>,
     ) -> anyhow::Result<()> {
-        let passwords = Passwords::start()?;
+        let passwords = Passwords::start(start_keepers(&service.host, &config.cluster.secret().0))?;
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
         let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
 

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::seats::{Seat, Seats};
 use super::throttle::Throttle;
-use super::{Passwords, Verdict, read_account};
+use super::{Passwords, Undecided, Verdict, read_account};
 use crate::config::Logins;
 
 /// Longer than any hash that we take, so that a failure does not show the account's scheme.
@@ -129,9 +129,8 @@ impl<Service: MailService> Gate<Service> {
                 }
                 Ok(incarnation)
             }
-            // The right password would have been let in, so this was a guess all the same. It is
-            // not noted as wrong, since the right one may have been remembered only just now.
-            (Err(_), Some((stored, _))) if passwords.remembers(&stored) => {
+            // It is not noted as wrong, since the right one may have been remembered only just now.
+            (Err(Undecided { was_guess: true }), _) => {
                 drop(attempt);
                 Err(Denial::Unavailable)
             }

@@ -7,7 +7,7 @@ mod tests;
 use argon2::password_hash::phc::PasswordHash;
 use argon2::password_hash::{Error, PasswordHasher, PasswordVerifier};
 use argon2::{Argon2, Params};
-use base64::prelude::{BASE64_STANDARD, Engine};
+use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
 use md5::Md5;
 use sha1::Sha1;
 use sha2::{Digest, Sha256, Sha512};
@@ -65,6 +65,22 @@ impl Secret {
 pub fn new_hash(password: &[u8]) -> Option<String> {
     let hashed = Argon2::default().hash_password(password);
     hashed.ok().map(|hashed| hashed.to_string())
+}
+
+/// One of our own hashes as another text. Argon2 ignores a key id, so the same password fits, but
+/// a login cannot tell that without hashing.
+pub fn with_key_id(hash: &str, id: [u8; 8]) -> String {
+    let id = format!(",p=1,keyid={}$", BASE64_STANDARD_NO_PAD.encode(id));
+    hash.replacen(",p=1$", &id, 1)
+}
+
+/// Undoes [`with_key_id`].
+pub fn without_key_id(hash: &str) -> String {
+    let parts = hash
+        .split_once(",keyid=")
+        .filter(|_| hash.starts_with("$argon2id$"));
+    let parts = parts.and_then(|(before, rest)| Some((before, rest.get(11..)?)));
+    parts.map_or(hash.into(), |(before, after)| format!("{before}{after}"))
 }
 
 /// One that is well formed, and cheap enough to check.

@@ -14,6 +14,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
+use candor_auth::keepers::Fingerprint;
 use candor_cluster::Origin;
 use candor_mail::Address;
 use candor_protocol::Denial;
@@ -22,7 +23,6 @@ use quick_cache::unsync::Cache;
 use tokio::time::{Instant, sleep};
 
 use super::Rank;
-use super::passwords::Fingerprint;
 
 const ORIGIN: Terms = Terms {
     credit: 30,

@@ -27,7 +27,11 @@ async fn logs_in(throttle: &Throttle, from: &str, user: &str) -> bool {
 async fn guesses(throttle: &Throttle, who: impl Fn(u32) -> (String, String)) -> u32 {
     let guess = async |(from, user): (String, String)| {
         let attempt = begin(throttle, &from, &user).await;
-        u32::from(attempt.map(|it| it.fail(random_bytes().into())).is_ok())
+        u32::from(
+            attempt
+                .map(|it| it.fail(random_bytes::<16>().into()))
+                .is_ok(),
+        )
     };
     join_all((0..100).map(who).map(guess)).await.iter().sum()
 }
@@ -88,7 +92,7 @@ async fn neither_a_crowd_of_right_logins_nor_one_stale_password_is_throttled() {
     assert_eq!(join_all(crowd).await, [true; 200]);
     for _ in 0..100 {
         let attempt = begin(&throttle, "192.0.2.1", "ann").await;
-        attempt.unwrap().fail([7; 32].into());
+        attempt.unwrap().fail([7; 16].into());
     }
 }
 

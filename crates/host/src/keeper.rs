@@ -1,0 +1,30 @@
+//! Carries what nodes ask each other about passwords. It is sealed, and means nothing here.
+
+use candor_replica::NodeId;
+
+use crate::Host;
+use crate::wire::{Question, Response};
+
+/// Responds to a peer's message. It is called on the link's task, and must not wait.
+pub type Keeper = Box<dyn Fn(&[u8]) -> Option<Vec<u8>> + Send + Sync>;
+
+impl Host {
+    /// # Panics
+    /// If called twice.
+    pub fn serve_as_keeper(&self, keeper: Keeper) {
+        assert!(self.0.keeper.set(keeper).is_ok(), "a node has one keeper");
+    }
+
+    /// The caller bounds the wait.
+    pub async fn ask_keeper(&self, node: NodeId, message: Vec<u8>) -> Option<Vec<u8>> {
+        match self.ask(node, Question::Keeper(message)).await {
+            Response::Keeper(reply) => Some(reply),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn keeper_response(&self, message: &[u8]) -> Response {
+        let reply = self.0.keeper.get().and_then(|keeper| keeper(message));
+        reply.map_or(Response::Nothing, Response::Keeper)
+    }
+}

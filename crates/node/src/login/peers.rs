@@ -1,0 +1,33 @@
+//! Carries the keepers' messages over the links between nodes.
+
+use std::sync::Arc;
+
+use candor_auth::keepers::{Keepers, Peers};
+use candor_host::Host;
+use candor_replica::NodeId;
+use futures_util::future::BoxFuture;
+
+struct HostPeers(Host);
+
+pub fn start_keepers(host: &Host, secret: &[u8; 32]) -> Arc<Keepers> {
+    let keepers = Keepers::new(secret, HostPeers(host.clone()));
+    let own = keepers.clone();
+    host.serve_as_keeper(Box::new(move |message| own.respond(message)));
+    keepers
+}
+
+impl Peers for HostPeers {
+    fn me(&self) -> u32 {
+        self.0.me().0
+    }
+
+    fn reachable(&self) -> Vec<u32> {
+        let layout = self.0.layout();
+        let others = (layout.nodes.iter()).filter(|&&it| it != self.0.me() && self.0.is_up(it));
+        others.map(|it| it.0).chain([self.me()]).collect()
+    }
+
+    fn ask(&self, node: u32, message: Vec<u8>) -> BoxFuture<'_, Option<Vec<u8>>> {
+        Box::pin(self.0.ask_keeper(NodeId(node), message))
+    }
+}
