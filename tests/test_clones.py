@@ -1,14 +1,18 @@
 """A clone with a coordinator of its own has the cluster's secrets, but is none of its nodes (I11)."""
 
+import contextlib
 import json
 import re
+import socket
+import threading
 import time
+from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address, candor
 from harness.etcd import Etcd
-from harness.system import claim_ports
+from harness.system import claim_ports, wait_until
 from test_identity import LISTENERS, stop, twin_of
 
 # Several times the longest pause between two dials.
@@ -72,11 +76,64 @@ class OwnCoordinator(ClusterCase):
         self.assertIn("is not the process that is registered", third.logged())
         self.assert_copies_identical()
 
+    def test_node_that_restarts_and_gets_the_list_of_nodes_late_activates_nothing_with_a_clone(self):
+        *originals, third = self.cluster.nodes
+        clones = self.clone(originals, third.entry["admin"])
+        self.own_etcd.restore(self.etcd.back_up())
+        for clone in clones:
+            self.move(clone)
+            clone.start()
+        for database in set(self.cluster.databases()) - self.cluster.active_on(third):
+            self.cluster.switch_over(database, third)
+        proxy, config = LateList(self.etcd.url), Path(third.entry["config"])
+        self.addCleanup(proxy.server.close)
+        config.write_text(config.read_text().replace(self.etcd.url, proxy.url))
+        # The originals must not take its databases over meanwhile.
+        for node in originals:
+            node.pause()
+        third.kill()
+        third.start()
+        wait_until(lambda: all(3 in linked(clone) for clone in clones), "the clones to link")
+        time.sleep(DIALLING_SECONDS)
+        self.assertNotIn("claimed epoch", third.log.read_text())
+        proxy.released.set()
+        for node in originals:
+            node.resume()
+        wait_until(lambda: not any(3 in linked(clone) for clone in clones), "the clones to be shut out")
+        self.assert_copies_identical()
+
     def test_move_with_the_config_of_a_clone_goes_to_its_own_coordinator(self):
         (clone,) = self.clone(self.cluster.nodes[:1])
         self.move(clone)
         self.assertEqual(address_of_first(self.etcd), self.cluster.nodes[0].entry["peer"])
         self.assertEqual(address_of_first(self.own_etcd), clone.entry["peer"])
+
+
+class LateList:
+    """Passes everything on to etcd, but holds requests for all the nodes' records until `released`."""
+
+    def __init__(self, url):
+        self.etcd = tuple(url.removeprefix("http://").split(":"))
+        self.server = socket.create_server(("127.0.0.1", 0))
+        self.url = f"http://127.0.0.1:{self.server.getsockname()[1]}"
+        self.released = threading.Event()
+        threading.Thread(target=self.serve, daemon=True).start()
+
+    def serve(self):
+        with contextlib.suppress(OSError):
+            while True:
+                ends = (self.server.accept()[0], socket.create_connection(self.etcd))
+                for direction in (ends, ends[::-1]):
+                    threading.Thread(target=self.pass_on, args=direction, daemon=True).start()
+
+    def pass_on(self, source, target):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                # The end of the range of keys under "/nodes/".
+                if b"/nodes0" in data:
+                    self.released.wait()
+                target.sendall(data)
+            target.shutdown(socket.SHUT_RDWR)
 
 
 def linked(node):

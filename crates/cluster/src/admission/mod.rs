@@ -42,7 +42,10 @@ pub struct Applicant {
 impl Applicant {
     /// Gets the process admitted and keeps `roster` current. Ends only if the process must stop.
     pub async fn run(self, coordinator: Coordinator, roster: Roster) -> Refusal {
-        let follow = coordinator.follow_nodes(|node, record| roster.note(node, &record));
+        let follow = coordinator.follow_nodes(
+            |node, record| roster.note(node, &record),
+            || roster.note_listed(),
+        );
         tokio::select! {
             never = follow => match never {},
             refusal = self.hold_place(&coordinator, &roster) => refusal,
@@ -94,6 +97,11 @@ impl Applicant {
         state: &mut State,
     ) -> Result<Option<Refusal>, CoordinatorError> {
         let mut stored = coordinator.read_node(self.node).await?;
+        // The list comes on a connection of its own, and may be late. A process that is admitted
+        // without it could activate its copies with a clone's.
+        if !roster.is_listed() {
+            return Ok(None);
+        }
         let last = stored.record.as_ref().and_then(|it| it.process.clone());
         let was_deleted = stored.record.is_none() && roster.is_admitted();
         loop {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use candor_replica::NodeId;
 use tokio::sync::watch;
@@ -48,6 +49,7 @@ struct Shared {
     own: watch::Sender<Credential>,
     /// As last seen, and not the highest seen: a wiped coordinator counts from 1 again.
     recorded: watch::Sender<BTreeMap<NodeId, Credential>>,
+    is_listed: AtomicBool,
 }
 
 impl Roster {
@@ -103,6 +105,15 @@ impl Roster {
 
     pub(crate) fn set_own(&self, credential: Credential) {
         self.0.own.send_replace(credential);
+    }
+
+    /// Whether the coordinator has shown all its records. Until then `allows` may let a clone in.
+    pub(super) fn is_listed(&self) -> bool {
+        self.0.is_listed.load(Ordering::SeqCst)
+    }
+
+    pub(super) fn note_listed(&self) {
+        (self.0.recorded).send_if_modified(|_| !self.0.is_listed.swap(true, Ordering::SeqCst));
     }
 
     pub fn note(&self, node: NodeId, record: &NodeRecord) {

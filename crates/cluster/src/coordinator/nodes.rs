@@ -8,7 +8,7 @@ use bytes::Bytes;
 use candor_replica::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::backend::{Entry, HEARTBEAT, Swap, Transaction};
+use super::backend::{Entry, HEARTBEAT, PAGE_ENTRIES, Swap, Transaction};
 use super::client::PATIENCE;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
@@ -59,9 +59,14 @@ impl Coordinator {
     }
 
     /// Shows every record, and then each change. After any break it starts again with every record.
-    pub(crate) async fn follow_nodes(&self, show: impl Fn(NodeId, NodeRecord)) -> Infallible {
+    /// Calls `listed` whenever it has shown every record.
+    pub(crate) async fn follow_nodes(
+        &self,
+        show: impl Fn(NodeId, NodeRecord),
+        listed: impl Fn(),
+    ) -> Infallible {
         loop {
-            let Err(error) = self.watch_nodes(&show).await;
+            let Err(error) = self.watch_nodes(&show, &listed).await;
             tracing::debug!(%error, "the watch on the nodes' records broke");
             sleep(WATCH_AGAIN_AFTER).await;
         }
@@ -70,19 +75,25 @@ impl Coordinator {
     async fn watch_nodes(
         &self,
         show: &impl Fn(NodeId, NodeRecord),
+        listed: &impl Fn(),
     ) -> Result<Infallible, CoordinatorError> {
         let prefix = self.keys().nodes();
         let opening = timeout(PATIENCE, self.backend().list_and_watch(&prefix));
         let mut watch = opening.await.map_err(CoordinatorError::unavailable)??;
         loop {
             let entries = timeout(HEARTBEAT + PATIENCE, watch.next()).await;
-            for Entry { key, value } in entries.map_err(CoordinatorError::unavailable)?? {
+            let entries = entries.map_err(CoordinatorError::unavailable)??;
+            let is_last_page = entries.len() < PAGE_ENTRIES;
+            for Entry { key, value } in entries {
                 let node = key.strip_prefix(&prefix).and_then(|it| it.parse().ok());
                 match (node, NodeRecord::decode(&key, &value)) {
                     (Some(node), Ok(record)) => show(NodeId(node), record),
                     (Some(_), Err(error)) => tracing::error!(%error),
                     (None, _) => {}
                 }
+            }
+            if is_last_page {
+                listed();
             }
         }
     }

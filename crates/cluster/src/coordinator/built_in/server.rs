@@ -103,7 +103,12 @@ async fn feed(
         entries,
         mut changes,
     } = listing;
-    for page in entries.chunks(PAGE_ENTRIES) {
+    // A page that is not full tells the reader that the list has ended.
+    let end = entries
+        .len()
+        .is_multiple_of(PAGE_ENTRIES)
+        .then_some(&[][..]);
+    for page in entries.chunks(PAGE_ENTRIES).chain(end) {
         timeout(IDLE_TIMEOUT, connection.send(&page)).await??;
     }
     drop(entries);
