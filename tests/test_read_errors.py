@@ -59,3 +59,29 @@ class AfterARestart(ClusterCase):
         self.assertEqual(database()["state"], "waiting")
         self.disk.heal()
         self.assert_mail_is_kept()
+
+
+class AtAnEarlierStart(ClusterCase):
+    def test_errors_that_hid_the_owner_file_and_passed_do_not_make_a_later_loss_of_one_disk_two(self):
+        disks = Disks(self, self.new_cluster(databases=1, users=1))
+        self.cluster.start()
+        self.cluster.wait_healthy()
+        wiped, holder, behind = self.cluster.nodes
+        holder.kill()
+        disks[holder].lie("read_error", "*")
+        holder.start()
+        wait_until(lambda: "cannot open this copy" in holder.logged(), "the errors to show")
+        self.assertRegex(holder.logged(), "cannot read .*/owner")
+        disks[holder].heal()
+        self.cluster.wait_healthy()
+
+        behind.kill()
+        wiped.lmtp().deliver(USER, mail.message("newest"))
+        holder.kill()
+        wiped.kill()
+        disks[wiped].replace()
+        for node in self.cluster.nodes:
+            node.start()
+        self.cluster.wait_healthy()
+        bodies = behind.imap(USER).bodies().values()
+        self.assertEqual(list(map(mail.without_trace, bodies)), [mail.message("newest")])

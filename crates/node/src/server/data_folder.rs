@@ -29,6 +29,8 @@ pub struct DataFolder {
     pub lock_key: u64,
     /// It had no intact owner file, so `id` has just been drawn.
     pub is_new: bool,
+    /// Its owner file could not be read, so `id` is on no disk, and the next start will not have it.
+    pub is_unread: bool,
     /// It has held mail under the config's layout, which is therefore the right one.
     pub knows_layout: bool,
 }
@@ -84,23 +86,16 @@ impl DataFolder {
         let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
         let stored_layout = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
         let knows_layout = stored_layout.is_some();
-        match (&owner, stored_layout, describe(layout)) {
-            (Some(owner), ..) if owner.cluster_id != layout.cluster_id => {
-                let found = hex::encode(owner.cluster_id);
-                return Err(FolderError::OtherCluster { folder, found });
-            }
-            (Some(owner), ..) if owner.node != node => {
-                let found = owner.node;
-                return Err(FolderError::OtherNode { folder, found });
-            }
-            (_, Some(found), configured) if found != configured => {
-                return Err(FolderError::OtherLayout {
-                    folder,
-                    found,
-                    configured,
-                });
-            }
-            _ => {}
+        if let Some(owner) = &owner {
+            owner.check(path, node, layout)?;
+        }
+        let configured = describe(layout);
+        if let Some(found) = stored_layout.filter(|found| *found != configured) {
+            return Err(FolderError::OtherLayout {
+                folder,
+                found,
+                configured,
+            });
         }
         let is_new = owner.is_none();
         let owner = owner.unwrap_or_else(|| Owner {
@@ -126,9 +121,21 @@ impl DataFolder {
             id: owner.folder,
             lock_key: super::applicant::key(path, ""),
             is_new,
+            is_unread: !is_readable,
             knows_layout,
         };
         Ok((claimed, lock))
+    }
+
+    /// The id in the owner file, if that can be read now and is intact.
+    pub fn read_id(
+        path: &Path,
+        node: NodeId,
+        layout: &Layout,
+    ) -> Result<Option<FolderId>, FolderError> {
+        let text = read_checked(&path.join(OWNER_FILE)).ok().flatten();
+        let owner = text.and_then(|it| Owner::parse(&it));
+        (owner.map(|it| it.check(path, node, layout).map(|()| it.folder))).transpose()
     }
 
     /// For a folder that was emptied while the node ran. Its copies catch up under `folder`, so the
@@ -165,6 +172,19 @@ fn describe(layout: &Layout) -> String {
 }
 
 impl Owner {
+    fn check(&self, path: &Path, node: NodeId, layout: &Layout) -> Result<(), FolderError> {
+        let folder = path.to_owned();
+        if self.cluster_id != layout.cluster_id {
+            let found = hex::encode(self.cluster_id);
+            return Err(FolderError::OtherCluster { folder, found });
+        }
+        if self.node != node {
+            let found = self.node;
+            return Err(FolderError::OtherNode { folder, found });
+        }
+        Ok(())
+    }
+
     fn to_text(&self) -> String {
         let cluster = hex::encode(self.cluster_id);
         format!(

@@ -76,7 +76,7 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
     // On a thread, so that a hung disk does not keep a signal from being heard.
     let claim = move || DataFolder::claim(&path, node, &layout);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
-    let mounts = Mounts::new(&config, folder.id, lock);
+    let mounts = Mounts::new(&config, folder.clone(), lock);
     let settings = config.clone();
     let (disk, injector) = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
     let peer_listener = bind(config.listen.peer, "peers").await?;

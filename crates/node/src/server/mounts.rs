@@ -20,11 +20,11 @@ pub struct Mounts {
     node: NodeId,
     layout: Layout,
     /// Every folder that this process has claimed at the path.
-    claimed: Mutex<Vec<(Inode, FolderId)>>,
+    claimed: Mutex<Vec<(Inode, DataFolder)>>,
 }
 
 impl Mounts {
-    pub fn new(config: &Config, first: FolderId, lock: FolderLock) -> Self {
+    pub fn new(config: &Config, first: DataFolder, lock: FolderLock) -> Self {
         Self {
             path: config.data_dir.clone(),
             node: config.node,
@@ -44,9 +44,15 @@ impl Mounts {
                 return Err(FolderError::Unusable { folder, cause });
             }
         };
-        if let Some(&(_, id)) = claimed.iter().find(|(known, _)| Some(*known) == inode) {
-            DataFolder::restore_owner(&self.path, self.node, &self.layout, id);
-            return Ok(id);
+        if let Some((_, folder)) = claimed.iter_mut().find(|(known, _)| Some(*known) == inode) {
+            // After the next start, commits made under an id that is on no disk would seem to be elsewhere.
+            if folder.is_unread
+                && let Some(id) = DataFolder::read_id(&self.path, self.node, &self.layout)?
+            {
+                (folder.id, folder.is_unread) = (id, false);
+            }
+            DataFolder::restore_owner(&self.path, self.node, &self.layout, folder.id);
+            return Ok(folder.id);
         }
         let (folder, lock) = DataFolder::claim(&self.path, self.node, &self.layout)?;
         tracing::warn!(
@@ -55,8 +61,9 @@ impl Mounts {
             self.path.display(),
             folder.id
         );
-        claimed.push((hold(lock), folder.id));
-        Ok(folder.id)
+        let id = folder.id;
+        claimed.push((hold(lock), folder));
+        Ok(id)
     }
 }
 
