@@ -75,3 +75,4 @@ These four mends were made by the one who checked. A third person has since chec
 | † `a_copy_that_has_lost_its_roots_...` and `test_copies_of_a_tiny_message_...` share a function and a constant with new tests. The rig of `host` gives its folder id through a function | The same values and assertions |
 | The two `the_last_whole_copy_...` scenarios moved from `sources.rs` to `seeds.rs`, word for word | Not checked yet |
 | `each_mismatch_is_named` shows link version 4 as the wrong one, since 5 is now right | Not checked yet |
+| The rig of `host` gives each process a port key. Zero now means "no process", so a link that came after admission was refused, and the rig hung. Holding the links back 300 ms showed that: it hung with zero, and passed with a key | Not checked yet |

@@ -88,7 +88,7 @@ impl Rig {
                     pid: 0,
                     data_dir: String::new(),
                     folder: candor_replica::FolderId(0),
-                    port_key: 0,
+                    port_key: me.0.into(),
                     folder_key: 0,
                 },
                 address: tokio::sync::watch::channel(listener.local_addr().ok()).1,
