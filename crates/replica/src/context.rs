@@ -80,7 +80,6 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(me: NodeId, folder: FolderId, store: Store, pacer: Pacer, nonce: u64) -> Self {
-        pacer.note_lag(store.config().database, Duration::ZERO, Duration::ZERO);
         pacer.space().forget_files(store.config().database);
         Self {
             space: pacer.space(),

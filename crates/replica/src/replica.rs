@@ -78,7 +78,7 @@ impl Replica {
                 if let Role::Active(active) = &mut self.role {
                     active.patrol(cx);
                 }
-                self.repair.patrol.patrol(cx, &mut self.repair.log_patrol);
+                self.repair.patrol.patrol(cx);
             }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             Input::Message(from, message) if cx.is_peer(from) => self.receive(from, message),

@@ -49,7 +49,11 @@ impl LogPatrol {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.is_done() || (self.allowance == Some(0) && matches!(self.stage, Stage::Ready))
+        self.is_done() || self.awaits_allowance()
+    }
+
+    pub fn awaits_allowance(&self) -> bool {
+        self.allowance == Some(0) && matches!(self.stage, Stage::Ready)
     }
 
     /// Walks without pause. It takes the place of the scrubber's walk.

@@ -16,6 +16,7 @@ mod pacer;
 mod pass;
 mod patrol;
 mod retention;
+mod scrub_queue;
 mod source;
 
 use candor_store::{CheckReport, Finding, PageFault, PageId, Position};

@@ -13,6 +13,7 @@ use candor_store::SegmentBytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::scrub_queue::{ScrubQueue, Turn};
 use crate::{NodeId, SpaceGauge};
 
 const MIN_WINDOW_PAGES: f64 = 8.0;
@@ -102,6 +103,7 @@ struct State {
     windows: BTreeMap<Supplier, Window>,
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
+    scrubbing: ScrubQueue,
     space: SpaceGauge,
     segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
     faults: u64,
@@ -179,9 +181,12 @@ impl Pacer {
         recent.map(|&(lag, _)| lag).max().unwrap_or_default()
     }
 
-    /// Each copy notes its lag when it starts, so this counts them.
-    pub(crate) fn copies(&self) -> u64 {
-        self.0.lock().lags.len().max(1) as u64
+    /// Whether a scrubber may read that much now. If not, `turn` keeps its place in the disk's queue.
+    pub(crate) fn may_scrub(&self, turn: &mut Option<Turn>, bytes: u64, now: Duration) -> bool {
+        let mut state = self.0.lock();
+        let rate = state.settings.scrub_bytes_a_second;
+        state.scrubbing.earn(rate, now);
+        state.scrubbing.admit(turn, bytes)
     }
 
     pub(crate) fn note_segment_bytes(&self, database: DatabaseId, bytes: SegmentBytes) {

@@ -8,7 +8,23 @@ use crate::checkpoint::{self, Plan};
 use crate::outbox::Event;
 use crate::root::Root;
 use crate::routine::Routine;
-use crate::{LogPoint, MapImage, PageId};
+use crate::{Config, LogPoint, MapImage, PageId};
+
+/// 2^32 divided by the golden ratio. Its multiples lie evenly round a circle, however many there are.
+const PHASE_STEP: u32 = 0x9E37_79B9;
+
+/// When to checkpoint a change that is made `now`. Each database has its own moment in the interval,
+/// or a node's copies, which all start together, would flood its disk together for ever.
+fn next_turn(config: &Config, now: Duration) -> Duration {
+    let interval = config.checkpoint_interval.as_nanos().max(1);
+    let phase = (interval * u128::from(config.database.0.wrapping_mul(PHASE_STEP))) >> 32;
+    let mut wait = interval - (now.as_nanos() + phase) % interval;
+    // A checkpoint so soon would save little. The one after this is back on its moment.
+    if wait < interval / 3 {
+        wait += interval / 2;
+    }
+    now.saturating_add(Duration::from_nanos(wait.try_into().unwrap_or(u64::MAX)))
+}
 
 enum Stage {
     Idle,
@@ -31,8 +47,8 @@ pub(super) struct Checkpoints {
     saving_seed: bool,
     /// The running checkpoint writes no pages, so it is not the one that anybody asked for.
     only_makes_room: bool,
-    /// When a tick first saw changes beyond the checkpoint.
-    unsaved_since: Option<Duration>,
+    /// Set by the first tick that sees changes beyond the checkpoint.
+    due_at: Option<Duration>,
 }
 
 impl Checkpoints {
@@ -45,7 +61,7 @@ impl Checkpoints {
             needs_snapshot,
             saving_seed: false,
             only_makes_room: false,
-            unsaved_since: None,
+            due_at: None,
         }
     }
 
@@ -85,10 +101,10 @@ impl Store {
 
     pub(super) fn checkpoint_if_old(&mut self, now: Duration) {
         if self.applied().position > self.checkpoint().position {
-            let since = *self.checkpoints.unsaved_since.get_or_insert(now);
-            let idle = matches!(self.checkpoints.stage, Stage::Idle);
+            let config = &self.config;
+            let due_at = (self.checkpoints.due_at).get_or_insert_with(|| next_turn(config, now));
             self.checkpoints.requested |=
-                idle && now.saturating_sub(since) >= self.config.checkpoint_interval;
+                now >= *due_at && matches!(self.checkpoints.stage, Stage::Idle);
         }
     }
 
@@ -192,6 +208,32 @@ impl Store {
         checkpoints.stage = Stage::Idle;
         // The seed may have cut short a checkpoint that someone was counting on.
         checkpoints.requested |= std::mem::take(&mut checkpoints.saving_seed);
-        checkpoints.unsaved_since = None;
+        checkpoints.due_at = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_disk::DatabaseId;
+
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn busy_copies_that_start_together_take_turns_once_an_interval() {
+        let mut by_second = [0; 300];
+        for database in (0..48).map(DatabaseId) {
+            let config = Config::new(database, Identity([0; 16]));
+            let mut now = Duration::ZERO;
+            while let turn = next_turn(&config, now)
+                && let Some(count) = by_second.get_mut(turn.as_secs() as usize)
+            {
+                assert!(turn - now <= config.checkpoint_interval);
+                *count += 1;
+                now = turn + Duration::from_millis(300);
+            }
+        }
+        assert!(by_second.iter().all(|&count| count <= 3), "{by_second:?}");
+        assert_eq!(by_second[120..].iter().sum::<u32>(), 3 * 48);
     }
 }

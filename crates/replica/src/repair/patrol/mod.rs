@@ -51,9 +51,9 @@ impl Patrol {
     }
 
     /// The node's regular call.
-    pub fn patrol(&mut self, cx: &mut Context, log: &mut LogPatrol) {
+    pub fn patrol(&mut self, cx: &mut Context) {
         self.sweep.patrol(cx);
-        self.scrub.patrol(cx, log);
+        self.scrub.patrol(cx);
     }
 
     pub fn advance(&mut self, cx: &mut Context, log: &mut LogPatrol, retention: &mut Retention) {

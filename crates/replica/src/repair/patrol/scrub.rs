@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use candor_store::{PAGE_BYTES, PageId, ReadId};
+use candor_store::{PAGE_BYTES, PageId, Position, ReadId};
 
 use super::READ_PAGES;
-use crate::context::Context;
+use crate::context::{BATCH_BYTES, Context};
 use crate::repair::log_patrol::LogPatrol;
+use crate::repair::scrub_queue::Turn;
 
 const READ_BYTES: u64 = (READ_PAGES * PAGE_BYTES) as u64;
 /// An idle copy makes no checkpoints of its own.
@@ -26,38 +27,26 @@ enum Stage {
 pub(super) struct Scrub {
     stage: Stage,
     began: Option<Duration>,
-    saved: Duration,
-    patrolled: Option<Duration>,
-    credit_bytes: u64,
-    /// Credit that is put by, since a part of a segment is read whole.
-    saved_up_bytes: u64,
+    /// The last checkpoint, and when it was seen or the next was asked for.
+    saved: (Position, Duration),
+    turn: Option<Turn>,
     reading: Option<ReadId>,
 }
 
 impl Scrub {
-    pub fn patrol(&mut self, cx: &mut Context, log: &mut LogPatrol) {
-        let settings = cx.pacer.settings();
-        let elapsed = cx.since(self.patrolled.replace(cx.now).unwrap_or(cx.now));
-        let share = settings.scrub_bytes_a_second / cx.pacer.copies();
-        let earned = (share as f64 * elapsed.as_secs_f64()) as u64;
-        // Credit does not pile up, or a pause would be followed by a burst.
-        self.credit_bytes = (self.credit_bytes + earned).min(READ_BYTES + share / 2);
-
+    pub fn patrol(&mut self, cx: &mut Context) {
         let began = *self.began.get_or_insert(cx.now);
-        let resumes = cx.store.bookmark() > PageId(0);
+        let is_due =
+            cx.store.bookmark() > PageId(0) || cx.since(began) >= cx.pacer.settings().scrub_every;
+        let saved = (cx.store.checkpoint().position, cx.now);
         match self.stage {
-            Stage::Resting if resumes || cx.since(began) >= settings.scrub_every => {
-                (self.stage, self.began, self.saved) = (Stage::Pages, Some(cx.now), cx.now);
+            Stage::Resting if is_due => {
+                (self.stage, self.began, self.saved) = (Stage::Pages, Some(cx.now), saved);
             }
-            Stage::Pages if cx.since(self.saved) >= SAVE_EVERY => {
-                self.saved = cx.now;
+            Stage::Pages if saved.0 != self.saved.0 => self.saved = saved,
+            Stage::Pages if cx.since(self.saved.1) >= SAVE_EVERY => {
+                self.saved = saved;
                 cx.store.request_checkpoint();
-            }
-            Stage::Log if self.credit_bytes >= READ_BYTES => {
-                log.allow(std::mem::take(&mut self.credit_bytes))
-            }
-            Stage::Segments if Some(self.saved_up_bytes) < cx.store.segment_scrub_bytes() => {
-                self.saved_up_bytes += std::mem::take(&mut self.credit_bytes)
             }
             _ => {}
         }
@@ -69,6 +58,7 @@ impl Scrub {
 
     pub fn advance(&mut self, cx: &mut Context, log: &mut LogPatrol) {
         let (from, count) = (cx.store.bookmark().0, cx.store.page_count());
+        let mut may_read = |cx: &Context, bytes| cx.pacer.may_scrub(&mut self.turn, bytes, cx.now);
         match self.stage {
             Stage::Pages if self.reading.is_some() => {}
             // Another walk of the log may cover only its end.
@@ -78,25 +68,27 @@ impl Scrub {
                 log.scrub();
                 self.stage = Stage::Log;
             }
-            Stage::Pages if self.credit_bytes >= READ_BYTES => {
+            Stage::Pages if may_read(cx, READ_BYTES) => {
                 let (id, until) = (ReadId(cx.next_id()), count.min(from + READ_PAGES as u32));
                 // A busy page is being read or written anyway, and pending ones are the fetcher's.
                 let pages = (from..until).filter(|&page| !cx.store.pending().contains(page));
                 cx.store.inspect(id, pages.map(PageId).collect());
                 cx.store.set_bookmark(PageId(until));
-                (self.reading, self.credit_bytes) = (Some(id), self.credit_bytes - READ_BYTES);
+                self.reading = Some(id);
             }
             Stage::Log if log.is_done() => {
                 cx.store.begin_segment_scrub();
                 self.stage = Stage::Segments;
                 self.advance(cx, log);
             }
+            Stage::Log if log.awaits_allowance() && may_read(cx, BATCH_BYTES) => {
+                log.allow(BATCH_BYTES)
+            }
             Stage::Segments => match cx.store.segment_scrub_bytes() {
-                Some(bytes) if self.saved_up_bytes < bytes || !cx.store.can_use_segments() => {}
-                Some(bytes) => {
-                    self.saved_up_bytes -= bytes;
-                    cx.store.scrub_segment();
+                Some(bytes) if cx.store.can_use_segments() && may_read(cx, bytes) => {
+                    cx.store.scrub_segment()
                 }
+                Some(_) => {}
                 None => {
                     cx.store.check_map_in_memory();
                     cx.store.check_metadata();
