@@ -30,6 +30,8 @@ pub enum Fault {
     Lies,
     /// One node's active copies lose 40,000 pages at once
     Storm,
+    /// The same run as a storm's, but the pages are not lost
+    NoStorm,
     /// One node is killed, a third of the way through
     Kill,
 }
@@ -45,6 +47,7 @@ pub enum Outcome {
         affected_p99_ms: f64,
     },
     Storm(storm::Outcome),
+    NoStorm(storm::Outcome),
     /// Until each of the node's databases had saved a delivery that was due after the kill.
     Kill {
         back_ms: f64,
@@ -58,6 +61,7 @@ impl Outcome {
                 affected_p99_ms, ..
             } => *affected_p99_ms <= P99_LIMIT_MS,
             Self::Storm(storm) => storm.is_within_limit(),
+            Self::NoStorm(_) => true,
             Self::Kill { back_ms } => *back_ms <= BACK_LIMIT_MS,
         }
     }
@@ -66,6 +70,7 @@ impl Outcome {
 enum Plan<'a> {
     Lies,
     Storm(Storm<'a>),
+    NoStorm(Storm<'a>),
     Kill,
 }
 
@@ -91,10 +96,14 @@ impl<'a> Trouble<'a> {
         let plan = match fault {
             Fault::Lies => Plan::Lies,
             Fault::Kill => Plan::Kill,
-            Fault::Storm => {
+            Fault::Storm | Fault::NoStorm => {
                 let is_struck = |user: UserId| homes[user.0].node == VICTIM;
                 let victim = cluster.admin(VICTIM);
-                Plan::Storm(Storm::brew(victim, &databases, users, is_struck, random).await?)
+                let storm = Storm::brew(victim, &databases, users, is_struck, random).await?;
+                match fault {
+                    Fault::Storm => Plan::Storm(storm),
+                    _ => Plan::NoStorm(storm),
+                }
             }
         };
         Ok(Self {
@@ -117,6 +126,11 @@ impl<'a> Trouble<'a> {
                 let (record, loss) = tokio::try_join!(load, storm.strike(window))?;
                 let outcome = storm.outcome(&loss, &record.samples);
                 Ok((record, Outcome::Storm(outcome)))
+            }
+            Plan::NoStorm(storm) => {
+                let (record, loss) = tokio::try_join!(load, storm.spare(window))?;
+                let outcome = storm.outcome(&loss, &record.samples);
+                Ok((record, Outcome::NoStorm(outcome)))
             }
             Plan::Kill => {
                 let kill = async {

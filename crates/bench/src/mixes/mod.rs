@@ -28,6 +28,7 @@ use anyhow::{Context, ensure};
 use clap::builder::RangedU64ValueParser;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use serde_json::json;
 
 use crate::cluster::allow_many_connections;
 use fault::{Fault, Trouble};
@@ -63,6 +64,9 @@ pub struct Options {
     /// Trouble for one of Candor's nodes during the window
     #[arg(long, requires = "rate", conflicts_with_all = ["start", "search"])]
     fault: Option<Fault>,
+    /// In the window, each call to each of Candor's disks takes from 1 ms up to this
+    #[arg(long, value_name = "MS", conflicts_with = "start", value_parser = clap::value_parser!(u64).range(1..=1000))]
+    disk_ms: Option<u64>,
     /// [default: the mix's]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(10..))]
     users: Option<usize>,
@@ -103,7 +107,8 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     allow_many_connections()?;
     let seed = options.seed.map_or_else(getrandom::u64, Ok)?;
     let count = options.users.unwrap_or(options.mix.users());
-    let needs_faulty_disks = matches!(options.fault, Some(Fault::Lies | Fault::Storm));
+    let needs_faulty_disks =
+        options.disk_ms.is_some() || options.fault.is_some_and(|it| it != Fault::Kill);
     let server = Server::start(&options.server, count, needs_faulty_disks).await?;
     let door_of = server.assign_doors(&options.server, count).await?;
     let mut run = Run {
@@ -222,6 +227,12 @@ impl Run<'_> {
             trouble = Some(Trouble::prepare(fault, cluster, &self.users, &mut self.random).await?);
         }
         let was_idle = self.settle().await?;
+        if let Some((most, cluster)) = options.disk_ms.zip(cluster) {
+            let order = json!({"action": "slow", "delay_ms": 1, "random_delay_ms": most - 1});
+            for node in &cluster.nodes {
+                cluster.admin(node.id).fault(order.clone()).await?;
+            }
+        }
         self.say("measuring");
         let (before, retries) = (Reading::take(server.folder())?, self.users.doors.retries());
         let length = Duration::from_secs(options.seconds);

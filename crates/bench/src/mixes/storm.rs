@@ -1,6 +1,6 @@
 //! One cache fault loses 40,000 pages of a node's active copies in the middle of a mix.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::loops;
 use super::mailbox::Uid;
+use super::report::saving_and_opening_p99;
 use super::users::{Sample, Users};
 use crate::admin::Admin;
 use crate::load::{Latencies, UserId};
@@ -36,12 +37,20 @@ pub struct Storm<'a> {
     victim: &'a Admin,
     /// For each user, the mail that went to the faulty cache.
     doomed: Vec<Range<Uid>>,
+    /// For each user, whether their database is one of those.
+    is_struck: Vec<bool>,
 }
 
 pub struct Loss {
     at: Instant,
     pages: u64,
     repaired_at: Option<Instant>,
+}
+
+impl Loss {
+    fn overlaps(&self, sample: &Sample) -> bool {
+        sample.ended >= self.at && self.repaired_at.is_none_or(|end| sample.intended < end)
+    }
 }
 
 #[derive(Serialize)]
@@ -52,6 +61,12 @@ pub struct Outcome {
     pub affected_p99_ms: f64,
     /// Of those in the first second.
     pub early_p99_ms: f64,
+    /// Of all saving and opening in the struck databases, during the storm.
+    pub databases_p99_ms: f64,
+    pub worst_second_p99_ms: f64,
+    /// Of the opens of mail that was not lost, in any database, during the storm.
+    pub unaffected_p50_ms: f64,
+    pub unaffected_p99_ms: f64,
     /// Absent if the window ended first.
     pub repaired_seconds: Option<f64>,
 }
@@ -91,20 +106,35 @@ impl<'a> Storm<'a> {
         Ok(Self {
             victim,
             doomed: doomed.collect(),
+            is_struck: everybody().map(is_struck).collect(),
         })
     }
 
     /// Returns once all is repaired, or the window has ended.
     pub async fn strike(&self, window: Duration) -> anyhow::Result<Loss> {
-        ensure!(window > BEFORE_THE_LOSS + EARLY, "too few --seconds");
         let ends = Instant::now() + window;
-        sleep(BEFORE_THE_LOSS).await;
-        // Or the node would answer from memory for much of the lost mail.
-        (self.victim.fault(json!({"action": "drop-page-cache"}))).await?;
+        self.await_loss(window).await?;
         // The loss is immediate, but its answer waits until the injector has freed its files.
         let lose = self.victim.fault(json!({"action": "lose-cache"}));
         let ((), loss) = tokio::try_join!(lose, self.follow_repair(Instant::now(), ends))?;
         Ok(loss)
+    }
+
+    /// Does all that a storm does, but for losing the pages.
+    pub async fn spare(&self, window: Duration) -> anyhow::Result<Loss> {
+        self.await_loss(window).await?;
+        Ok(Loss {
+            at: Instant::now(),
+            pages: 0,
+            repaired_at: None,
+        })
+    }
+
+    async fn await_loss(&self, window: Duration) -> anyhow::Result<()> {
+        ensure!(window > BEFORE_THE_LOSS + EARLY, "too few --seconds");
+        sleep(BEFORE_THE_LOSS).await;
+        // Or the node would answer from memory for much of the lost mail.
+        (self.victim.fault(json!({"action": "drop-page-cache"}))).await
     }
 
     async fn follow_repair(&self, at: Instant, ends: Instant) -> anyhow::Result<Loss> {
@@ -132,7 +162,22 @@ impl<'a> Storm<'a> {
         let p99 =
             |reads: &[&Sample]| Latencies::new(reads.iter().map(|it| it.latency())).quantile(0.99);
         let early = affected.partition_point(|it| it.intended < loss.at + EARLY);
+        let during = samples.iter().filter(|it| loss.overlaps(it));
+        let struck = during.clone().filter(|it| self.is_struck[it.user.0]);
+        let mut seconds = BTreeMap::<_, Vec<_>>::new();
+        for sample in struck.clone() {
+            let second = (sample.intended - loss.at).as_secs();
+            seconds.entry(second).or_default().push(sample);
+        }
+        let second_p99s = (seconds.values()).map(|it| saving_and_opening_p99(it.iter().copied()));
+        let unaffected = during
+            .filter(|it| (it.opened).is_some_and(|uid| !self.doomed[it.user.0].contains(&uid)));
+        let unaffected = Latencies::new(unaffected.map(Sample::latency));
         Outcome {
+            databases_p99_ms: saving_and_opening_p99(struck),
+            worst_second_p99_ms: second_p99s.fold(f64::NAN, f64::max),
+            unaffected_p50_ms: unaffected.quantile(0.5),
+            unaffected_p99_ms: unaffected.quantile(0.99),
             lost_pages: loss.pages,
             affected_reads: affected.len(),
             affected_p99_ms: p99(&affected),
@@ -148,9 +193,7 @@ fn affected_reads<'a>(
     loss: &Loss,
     samples: &'a [Sample],
 ) -> Vec<&'a Sample> {
-    let is_during =
-        |it: &&Sample| it.ended >= loss.at && loss.repaired_at.is_none_or(|end| it.intended < end);
-    let mut reads: Vec<_> = samples.iter().filter(is_during).collect();
+    let mut reads: Vec<_> = samples.iter().filter(|it| loss.overlaps(it)).collect();
     reads.sort_by_key(|it| it.intended);
     let mut seen = HashSet::new();
     reads.retain(|it| {
