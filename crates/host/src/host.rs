@@ -14,7 +14,7 @@ use candor_mail::{
 };
 use candor_replica::{
     Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, CopyStatus, FolderId,
-    Input, NodeId, Pacer, RepairSettings, SpaceReport,
+    Health, Input, NodeId, Pacer, RepairSettings, SpaceReport,
 };
 use candor_router::Route;
 use candor_store::{PageCache, Position};
@@ -32,7 +32,7 @@ use crate::push::Debts;
 use crate::router::SharedRoute;
 use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
-use crate::{background, forcing, lifecycle, push, space};
+use crate::{background, forcing, health, lifecycle, push, space};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
@@ -93,6 +93,7 @@ pub(crate) struct Shared {
     pub disk: Arc<DiskQueue>,
     pub cache: Arc<PageCache>,
     pub pacer: Pacer,
+    pub health: Health,
     pub space_is_due: Notify,
     pub recorder: Recorder,
     pub set_aside: SetAside,
@@ -128,7 +129,8 @@ impl Host {
             .database_ids()
             .filter(|&id| layout.copies(id).contains(&me));
         let copies: BTreeMap<_, _> = hosted.map(|id| (id, HostedCopy::new(id))).collect();
-        let run = crate::random();
+        let (run, pacer) = (crate::random(), Pacer::default());
+        pacer.health().start(me, &layout.nodes, Duration::ZERO);
         let host = Self(Arc::new(Shared {
             me,
             storage_secret: settings.storage_secret,
@@ -137,7 +139,8 @@ impl Host {
             runtime: Handle::current(),
             disk: DiskQueue::start(disk, copies.len())?,
             cache: PageCache::new(settings.cache_bytes),
-            pacer: Pacer::default(),
+            health: pacer.health(),
+            pacer,
             space_is_due: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             set_aside: SetAside::new(&settings.data_folder),
@@ -173,6 +176,7 @@ impl Host {
         tokio::spawn(background::recheck_coordinator(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
+        tokio::spawn(health::watch(host.clone()));
         tokio::spawn(space::watch(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
         tokio::spawn(forcing::watch_set_aside(host.clone()));

@@ -5,6 +5,7 @@ mod background;
 mod copy;
 mod disk;
 mod forcing;
+mod health;
 mod host;
 mod incidents;
 mod keeper;
@@ -17,6 +18,7 @@ mod set_aside;
 mod space;
 mod wire;
 
+pub use health::Suspect;
 pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
 pub use keeper::Keeper;

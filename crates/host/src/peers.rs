@@ -185,6 +185,7 @@ impl LinkHandler for Host {
     }
 
     fn down(&self, node: NodeId) {
+        self.0.health.peer_down(node);
         self.tell_copies(|| Input::PeerDown(node));
         self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);
@@ -208,6 +209,13 @@ impl LinkHandler for Host {
                     if let Some(sender) = open.and_then(|open| open.lock().remove(&id)) {
                         drop(sender.send(response));
                     }
+                    None
+                }
+                Ok(Frame::Prefer(database, node)) => {
+                    Some((database, Work::Input(Input::Prefer(node))))
+                }
+                Ok(Frame::Health(message)) => {
+                    self.hear_of_health(node, message);
                     None
                 }
                 Ok(Frame::ResponsesLost) => {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
-use candor_replica::{Chore, ChoreReport, Loss, Message, NodeId, Witness};
+use candor_replica::{Chore, ChoreReport, HealthMessage, Loss, Message, NodeId, Witness};
 use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub(crate) enum Frame {
     Word(NodeId, Word),
     /// The link had no room for a response. Waiting for any may be in vain.
     ResponsesLost,
+    Health(HealthMessage),
+    Prefer(DatabaseId, NodeId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +67,7 @@ impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Replica(_, message) if message.is_bulk() => Lane::Bulk,
-            Self::Replica(..) => Lane::Log,
+            Self::Replica(..) | Self::Health(_) => Lane::Log,
             _ => Lane::Calls,
         }
     }

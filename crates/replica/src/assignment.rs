@@ -36,6 +36,9 @@ pub struct Assignment {
     pub members: BTreeMap<NodeId, Member>,
     /// In order of preference for being active.
     pub copies: Vec<NodeId>,
+    /// The copy that an operator or a planner wants active. See [`Self::preferred`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub preferred: Option<NodeId>,
     /// The coordinator was seen to go backwards, so `active`, `ackers` and `members` prove nothing.
     pub doubted: bool,
 }
@@ -56,6 +59,7 @@ impl Assignment {
             ackers: copies[1..].to_vec(),
             members: BTreeMap::new(),
             copies,
+            preferred: None,
             doubted: false,
         }
     }
@@ -63,6 +67,14 @@ impl Assignment {
     /// The copy that takes mail, unless an activation has begun since.
     pub fn serving(&self) -> Option<NodeId> {
         (self.epoch == self.published_epoch && self.epoch > Epoch(0)).then_some(self.active)
+    }
+
+    /// The copy to which the active role returns whenever that one has been well for a while.
+    pub fn preferred(&self) -> NodeId {
+        let chosen = self.preferred.filter(|node| self.copies.contains(node));
+        chosen
+            .or(self.copies.first().copied())
+            .unwrap_or(self.active)
     }
 
     /// Whether `instance` is the one that last became the active or an acker for `node`.

@@ -12,11 +12,15 @@ use candor_store::{
 
 use crate::coordinator::Coordinator;
 use crate::failover::PendingForce;
+use crate::health::LogWrite;
 use crate::invariant::invariant;
 use crate::repair::{Cases, Pacer};
 use crate::space::Footprint;
 use crate::standing::Standing;
-use crate::{Action, FolderId, InstanceId, Message, NoRoom, NodeId, Notice, Room, SpaceGauge};
+use crate::{
+    Action, FolderId, Health, InstanceId, Message, NoRoom, NodeId, Notice, Room, SpaceGauge,
+    Suspicion,
+};
 
 /// A disk that has sat on a request for this long counts as hung.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
@@ -45,6 +49,11 @@ pub(crate) struct Context {
     pub coordinator: Coordinator,
     pub pacer: Pacer,
     pub space: SpaceGauge,
+    pub health: Health,
+    /// As `health` last told them.
+    pub suspects: BTreeMap<NodeId, Suspicion>,
+    /// The write that is being timed.
+    pub log_write: Option<(IoId, LogWrite)>,
     /// As the gauge last heard it.
     footprint: Footprint,
     pub cases: Cases,
@@ -83,6 +92,9 @@ impl Context {
         pacer.space().forget_files(store.config().database);
         Self {
             space: pacer.space(),
+            health: pacer.health(),
+            suspects: BTreeMap::new(),
+            log_write: None,
             footprint: Footprint::default(),
             pacer,
             cases: Cases::default(),
@@ -186,6 +198,11 @@ impl Context {
     pub fn is_peer(&self, node: NodeId) -> bool {
         let known = self.coordinator.known.as_ref();
         node != self.me && known.is_some_and(|known| known.copies.contains(&node))
+    }
+
+    /// Whether the node is slow, so that nothing should wait for it that another can do.
+    pub fn suspects(&self, node: NodeId) -> bool {
+        self.suspects.contains_key(&node)
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -6,7 +6,7 @@ use candor_disk::{DiskError, Outcome, Request};
 use candor_store::{Epoch, Finding, IoId, JobId, PageFault, Position, StoreError};
 
 use crate::{
-    Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Force, Incident,
+    Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Evidence, Force, Incident,
     KeptLogAlarm, Message, NodeId,
 };
 
@@ -36,10 +36,15 @@ pub enum Input {
     },
     /// The coordinator is in reach again, and may hold anything or nothing.
     CoordinatorBack,
-    /// Hands the database over to another copy. Only the active acts on it.
+    /// Hands the database over to another copy, which becomes the preferred one. Only the active
+    /// acts on it.
     Switchover {
         to: NodeId,
     },
+    /// Records the preferred copy, which takes over in its own time. Only the active acts on it.
+    Prefer(NodeId),
+    /// [`crate::Health`] names other suspects.
+    HealthChanged,
     /// Activates a database that waits. Every copy that answers should get the order.
     Force(Force),
     Chore(ChoreId, Chore),
@@ -100,6 +105,10 @@ pub enum Notice {
         "its disk is bad or full, or it cannot reach the coordinator; asking node {0} to take over"
     )]
     HandingOver(NodeId),
+    #[error("taking over from node {0}: {1}")]
+    TakingOverFromSuspect(NodeId, Evidence),
+    #[error("taking over from node {0}, since this copy is the preferred one")]
+    TakingBack(NodeId),
     #[error("keeping log beyond the ring, until three copies have its pages for certain")]
     KeepingLog,
     #[error(transparent)]
@@ -122,6 +131,7 @@ impl Notice {
                 | Self::Cut { .. }
                 | Self::Seeding(_)
                 | Self::DiskWorksAgain
+                | Self::TakingBack(_)
                 | Self::KeepingLog
         )
     }

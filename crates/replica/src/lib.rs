@@ -11,6 +11,7 @@ mod chores;
 mod context;
 mod coordinator;
 mod failover;
+mod health;
 mod identity;
 mod interface;
 mod invariant;
@@ -22,6 +23,7 @@ mod roles;
 mod space;
 mod standing;
 mod status;
+mod succession;
 
 /// The decisions of a failover, as pure functions, so that a model checker can search with them.
 pub mod decisions {
@@ -33,6 +35,7 @@ pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
 pub use failover::{Force, Loss, WaitReason, Waiting};
+pub use health::{Evidence, Health, HealthActions, HealthMessage, Suspicion, Symptom};
 pub use identity::{FolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
 pub use message::{Message, Witness};

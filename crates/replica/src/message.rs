@@ -35,6 +35,8 @@ pub enum Message {
     /// The active asks the receiver to replace it.
     TakeOver {
         epoch: Epoch,
+        /// The receiver is to become the preferred copy too.
+        is_preferred: bool,
     },
     /// Here and below, `claimant` is the instance that claimed the epoch. A message is addressed to
     /// a node, so it may reach another.

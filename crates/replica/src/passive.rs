@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::failover::Canvass;
 use crate::invariant::invariant;
 use crate::message::{Ack, Append, Remedy, Session};
+use crate::succession::Succession;
 use crate::{InstanceId, Message, NodeId, Notice};
 
 /// The first claim may rest on an outdated record, or meet a change of the ackers.
@@ -28,8 +29,9 @@ pub(crate) struct Passive {
     stage: Stage,
     /// The leader's log has contradicted this copy's committed log, in an epoch that both have.
     pub has_diverged: bool,
-    /// When the leader asked this copy to replace it.
-    pub asked_to_take_over: Option<Duration>,
+    /// When it set out to replace the leader, and whether as the preferred copy from now on.
+    taking_over: Option<(Duration, bool)>,
+    pub succession: Succession,
     /// When it last told the leader that the coordinator is behind, if no answer has come.
     pub warned_at: Option<Duration>,
 }
@@ -73,13 +75,18 @@ impl Passive {
             began: now,
             stage,
             has_diverged: false,
-            asked_to_take_over: None,
+            taking_over: None,
+            succession: Succession::default(),
             warned_at: None,
         }
     }
 
     pub fn offer(&mut self) {
         self.stage = Stage::ToOffer;
+    }
+
+    pub fn begin_taking_over(&mut self, cx: &Context, is_preferred: bool) {
+        self.taking_over = Some((cx.now, is_preferred));
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -323,8 +330,10 @@ impl Passive {
         }
         cx.saves_ring = false;
         cx.store.set_draining(false);
-        if (self.asked_to_take_over).is_some_and(|at| cx.since(at) < TAKE_OVER_WITHIN) {
-            Canvass::take_over(cx);
+        if let Some((at, is_preferred)) = self.taking_over
+            && cx.since(at) < TAKE_OVER_WITHIN
+        {
+            Canvass::take_over(cx, is_preferred);
         }
         if (self.warned_at).is_some_and(|at| cx.since(at) >= WARN_AGAIN_AFTER) {
             self.warn_of_old_record(cx);

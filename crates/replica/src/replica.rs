@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use candor_disk::{FileKind, Request};
 use candor_store::{Epoch, Event, JobError, JobId, PageId, ReadPages, Store, WritePages};
 
 use crate::chores::Chores;
@@ -53,11 +54,15 @@ impl Replica {
         match input {
             Input::Io(id, result) => {
                 cx.io_started.remove(&id);
+                if let Some((_, write)) = cx.log_write.take_if(|(of, _)| *of == id) {
+                    write.end(now);
+                }
                 cx.store.complete(id, result);
             }
             Input::Chore(id, chore) => self.chores.start(cx, id, chore),
             _ if cx.store.failure().is_some() => {}
             Input::Tick => {
+                cx.health.note_work(now);
                 cx.store.tick(now);
                 if let Role::Active(active) = &self.role {
                     cx.pacer
@@ -79,7 +84,9 @@ impl Replica {
                     active.patrol(cx);
                 }
                 self.repair.patrol.patrol(cx);
+                self.heed_health();
             }
+            Input::HealthChanged => self.heed_health(),
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             Input::Message(from, message) if cx.is_peer(from) => self.receive(from, message),
             Input::Message(..) => {}
@@ -104,9 +111,21 @@ impl Replica {
             Input::Force(order) => self.role.force(cx, order),
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {
-                    active.hand_over(cx, to);
+                    active.hand_over(cx, to, true);
                 }
             }
+            Input::Prefer(node) => {
+                if let Role::Active(active) = &mut self.role {
+                    active.wanted_preference = Some(node);
+                }
+            }
+        }
+    }
+
+    fn heed_health(&mut self) {
+        self.cx.suspects = self.cx.health.suspects();
+        if let Role::Passive(passive) = &mut self.role {
+            passive.consider_taking_over(&mut self.cx);
         }
     }
 
@@ -189,6 +208,12 @@ impl Replica {
         match event {
             Event::Io(id, request) => {
                 cx.io_started.insert(id, cx.now);
+                if let Request::Write { file, .. } = request
+                    && file.kind == FileKind::Log
+                    && cx.log_write.is_none()
+                {
+                    cx.log_write = Some((id, cx.health.begin_log_write(file.database, cx.now)));
+                }
                 cx.actions.push_back(Action::Io(id, request));
             }
             Event::Ready(job) if self.repair.source.ready(job) => {}

@@ -280,8 +280,11 @@ impl Role {
                 } => passive.seed(cx, session, index, part, lacks_pages),
                 Message::Diverged { session, remedy } => passive.remedy(cx, session, remedy),
                 Message::WillCheckCoordinator => passive.warned_at = None,
-                Message::TakeOver { epoch } if epoch == passive.epoch => {
-                    passive.asked_to_take_over = Some(cx.now);
+                Message::TakeOver {
+                    epoch,
+                    is_preferred,
+                } if epoch == passive.epoch => {
+                    passive.begin_taking_over(cx, is_preferred);
                 }
                 // One from before it claimed this epoch says nothing about now. But if they keep
                 // coming, it has restarted, and a restored coordinator has let it forget the epoch.

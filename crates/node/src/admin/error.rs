@@ -41,6 +41,8 @@ pub enum ApiError {
     NoSuccessor(String),
     #[error("node {0} has not taken over yet, and may still do so; see `candor status`")]
     SwitchoverUnfinished(NodeId),
+    #[error("node {0} is not recorded as preferred yet, and may still be; see `candor status`")]
+    PreferenceUnrecorded(NodeId),
     #[error("{0}. Nothing was changed")]
     CannotForce(String),
     #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
@@ -76,6 +78,7 @@ impl IntoResponse for ApiError {
             Self::Offline(_)
             | Self::CheckpointFailed(_)
             | Self::SwitchoverUnfinished(_)
+            | Self::PreferenceUnrecorded(_)
             | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let body = serde_json::json!({ "error": self.to_string() });

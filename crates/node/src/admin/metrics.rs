@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use candor_host::{CopyReport, NodeReport};
-use candor_replica::{CopyStatus, Fullness, RoleName};
+use candor_replica::{CopyStatus, Fullness, RoleName, Symptom};
 use candor_tls::Expiry;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -157,6 +157,7 @@ const COPY_COUNTERS: &[CopyFigure] = &[
 pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("candor");
     add_links(&mut registry, &admin);
+    add_suspects(&mut registry, &admin);
     add_certificates(&mut registry, &admin);
     add_calls(&mut registry, &admin);
     let dropped: Counter = Counter::default();
@@ -224,6 +225,29 @@ fn add_links(registry: &mut Registry, admin: &Admin) {
         "coordinator_read_only",
         "Whether the coordinator answers reads but takes no writes",
         read_only,
+    );
+}
+
+fn add_suspects(registry: &mut Registry, admin: &Admin) {
+    let host = admin.host();
+    let own = host.suspects().remove(&host.me());
+    let suspected = gauges(
+        registry,
+        "node_suspected",
+        "Whether other nodes find this one slow",
+    );
+    for symptom in Symptom::ALL {
+        let has_it = own
+            .as_ref()
+            .is_some_and(|it| it.evidence.symptom == symptom);
+        suspected(&vec![("symptom", symptom.to_string())], has_it.into());
+    }
+    let times: Counter = Counter::default();
+    times.inc_by(host.times_suspected());
+    registry.register(
+        "node_suspicions",
+        "How often this node became a suspect",
+        times,
     );
 }
 

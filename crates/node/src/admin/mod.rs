@@ -4,6 +4,7 @@ pub mod chores;
 mod error;
 pub mod faults;
 pub mod force;
+pub mod health;
 pub mod import;
 pub mod incidents;
 mod metrics;
@@ -19,7 +20,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
 use axum::response::Response;
@@ -35,7 +35,7 @@ use hyper_util::service::TowerToHyperService;
 use crate::login::Passwords;
 use crate::server::{Certificates, Connections, HostService};
 use error::ApiError;
-use status::{ClusterStatus, DatabaseState, Survey};
+use status::{ClusterStatus, Survey};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -63,6 +63,7 @@ impl Admin {
             .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))
+            .route("/v1/databases/{id}/preferred", put(switchover::prefer))
             .route("/v1/databases/{id}/force-activate", post(force::run))
             .route("/v1/faults", get(faults::show).post(faults::act))
             .route("/v1/incidents", get(incidents::list))
@@ -81,7 +82,7 @@ impl Admin {
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/metrics", get(metrics::scrape))
             .route("/healthz", get(async || "ok\n"))
-            .route("/readyz", get(readiness))
+            .route("/readyz", get(health::readiness))
             .with_state(admin)
     }
 
@@ -100,12 +101,17 @@ impl Admin {
         let (host, layout) = (self.host(), self.host().layout());
         let survey = Survey::take(host, &layout.nodes).await;
         let databases = layout.database_ids().map(|id| survey.describe(host, id));
+        let mut suspects = host.suspects();
         ClusterStatus {
             page_bytes: candor_store::PAGE_BYTES,
             answered_by: host.me(),
             coordinator_reachable: self.coordinator.is_reachable(),
             coordinator_problem: self.coordinator.write_problem(),
-            nodes: layout.nodes.iter().map(|&id| survey.node(id)).collect(),
+            nodes: layout
+                .nodes
+                .iter()
+                .map(|&id| survey.node(id, suspects.remove(&id)))
+                .collect(),
             databases: databases.collect(),
         }
     }
@@ -138,17 +144,4 @@ async fn authorize(
 
 async fn cluster_status(State(admin): Shared) -> Json<ClusterStatus> {
     Json(admin.status().await)
-}
-
-/// One database is enough: if all had to be online, one that waits would take every node out of
-/// the load balancer.
-async fn readiness(State(admin): Shared) -> (StatusCode, &'static str) {
-    let databases = admin.status().await.databases;
-    match (databases.iter()).any(|database| database.state == DatabaseState::Online) {
-        true => (StatusCode::OK, "ready\n"),
-        false => (
-            StatusCode::SERVICE_UNAVAILABLE,
-            "this node reaches no database that is online\n",
-        ),
-    }
 }

@@ -1,10 +1,12 @@
-//! Moves a database's active role to another copy, on purpose.
+//! Moves a database's active role to another copy, on purpose, or says where it belongs.
 
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
+use candor_disk::DatabaseId;
+use candor_host::Host;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ use super::{ApiError, Shared};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The request is a message, and may be lost.
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// A suspect takes a database once it has gone this long without its symptom.
+const WELL_FOR: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
@@ -24,7 +28,64 @@ pub struct Switchover {
     pub to: Option<NodeId>,
 }
 
-/// Answers once the database is online on the new node.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Preference {
+    node: NodeId,
+}
+
+/// Answers once the coordinator has the preference. The database moves in its own time.
+pub(super) async fn prefer(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+    body: Bytes,
+) -> Result<Json<DatabaseStatus>, ApiError> {
+    let (host, database) = (admin.host(), admin.database(id)?);
+    let Preference { node } = parse_body(&body)?;
+    let look = async || (Survey::of_database(host, database).await).describe(host, database);
+    if !look().await.copies.iter().any(|copy| copy.node == node) {
+        let reason = format!("node {node} has no copy of database {id}");
+        return Err(ApiError::NoSuccessor(reason));
+    }
+    record_preference(host, database, node).await?;
+    Ok(Json(look().await))
+}
+
+async fn record_preference(
+    host: &Host,
+    database: DatabaseId,
+    node: NodeId,
+) -> Result<(), ApiError> {
+    let (started, mut next_ask) = (Instant::now(), Instant::now());
+    while (host.assignment(database)).is_none_or(|record| record.preferred() != node) {
+        if started.elapsed() > PATIENCE {
+            return Err(ApiError::PreferenceUnrecorded(node));
+        }
+        if Instant::now() >= next_ask {
+            host.prefer(database, node);
+            next_ask = Instant::now() + ASK_EVERY;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// Suspicion outlasts a fault, so an operator who has just mended a node is not refused.
+async fn await_recovery(host: &Host, node: NodeId) -> Result<(), ApiError> {
+    let started = Instant::now();
+    while let Some(suspect) = (host.suspects().remove(&node)).filter(|it| it.well_for < WELL_FOR) {
+        if started.elapsed() > PATIENCE {
+            return Err(ApiError::NoSuccessor(format!(
+                "node {node} would lose the database straight away, since {}",
+                suspect.evidence
+            )));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// Answers once the database is online on the new node, which is the preferred one from then on.
 pub(super) async fn run(
     State(admin): Shared,
     Path(id): Path<u32>,
@@ -34,7 +95,13 @@ pub(super) async fn run(
     let Switchover { to } = parse_body(&body)?;
     let look = async || (Survey::of_database(host, database).await).describe(host, database);
     let mut status = look().await;
-    let to = successor(&status, to)?;
+    let suspects = host.suspects();
+    let to = successor(&status, to, |node| suspects.contains_key(&node))?;
+    if status.active == Some(to) {
+        record_preference(host, database, to).await?;
+        return Ok(Json(look().await));
+    }
+    await_recovery(host, to).await?;
     let (started, mut next_ask) = (Instant::now(), Instant::now());
     while status.active != Some(to) {
         if started.elapsed() > PATIENCE {
@@ -50,7 +117,11 @@ pub(super) async fn run(
     Ok(Json(status))
 }
 
-fn successor(status: &DatabaseStatus, wanted: Option<NodeId>) -> Result<NodeId, ApiError> {
+fn successor(
+    status: &DatabaseStatus,
+    wanted: Option<NodeId>,
+    is_suspect: impl Fn(NodeId) -> bool,
+) -> Result<NodeId, ApiError> {
     let (id, mut copies) = (status.id, status.copies.iter());
     let active = status.active.ok_or(ApiError::Offline(id))?;
     let is_healthy = |copy: &CopySummary| copy.state == CopyState::Healthy;
@@ -58,7 +129,8 @@ fn successor(status: &DatabaseStatus, wanted: Option<NodeId>) -> Result<NodeId, 
     let would_hand_back = |copy: &CopySummary| copy.disk_lies && has_honest_copy;
     let chosen = match wanted {
         None => copies
-            .find(|copy| copy.node != active && is_healthy(copy) && !would_hand_back(copy))
+            .filter(|copy| copy.node != active && is_healthy(copy) && !would_hand_back(copy))
+            .min_by_key(|copy| is_suspect(copy.node))
             .map(|copy| copy.node)
             .ok_or_else(|| format!("database {id} has no healthy passive on an honest disk")),
         Some(node) if node == active => Ok(node),

@@ -116,7 +116,7 @@ enum Command {
     Switchover {
         /// The database's number
         database: u32,
-        /// The node that takes over [default: one with a healthy passive]
+        /// The node that takes over, and is preferred from then on [default: one with a healthy passive]
         #[arg(long, value_name = "NODE")]
         to: Option<u32>,
         #[command(flatten)]

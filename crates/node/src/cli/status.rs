@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use super::client::Client;
 use super::disks;
 use super::words::{name_nodes, table};
-use crate::admin::status::{ClusterStatus, CopyState, CopySummary, DatabaseStatus};
+use crate::admin::status::{ClusterStatus, CopyState, CopySummary, DatabaseStatus, NodeStatus};
 use crate::process::say;
 
 pub async fn run(client: &Client, json: bool) -> anyhow::Result<()> {
@@ -23,7 +23,11 @@ pub async fn run(client: &Client, json: bool) -> anyhow::Result<()> {
 
 pub fn render(status: &ClusterStatus) -> String {
     let nodes: Vec<_> = (status.nodes.iter())
-        .map(|node| format!("{} {}", node.id, if node.up { "up" } else { "DOWN" }))
+        .map(|node| match (node.up, &node.suspected) {
+            (_, Some(_)) => format!("{} SUSPECTED", node.id),
+            (true, None) => format!("{} up", node.id),
+            (false, None) => format!("{} DOWN", node.id),
+        })
         .collect();
     let coordinator = match status.coordinator_reachable {
         true if status.coordinator_problem.is_some() => "READ-ONLY",
@@ -47,12 +51,24 @@ pub fn render(status: &ClusterStatus) -> String {
     text += &format!("\n{}", table(header, status.databases.iter().map(row)));
     let mut notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
     notes.extend(super::database::notes(status));
+    notes.extend(status.nodes.iter().filter_map(suspicion));
     notes.extend(disks::notes(status));
     notes.extend((status.coordinator_problem.iter()).map(|problem| format!("Warning: {problem}")));
     if !notes.is_empty() {
         text += &format!("\n\n{}", notes.join("\n"));
     }
     text
+}
+
+fn suspicion(node: &NodeStatus) -> Option<String> {
+    let suspicion = node.suspected.as_ref()?;
+    Some(format!(
+        "Node {} is suspected by {}: {}.\n  Its databases are served from other nodes where \
+         possible, and return once it has been well for a while.",
+        node.id,
+        name_nodes(&suspicion.by),
+        suspicion.reason
+    ))
 }
 
 fn row(database: &DatabaseStatus) -> [String; 7] {

@@ -142,7 +142,7 @@ impl Active {
         self.ackers.rollback = None;
         let listed = &self.assignment.ackers;
         let Some(mut ackers) = self.wanted_ackers(cx) else {
-            return;
+            return self.record_preference(cx);
         };
         // A passive does not count until its removal is settled, even if it comes back meanwhile.
         // So first write the record unchanged: if that gets stuck, both passives still count.
@@ -170,6 +170,19 @@ impl Active {
             }
         }
         cx.coordinator.propose(next);
+    }
+
+    fn record_preference(&mut self, cx: &mut Context) {
+        if self.is_published()
+            && let Some(node) = self.wanted_preference.take()
+            && self.assignment.copies.contains(&node)
+            && self.assignment.preferred() != node
+        {
+            cx.coordinator.propose(Assignment {
+                preferred: Some(node),
+                ..self.assignment.successor()
+            });
+        }
     }
 
     /// The coordinator has gone backwards, and may have forgotten this copy's successor. An acker

@@ -91,8 +91,20 @@ impl Dispatch {
     }
 
     /// The standby gets ahead only by answering sooner what both were sent, and then they swap.
-    pub fn choose_first(&mut self, counted: impl Iterator<Item = (NodeId, Ack)>) {
-        let rank = |&(node, ack): &(_, Ack)| (ack.durable, ack.probe, Some(node) == self.first);
+    /// A suspect is quick only now and then, so it stays the standby.
+    pub fn choose_first(
+        &mut self,
+        counted: impl Iterator<Item = (NodeId, Ack)>,
+        is_suspect: impl Fn(NodeId) -> bool,
+    ) {
+        let rank = |&(node, ack): &(_, Ack)| {
+            (
+                !is_suspect(node),
+                ack.durable,
+                ack.probe,
+                Some(node) == self.first,
+            )
+        };
         self.first = counted.max_by_key(rank).map(|(node, _)| node);
     }
 
@@ -162,7 +174,7 @@ mod tests {
     /// The log up to 100 and the first probe have just left.
     fn awaiting_answers() -> Dispatch {
         let mut dispatch = Dispatch::default();
-        dispatch.choose_first([(NodeId(1), ack(0, 0))].into_iter());
+        dispatch.choose_first([(NodeId(1), ack(0, 0))].into_iter(), |_| false);
         dispatch.request_probe();
         dispatch.release(progress(100, 0, 0), false, NOW);
         assert_eq!((dispatch.released(), dispatch.probe()), (Position(100), 1));
@@ -229,7 +241,7 @@ mod tests {
     fn the_standby_swaps_with_the_first_only_by_getting_ahead() {
         let mut dispatch = awaiting_answers();
         let mut first_after = |one, two| {
-            dispatch.choose_first([(NodeId(1), one), (NodeId(2), two)].into_iter());
+            dispatch.choose_first([(NodeId(1), one), (NodeId(2), two)].into_iter(), |_| false);
             dispatch.first.unwrap().0
         };
         assert_eq!(first_after(ack(100, 1), ack(100, 1)), 1);

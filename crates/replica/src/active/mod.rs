@@ -62,6 +62,8 @@ pub(crate) struct Active {
     acks_refreshed_at: Duration,
     /// Since when it has lacked room that its passives have.
     cramped_since: Option<Duration>,
+    /// A preferred copy that has yet to be recorded.
+    pub wanted_preference: Option<NodeId>,
 }
 
 impl Active {
@@ -84,6 +86,7 @@ impl Active {
             alone_since: None,
             acks_refreshed_at: cx.now,
             cramped_since: None,
+            wanted_preference: None,
         }
     }
 
@@ -189,13 +192,14 @@ impl Active {
     }
 
     /// The new active fences this one and fetches its tail, so mail flows until the last moment.
-    pub fn hand_over(&mut self, cx: &mut Context, to: NodeId) {
+    pub fn hand_over(&mut self, cx: &mut Context, to: NodeId, is_preferred: bool) {
         if self.feeds.get(&to).is_some_and(|feed| feed.keeps_up(cx)) {
             self.handed_over = Some((to, cx.now));
             cx.send(
                 to,
                 Message::TakeOver {
                     epoch: self.epoch(),
+                    is_preferred,
                 },
             );
         }
@@ -286,7 +290,8 @@ impl Active {
         }
         let progress = self.progress(cx);
         let is_urgent = tells_commit || self.dispatch.is_acker_late(progress, cx.now);
-        (self.dispatch).choose_first(self.ackers.counted(&self.feeds, cx));
+        let counted = self.ackers.counted(&self.feeds, cx);
+        (self.dispatch).choose_first(counted, |node| cx.suspects(node));
         self.dispatch.release(progress, is_urgent, cx.now);
         cx.store.write_log_through(self.dispatch.released());
         let news = self.news(cx);
@@ -318,10 +323,10 @@ impl Active {
         let last = self.handed_over.map(|(node, _)| node);
         if let Some(node) = fit
             .map(|(&node, _)| node)
-            .min_by_key(|&node| Some(node) <= last)
+            .min_by_key(|&node| (Some(node) == last, cx.suspects(node), Some(node) < last))
         {
             cx.notice(Notice::HandingOver(node));
-            self.hand_over(cx, node);
+            self.hand_over(cx, node, false);
         }
     }
 
@@ -405,8 +410,10 @@ impl Active {
     }
 
     /// How far the slowest passive that is keeping up is behind, by more than it is meant to be.
+    /// A suspect's lag is its own doing, and must not slow down this node's repairs.
     pub fn lag(&self, cx: &Context) -> Duration {
         let keeping_up = self.feeds.iter().filter(|(_, feed)| feed.keeps_up(cx));
+        let keeping_up = keeping_up.filter(|&(&node, _)| !cx.suspects(node));
         let lags = keeping_up.filter_map(|(&node, feed)| {
             let lag = self.lag.lag(feed.durable()?, cx.now);
             Some(match self.dispatch.is_standby(node) {

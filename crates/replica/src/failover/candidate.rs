@@ -204,7 +204,7 @@ impl Candidate {
         });
         let source = sources
             .map(|(&node, _)| node)
-            .max_by_key(|node| cx.up.contains(node));
+            .max_by_key(|node| (cx.up.contains(node), !cx.suspects(*node)));
         let Some(source) = source else {
             // A copy whose unbroken log goes further has applied those records, and can lead.
             if self.heard.values().any(|its| holds(&its.runs)) {

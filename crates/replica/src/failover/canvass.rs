@@ -102,7 +102,7 @@ impl Canvass {
             .filter(|standing| standing.disk_works)
             .count();
         let permit = verdict.ok().filter(|_| working >= 2);
-        let Some(rank) = permit.and_then(|it| rank(cx.me, &known, &heard, &it.chain)) else {
+        let Some(rank) = permit.and_then(|it| rank(cx, &known, &heard, &it.chain)) else {
             self.possible_since = None;
             return;
         };
@@ -127,15 +127,16 @@ impl Canvass {
         }
     }
 
-    /// Claims the next epoch because the active asked this copy to, while it goes on following.
-    pub fn take_over(cx: &mut Context) {
+    /// Claims the next epoch for a switchover, while this copy goes on following.
+    pub fn take_over(cx: &mut Context, is_preferred: bool) {
         let standing = cx.standing();
         if let Some(known) = &cx.coordinator.known
             && let Some(claim) = claim(cx.me, cx.instance, known, [&standing].into_iter())
             && cx.coordinator.proposal().is_none()
             && standing.willing
         {
-            cx.coordinator.propose(claim);
+            let preferred = is_preferred.then_some(cx.me).or(claim.preferred);
+            cx.coordinator.propose(Assignment { preferred, ..claim });
         }
     }
 }
@@ -165,8 +166,8 @@ pub fn claim<'a>(
     })
 }
 
-/// How many copies are better placed to activate than `me`, if `me` can at all.
-fn rank(me: NodeId, known: &Assignment, heard: &Heard, chain: &[Run]) -> Option<u32> {
+/// How many copies are better placed to activate than this one, if it can at all.
+fn rank(cx: &Context, known: &Assignment, heard: &Heard, chain: &[Run]) -> Option<u32> {
     let best = heard.values().max_by_key(|standing| standing.log_end())?;
     let merit = |node: NodeId| {
         let standing = heard
@@ -182,11 +183,13 @@ fn rank(me: NodeId, known: &Assignment, heard: &Heard, chain: &[Run]) -> Option<
             // It may be the bare mount point of a disk that is about to come back.
             (known.members.get(&node)).is_none_or(|member| member.folder == standing.folder),
             !standing.disk_lies,
+            !cx.suspects(node),
             !standing.has_pending_pages,
+            node == known.preferred(),
             Reverse(preference),
         ))
     };
-    let mine = merit(me)?;
+    let mine = merit(cx.me)?;
     Some(
         heard
             .keys()

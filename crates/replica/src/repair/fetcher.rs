@@ -304,6 +304,7 @@ impl Fetcher {
         peers.retain(|peer| cx.up.contains(peer));
         let first = self.turn.checked_rem(peers.len()).unwrap_or(0);
         peers.rotate_left(first);
+        peers.sort_by_key(|&peer| cx.suspects(peer));
         let mut suppliers: Vec<_> = peers.into_iter().map(Supplier::Peer).collect();
         if cx.pacer.settings().log_rebuilds {
             let place = if urgency <= Urgency::Reader {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::scrub_queue::{ScrubQueue, Turn};
-use crate::{NodeId, SpaceGauge};
+use crate::{Health, NodeId, SpaceGauge};
 
 const MIN_WINDOW_PAGES: f64 = 8.0;
 /// Until a seed is done, all three copies copy their log to segments. On a saturated disk that costs
@@ -105,6 +105,7 @@ struct State {
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
     scrubbing: ScrubQueue,
     space: SpaceGauge,
+    health: Health,
     segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
     faults: u64,
     episodes: VecDeque<Duration>,
@@ -132,6 +133,10 @@ pub(crate) struct Grant {
 impl Pacer {
     pub fn space(&self) -> SpaceGauge {
         self.0.lock().space.clone()
+    }
+
+    pub fn health(&self) -> Health {
+        self.0.lock().health.clone()
     }
 
     pub fn settings(&self) -> RepairSettings {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use candor_disk::{
     Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request, Rule,
+    Slowness, Throttle,
 };
 use candor_replica::{FolderId, NodeId};
 use candor_store::IoId;
@@ -26,6 +27,7 @@ pub(super) struct Device {
     pub backup: MemoryDisk,
     /// Added to every request.
     slowness: Duration,
+    throttle: Throttle,
     /// The files that hang, and the requests that it sits on.
     hung_files: BTreeSet<FileKind>,
     hung: Vec<Event>,
@@ -40,6 +42,7 @@ impl Device {
             folder: FolderId(0),
             backup: MemoryDisk::new(),
             slowness: Duration::ZERO,
+            throttle: Throttle::default(),
             hung_files: BTreeSet::new(),
             hung: Vec::new(),
             burst: None,
@@ -67,7 +70,9 @@ fn faulty(contents: MemoryDisk, random: &mut Random) -> FaultyDisk<MemoryDisk> {
 
 impl Cluster {
     pub(super) fn submit_io(&mut self, run: Run, id: Option<IoId>, request: Request) {
-        let delay = micros(&mut self.random, 50, 2_000) + self.nodes[run.node].device.slowness;
+        let device = &mut self.nodes[run.node].device;
+        let wait = device.slowness + device.throttle.wait(self.now, &mut self.random);
+        let delay = micros(&mut self.random, 50, 2_000) + wait;
         self.after(delay, Event::Disk(run, id, request));
     }
 
@@ -121,6 +126,12 @@ impl Cluster {
         self.nodes[node].device.slowness = slowness;
     }
 
+    pub fn throttle_disk(&mut self, node: NodeId, slowness: Slowness) {
+        self.story(format_args!("disk of {node}: {slowness:?}"));
+        let throttle = Throttle::new(slowness, self.now).expect("the slowness is valid");
+        self.nodes[node].device.throttle = throttle;
+    }
+
     pub fn hang_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::HungDisk);
         self.nodes[node].device.hung_files.extend(FileKind::ALL);
@@ -160,7 +171,7 @@ impl Cluster {
     /// The disk is no longer slow, hung or full.
     pub fn free_disk(&mut self, node: NodeId) {
         let device = &mut self.nodes[node].device;
-        device.slowness = Duration::ZERO;
+        (device.slowness, device.throttle) = Default::default();
         device.disk.full(false);
         if device.disk.space().is_some() {
             device.disk.inner().set_capacity(Some(AMPLE_CAPACITY_BYTES));

@@ -24,6 +24,7 @@ mod device;
 mod ending;
 mod faults;
 mod forgery;
+mod health;
 mod history;
 mod identity;
 mod last_resort;

@@ -12,6 +12,7 @@ use super::swarm::{micros, millis};
 use super::world::{Cluster, Event, NODES, PerNode, others};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
+const PING_TRANSIT: Duration = Duration::from_millis(1);
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 /// One node's end of its link with another.
@@ -25,6 +26,8 @@ struct End {
     is_blocked: bool,
     /// When the last thing that it sent in order arrives.
     busy_until: Duration,
+    /// Added to all that it sends.
+    delay: Duration,
 }
 
 #[derive(Default)]
@@ -57,10 +60,22 @@ impl Cluster {
             .for_each(|peer| self.sever(node, peer));
     }
 
+    /// Delays all that `from` sends to `to`, and keeps its order.
+    pub fn delay_link(&mut self, from: NodeId, to: NodeId, delay: Duration) {
+        self.story(format_args!("delay {from} -> {to} by {delay:?}"));
+        self.network.ends[from][to].delay = delay;
+    }
+
+    pub fn delay_links_from(&mut self, node: NodeId, delay: Duration) {
+        for peer in others(node) {
+            self.delay_link(node, peer, delay);
+        }
+    }
+
     pub fn heal_network(&mut self) {
         self.story(format_args!("heal the network"));
         for end in self.network.ends.0.iter_mut().flat_map(|ends| &mut ends.0) {
-            end.is_blocked = false;
+            (end.is_blocked, end.delay) = (false, Duration::ZERO);
         }
     }
 
@@ -107,6 +122,7 @@ impl Cluster {
             if !std::mem::take(&mut end.is_closed) {
                 self.close_end(peer, node);
             }
+            self.process(node).pacer.health().peer_down(peer);
             self.input(node, Input::PeerDown(peer));
             self.fail_calls_to(node, peer);
         } else if !end.is_up && works && !far.is_closed && self.random.random_bool(0.7) {
@@ -141,6 +157,13 @@ impl Cluster {
         }
     }
 
+    /// Like [`Self::transit`], without its noise.
+    pub(super) fn ping_transit(&self, from: NodeId, to: NodeId) -> Option<Duration> {
+        let end = self.network.ends[from][to];
+        let behind_others = end.busy_until.saturating_sub(self.now);
+        (end.is_up && !end.is_blocked).then(|| behind_others.max(end.delay + PING_TRANSIT))
+    }
+
     /// How long the next thing sent takes to arrive, if it does.
     pub(super) fn transit(&mut self, from: NodeId, to: NodeId) -> Option<Duration> {
         // Whoever sees a link as up has a connection, which the other end can answer on.
@@ -161,7 +184,8 @@ impl Cluster {
             self.totals.hit(Path::MessageOvertaken);
             return Some(millis(&mut self.random, 1, 8_000));
         }
-        end.busy_until = (self.now + micros(&mut self.random, 100, 2_000)).max(end.busy_until);
+        end.busy_until =
+            (self.now + end.delay + micros(&mut self.random, 100, 2_000)).max(end.busy_until);
         Some(end.busy_until - self.now)
     }
 }

@@ -65,6 +65,7 @@ impl Cluster {
         self.tell(node, Duration::ZERO, Local::Open);
         self.tell_router_of_assignment(node, Duration::ZERO);
         self.tell(node, PATROL, Local::Patrol);
+        self.start_health(node);
         for client in 0..self.swarm.clients_per_node {
             self.rest_client(node, client);
         }

@@ -8,7 +8,7 @@ use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Ticket};
 use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{
-    KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness,
+    HealthMessage, KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness,
 };
 use candor_store::sabotage::Sabotage;
 use candor_store::{
@@ -31,6 +31,8 @@ pub(super) enum Local {
     Tick,
     Alarm,
     Patrol,
+    HealthTick,
+    Health(NodeId, HealthMessage),
     Input(Input),
     Io(Option<IoId>, Result<Outcome, DiskError>),
     /// The answer to the request with that number.
@@ -179,6 +181,8 @@ impl Cluster {
                 let delay = PATROL.div_f64(self.nodes[node].clock.rate);
                 self.tell(node, delay, Local::Patrol);
             }
+            Local::HealthTick => self.tick_health(node),
+            Local::Health(from, message) => self.hear_of_health(node, from, message),
             Local::Input(input) => self.input(node, input),
             Local::Coordinator(number, reply) if number == process.requests => {
                 self.input(node, Input::Coordinator(reply));
@@ -372,6 +376,8 @@ impl Cluster {
                 Path::HandedOverLyingDisk
             }
             Notice::HandingOver(_) => Path::HandedOverBadDisk,
+            Notice::TakingOverFromSuspect(..) => Path::TakenFromSuspect,
+            Notice::TakingBack(_) => Path::TakenBack,
             Notice::CoordinatorWentBack { .. } => {
                 assert!(
                     self.count(Path::CoordinatorRestored) > 0,

@@ -11,6 +11,7 @@ use candor_replica::{NodeId, RepairCounts, SpaceReport};
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::health::SuspicionStatus;
 pub use survey::Survey;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +34,8 @@ pub struct NodeStatus {
     pub read_path: Option<ReadPath>,
     /// Absent if the node is down, or its disk does not tell its size.
     pub disk: Option<SpaceReport>,
+    /// Set while other nodes find it slow.
+    pub suspected: Option<SuspicionStatus>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +44,8 @@ pub struct DatabaseStatus {
     pub epoch: Epoch,
     /// Set only while the database is online.
     pub active: Option<NodeId>,
+    /// Where it is active when all is well.
+    pub preferred: Option<NodeId>,
     pub state: DatabaseState,
     pub waiting_for: Vec<NodeId>,
     /// Why it waits.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_host::{CopyReport, Host, NodeReport};
+use candor_host::{CopyReport, Host, NodeReport, Suspect};
 use candor_mail::QuarantineReport;
 use candor_replica::{CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName, Room};
 use candor_store::Epoch;
@@ -35,7 +35,7 @@ impl Survey {
         Self::take(host, &host.layout().copies(database)).await
     }
 
-    pub fn node(&self, id: NodeId) -> NodeStatus {
+    pub fn node(&self, id: NodeId, suspect: Option<Suspect>) -> NodeStatus {
         let up = self.0.contains_key(&id);
         let disk = self.0.get(&id).and_then(|report| report.space);
         let read_path = self.0.get(&id).map(|report| report.read_path);
@@ -44,6 +44,7 @@ impl Survey {
             up,
             read_path,
             disk,
+            suspected: suspect.map(Into::into),
         }
     }
 
@@ -73,7 +74,10 @@ impl Survey {
     pub fn describe(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {
         let recorded = host.assignment(database).map(|record| record.epoch);
         let nodes = host.layout().copies(database);
-        self.conclude(database, &nodes, recorded.unwrap_or_default())
+        DatabaseStatus {
+            preferred: host.assignment(database).map(|record| record.preferred()),
+            ..self.conclude(database, &nodes, recorded.unwrap_or_default())
+        }
     }
 
     pub(super) fn conclude(
@@ -120,6 +124,7 @@ impl Survey {
             id,
             epoch: self.epoch(id).unwrap_or(recorded_epoch),
             active,
+            preferred: None,
             state,
             waiting_for,
             reason,

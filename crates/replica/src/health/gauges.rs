@@ -1,0 +1,91 @@
+//! What a node measures of itself, pooled over all its copies.
+//!
+//! The disk is judged by writes of the log alone. Every copy of a database syncs the same log,
+//! whereas reads and page writes differ from node to node with roles, sweeps and checkpoints.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use serde::{Deserialize, Serialize};
+
+use super::Symptom;
+
+const BAD_PAGES_WINDOW: Duration = Duration::from_secs(5);
+/// Pings keep their pace through a lull of this length.
+const BUSY_FOR: Duration = Duration::from_secs(5);
+
+/// The worst of one tick.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Vitals {
+    pub timer_lateness_ms: u32,
+    /// `None` if no write was under way.
+    pub log_write_ms: Option<u32>,
+    pub bad_pages: u32,
+    pub is_busy: bool,
+}
+
+impl Vitals {
+    pub fn figure(&self, symptom: Symptom) -> Option<u32> {
+        match symptom {
+            Symptom::Processor => Some(self.timer_lateness_ms),
+            Symptom::Link => None,
+            Symptom::Disk => self.log_write_ms,
+            Symptom::BadPages => Some(self.bad_pages),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Gauges {
+    pub last: Vitals,
+    pub worked_at: Option<Duration>,
+    log_writes_began_at: BTreeMap<DatabaseId, Duration>,
+    slowest_log_write: Option<Duration>,
+    new_bad_pages: u32,
+    /// By tick.
+    bad_pages: VecDeque<(Duration, u32)>,
+}
+
+impl Gauges {
+    pub fn begin_log_write(&mut self, database: DatabaseId, now: Duration) {
+        self.log_writes_began_at.insert(database, now);
+        self.worked_at = Some(now);
+    }
+
+    pub fn measure_log_write(&mut self, database: DatabaseId, now: Duration) {
+        let took = (self.log_writes_began_at.get(&database)).map(|&at| now.saturating_sub(at));
+        self.slowest_log_write = self.slowest_log_write.max(took);
+    }
+
+    pub fn forget_log_write(&mut self, database: DatabaseId) {
+        self.log_writes_began_at.remove(&database);
+    }
+
+    pub fn note_bad_page(&mut self) {
+        self.new_bad_pages = self.new_bad_pages.saturating_add(1);
+    }
+
+    /// Ends a tick. A write that is still under way counts with its age, or a stall would show
+    /// only once it is over.
+    pub fn sample(&mut self, now: Duration, timer_lateness: Duration) -> Vitals {
+        let oldest = self.log_writes_began_at.values().min();
+        let age = oldest.map(|&at| now.saturating_sub(at));
+        if self.new_bad_pages > 0 {
+            (self.bad_pages).push_back((now, std::mem::take(&mut self.new_bad_pages)));
+        }
+        self.bad_pages
+            .retain(|&(at, _)| now < at + BAD_PAGES_WINDOW);
+        self.last = Vitals {
+            timer_lateness_ms: millis(timer_lateness),
+            log_write_ms: self.slowest_log_write.take().max(age).map(millis),
+            bad_pages: (self.bad_pages.iter()).fold(0, |sum, it| it.1.saturating_add(sum)),
+            is_busy: self.worked_at.is_some_and(|at| now < at + BUSY_FOR),
+        };
+        self.last
+    }
+}
+
+pub(super) fn millis(time: Duration) -> u32 {
+    time.as_millis().try_into().unwrap_or(u32::MAX)
+}

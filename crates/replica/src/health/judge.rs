@@ -1,0 +1,265 @@
+//! Compares a node's partners with each other, and votes against one that stands out.
+//!
+//! At each tick a partner gets a *strike* for a figure that users would notice, and that is several
+//! times the tail of most other nodes. So if all are slow, or this node is, nobody gets one. Strikes
+//! fade, and enough of them bring the vote. A node has one vote, so most nodes are never suspects.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::gauges::{Vitals, millis};
+use super::history::History;
+use super::votes::Vote;
+use super::{BUSY_TICK, Evidence, Symptom};
+use crate::NodeId;
+
+/// A node has this many partners on each side, however large the cluster is.
+const PARTNERS_EACH_WAY: usize = 3;
+const NOTICEABLE_WAIT_MS: u32 = 40;
+const NOTICEABLE_BAD_PAGES: u32 = 1_000;
+const TIMES_WORSE_THAN_PEERS: u32 = 4;
+/// Strikes are counted as time: each is one busy tick. This much brings the vote.
+const STRUCK_TIME_FOR_VOTE: Duration = Duration::from_millis(700);
+/// A partner that is struck for less than one part in this many of the time never gets there.
+const TOLERATED_ONE_IN: u32 = 20;
+/// The vote stands until the partner has gone this long without the symptom.
+const VOTE_LASTS: Duration = Duration::from_secs(10);
+/// If by this time after a vote another node has the symptom, it has moved with the databases.
+const SYMPTOM_MOVES_WITHIN: Duration = Duration::from_secs(5);
+/// Then the load is to blame, and that much is excused in every node for this long.
+const EXCUSE_LASTS: Duration = Duration::from_secs(600);
+const MAX_UNANSWERED_PINGS: usize = 64;
+
+type PerSymptom<T> = [T; Symptom::ALL.len()];
+
+#[derive(Default)]
+pub(super) struct Judge {
+    own: PerSymptom<History>,
+    partners: BTreeMap<NodeId, Partner>,
+    verdict: Option<Verdict>,
+    /// The figure, and until when.
+    excuses: PerSymptom<(u32, Duration)>,
+    last_ping: u64,
+    ticked_at: Duration,
+}
+
+#[derive(Default)]
+struct Partner {
+    /// Their numbers, and when they left.
+    unanswered: VecDeque<(u64, Duration)>,
+    /// The worst since the last tick.
+    figures: PerSymptom<Option<u32>>,
+    is_busy: bool,
+    histories: PerSymptom<History>,
+    strikes: PerSymptom<Strikes>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Strikes {
+    time: Duration,
+    last: Option<(Duration, Evidence)>,
+}
+
+struct Verdict {
+    against: NodeId,
+    evidence: Evidence,
+    seen_at: Duration,
+    /// When to see whether the symptom has moved.
+    review_at: Option<Duration>,
+}
+
+impl Judge {
+    /// Partners are mutual, and spread over the list, since neighbours in it may share a rack.
+    pub fn choose_partners(&mut self, me: NodeId, nodes: &[NodeId]) {
+        let (count, place) = (nodes.len(), nodes.iter().position(|&node| node == me));
+        let steps = (0..PARTNERS_EACH_WAY).map(|it| 1 + it * count / (2 * PARTNERS_EACH_WAY));
+        let chosen: BTreeSet<_> = steps
+            .flat_map(|step| [step, count.saturating_sub(step)])
+            .filter_map(|step| Some(nodes[(place? + step) % count]))
+            .filter(|&node| node != me)
+            .collect();
+        self.partners.retain(|node, _| chosen.contains(node));
+        (self.verdict).take_if(|verdict| !chosen.contains(&verdict.against));
+        for node in chosen {
+            self.partners.entry(node).or_default();
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.partners.get_mut(&node).map(std::mem::take);
+        self.verdict.take_if(|verdict| verdict.against == node);
+    }
+
+    /// An answer settles the earlier pings too, whose own answers were lost.
+    pub fn answered(&mut self, now: Duration, from: NodeId, number: u64, vitals: Vitals) {
+        let Some(partner) = self.partners.get_mut(&from) else {
+            return;
+        };
+        let mut round_trip = None;
+        while let Some((_, sent_at)) = partner.unanswered.pop_front_if(|it| it.0 <= number) {
+            round_trip = Some(millis(now.saturating_sub(sent_at)));
+        }
+        partner.is_busy = vitals.is_busy;
+        for (symptom, worst) in Symptom::ALL.into_iter().zip(&mut partner.figures) {
+            *worst = (*worst).max(match symptom {
+                Symptom::Link => round_trip,
+                _ => vitals.figure(symptom),
+            });
+        }
+    }
+
+    /// Whether there is reason to look closely.
+    pub fn is_alert(&self) -> bool {
+        let is_struck = |strikes: &Strikes| !strikes.time.is_zero();
+        (self.partners.values()).any(|it| it.is_busy || it.strikes.iter().any(is_struck))
+    }
+
+    pub fn vote(&self, now: Duration) -> Option<Vote> {
+        self.verdict.as_ref().map(|verdict| Vote {
+            against: verdict.against,
+            evidence: verdict.evidence,
+            seen_ms_ago: millis(now.saturating_sub(verdict.seen_at)),
+        })
+    }
+
+    /// Returns the pings to send.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        own: Vitals,
+        is_up: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, u64)> {
+        let faded = now.saturating_sub(self.ticked_at) / TOLERATED_ONE_IN;
+        self.ticked_at = now;
+        for (symptom, history) in Symptom::ALL.into_iter().zip(&mut self.own) {
+            history.add(now, own.figure(symptom));
+        }
+        let ends = self.partners.iter_mut();
+        let figures: Vec<_> = (ends.map(|(&node, it)| (node, it.end_tick(now, faded)))).collect();
+        for (node, figures) in figures {
+            for (symptom, figure) in Symptom::ALL.into_iter().zip(figures) {
+                self.compare(now, node, symptom, figure.unwrap_or(0));
+            }
+        }
+        self.review_verdict(now);
+        self.last_ping += 1;
+        let (number, mut pings) = (self.last_ping, Vec::new());
+        for (&node, partner) in self.partners.iter_mut().filter(|(node, _)| is_up(**node)) {
+            if partner.unanswered.len() < MAX_UNANSWERED_PINGS {
+                partner.unanswered.push_back((number, now));
+            }
+            pings.push((node, number));
+        }
+        pings
+    }
+
+    /// The tails of all nodes but `node`, in ascending order.
+    fn other_tails(&self, now: Duration, node: NodeId, symptom: Symptom) -> Vec<u32> {
+        let others = self.partners.iter().filter(|&(&other, _)| other != node);
+        let histories = others.map(|(_, it)| &it.histories).chain([&self.own]);
+        let tails = histories.filter_map(|it| it[symptom as usize].tail(now));
+        let mut tails: Vec<_> = tails.collect();
+        tails.sort_unstable();
+        tails
+    }
+
+    fn compare(&mut self, now: Duration, node: NodeId, symptom: Symptom, measured: u32) {
+        if measured < noticeable(symptom) {
+            return;
+        }
+        let tails = self.other_tails(now, node, symptom);
+        let Some(&peers) = tails.get(tails.len() / 2) else {
+            return;
+        };
+        let (excused, until) = self.excuses[symptom as usize];
+        let usual = peers.max(if now < until { excused } else { 0 });
+        if measured / TIMES_WORSE_THAN_PEERS >= usual
+            && let Some(partner) = self.partners.get_mut(&node)
+        {
+            let evidence = Evidence {
+                symptom,
+                measured,
+                peers,
+            };
+            let strikes = &mut partner.strikes[symptom as usize];
+            strikes.time = (strikes.time + BUSY_TICK).min(STRUCK_TIME_FOR_VOTE);
+            strikes.last = Some((now, evidence));
+        }
+    }
+
+    fn review_verdict(&mut self, now: Duration) {
+        let Some(verdict) = &mut self.verdict else {
+            let has_enough = |strikes: &Strikes| strikes.time >= STRUCK_TIME_FOR_VOTE;
+            let mut partners = self.partners.iter();
+            let worst = partners.find(|(_, it)| it.strikes.iter().any(has_enough));
+            self.verdict = worst.and_then(|(&against, partner)| {
+                let (seen_at, evidence) = partner.diagnosis()?;
+                Some(Verdict {
+                    against,
+                    evidence,
+                    seen_at,
+                    review_at: Some(now + SYMPTOM_MOVES_WITHIN),
+                })
+            });
+            return;
+        };
+        let partner = self.partners.get(&verdict.against);
+        if let Some((seen_at, evidence)) = partner.and_then(Partner::diagnosis) {
+            (verdict.seen_at, verdict.evidence) = (seen_at.max(verdict.seen_at), evidence);
+        }
+        let (against, symptom) = (verdict.against, verdict.evidence.symptom);
+        if now >= verdict.seen_at + VOTE_LASTS {
+            self.verdict = None;
+        } else if verdict.review_at.take_if(|at| now >= *at).is_some() {
+            self.excuse_if_moved(now, against, symptom);
+        }
+    }
+
+    /// Otherwise a database that overloads whichever node has it would be passed round for ever.
+    fn excuse_if_moved(&mut self, now: Duration, from: NodeId, symptom: Symptom) {
+        let symptoms = match symptom {
+            Symptom::Processor | Symptom::Link => &[Symptom::Processor, Symptom::Link][..],
+            Symptom::Disk => &[Symptom::Disk],
+            Symptom::BadPages => &[],
+        };
+        let has_recovered = (self.verdict.as_ref())
+            .is_some_and(|verdict| now >= verdict.seen_at + SYMPTOM_MOVES_WITHIN / 2);
+        for &symptom in symptoms.iter().filter(|_| has_recovered) {
+            let worst = self.other_tails(now, from, symptom).pop();
+            if let Some(worst) = worst.filter(|&worst| worst >= noticeable(symptom)) {
+                self.excuses[symptom as usize] = (worst, now + EXCUSE_LASTS);
+            }
+        }
+    }
+}
+
+impl Partner {
+    /// A ping that is still unanswered counts with its age.
+    fn end_tick(&mut self, now: Duration, faded: Duration) -> PerSymptom<Option<u32>> {
+        let mut figures = std::mem::take(&mut self.figures);
+        let age = (self.unanswered.front()).map(|&(_, at)| millis(now.saturating_sub(at)));
+        figures[Symptom::Link as usize] = figures[Symptom::Link as usize].max(age);
+        for (history, figure) in self.histories.iter_mut().zip(figures) {
+            history.add(now, figure);
+        }
+        for strikes in &mut self.strikes {
+            strikes.time = strikes.time.saturating_sub(faded);
+        }
+        figures
+    }
+
+    /// When it last showed a symptom that is more than chance, and the one that explains the rest.
+    fn diagnosis(&self) -> Option<(Duration, Evidence)> {
+        let serious = (self.strikes.iter()).filter(|it| it.time >= STRUCK_TIME_FOR_VOTE / 3);
+        let serious = serious.filter_map(|strikes| strikes.last);
+        let seen_at = serious.clone().map(|(at, _)| at).max()?;
+        Some((seen_at, serious.map(|(_, evidence)| evidence).next()?))
+    }
+}
+
+fn noticeable(symptom: Symptom) -> u32 {
+    match symptom {
+        Symptom::BadPages => NOTICEABLE_BAD_PAGES,
+        _ => NOTICEABLE_WAIT_MS,
+    }
+}

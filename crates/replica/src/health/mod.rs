@@ -1,0 +1,258 @@
+//! Which nodes are slow. A node's copies share one [`Health`]. Nothing here bears on what is safe:
+//! suspicion only ever leads to an ordinary switchover.
+//!
+//! - `gauges` measures this node's own disk and processor.
+//! - `judge` pings a few *partners*, compares them, and may vote against one.
+//! - `votes` hears every node's vote. Two against a node make it a *suspect*.
+//! - `returns` paces the way back to this node of the databases that prefer it.
+
+mod gauges;
+mod history;
+mod judge;
+mod returns;
+#[cfg(test)]
+mod tests;
+mod votes;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+use gauges::{Gauges, Vitals};
+use judge::Judge;
+use returns::Returns;
+use votes::{Vote, Votes};
+
+/// It does not divide 100 ms, so that pings cannot keep step with a processor quota.
+const BUSY_TICK: Duration = Duration::from_millis(60);
+const IDLE_TICK: Duration = Duration::from_millis(500);
+const REPEAT_VOTE_EVERY: Duration = Duration::from_millis(500);
+
+/// In the order in which they explain each other: a starved processor makes links and disk look slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Symptom {
+    /// How late its timers ring, in milliseconds.
+    Processor,
+    /// How long a ping takes, in milliseconds.
+    Link,
+    /// How long a write of the log takes, in milliseconds.
+    Disk,
+    /// How many bad pages it has found in the last few seconds.
+    BadPages,
+}
+
+impl Symptom {
+    pub const ALL: [Self; 4] = [Self::Processor, Self::Link, Self::Disk, Self::BadPages];
+}
+
+/// A node's figure beside its peers', as of the last time that it stood out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub symptom: Symptom,
+    pub measured: u32,
+    pub peers: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Suspicion {
+    pub evidence: Evidence,
+    pub voters: Vec<NodeId>,
+    /// When two of them last saw the symptom. Suspicion outlasts that by some seconds.
+    pub seen_at: Duration,
+}
+
+/// What nodes, rather than copies, say to each other. Any may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HealthMessage(Content);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Content {
+    Ping(u64),
+    Pong(u64, Vitals),
+    /// Repeated while it stands, and forgotten by those who stop hearing it.
+    Vote(Option<Vote>),
+}
+
+#[derive(Default)]
+pub struct HealthActions {
+    pub messages: Vec<(NodeId, HealthMessage)>,
+    /// Other nodes are suspects now, so each copy should get [`crate::Input::HealthChanged`].
+    pub has_changed: bool,
+}
+
+/// Call [`Health::start`] once, and then [`Health::tick`] whenever it is due.
+#[derive(Clone, Default)]
+pub struct Health(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    me: Option<NodeId>,
+    nodes: Vec<NodeId>,
+    gauges: Gauges,
+    judge: Judge,
+    votes: Votes,
+    returns: Returns,
+    /// The last vote that the others were told of, and when.
+    told: Option<(NodeId, Duration)>,
+    suspects: BTreeMap<NodeId, Suspicion>,
+    tick_due_at: Option<Duration>,
+}
+
+/// A write of the log that is under way. One that is merely dropped is not measured.
+pub(crate) struct LogWrite {
+    health: Health,
+    database: DatabaseId,
+}
+
+impl Health {
+    /// `nodes` is the whole cluster, in the same order on every node. It may be called again.
+    pub fn start(&self, me: NodeId, nodes: &[NodeId], now: Duration) {
+        let mut state = self.0.lock();
+        if state.me.replace(me).is_none() {
+            state.returns = Returns::new(now);
+        }
+        state.nodes = nodes.to_vec();
+        state.judge.choose_partners(me, nodes);
+    }
+
+    /// Also returns how soon to call again.
+    pub fn tick(&self, now: Duration, is_up: impl Fn(NodeId) -> bool) -> (HealthActions, Duration) {
+        let state = &mut *self.0.lock();
+        let mut actions = HealthActions::default();
+        let lateness = now.saturating_sub(state.tick_due_at.unwrap_or(now));
+        let own = state.gauges.sample(now, lateness);
+        for (partner, number) in state.judge.tick(now, own, &is_up) {
+            actions.send(partner, Content::Ping(number));
+        }
+        state.tell_vote(now, &is_up, &mut actions);
+        state.count_votes(now, &mut actions);
+        let wait = match own.is_busy || state.judge.is_alert() {
+            true => BUSY_TICK,
+            false => IDLE_TICK,
+        };
+        state.tick_due_at = Some(now + wait);
+        (actions, wait)
+    }
+
+    pub fn receive(&self, now: Duration, from: NodeId, message: HealthMessage) -> HealthActions {
+        let mut state = self.0.lock();
+        let mut actions = HealthActions::default();
+        match message.0 {
+            Content::Ping(number) => actions.send(from, Content::Pong(number, state.gauges.last)),
+            Content::Pong(number, vitals) => state.judge.answered(now, from, number, vitals),
+            Content::Vote(vote) => {
+                let vote = vote.filter(|vote| state.nodes.contains(&vote.against));
+                state.votes.hear(now, from, vote);
+                state.count_votes(now, &mut actions);
+            }
+        }
+        actions
+    }
+
+    /// A node that is down is not slow, and one that has restarted begins with a clean record.
+    pub fn peer_down(&self, node: NodeId) {
+        self.0.lock().judge.forget(node);
+    }
+
+    pub fn suspects(&self) -> BTreeMap<NodeId, Suspicion> {
+        self.0.lock().suspects.clone()
+    }
+
+    /// How often this node has become a suspect since it started.
+    pub fn times_suspected(&self) -> u64 {
+        self.0.lock().returns.times_suspected
+    }
+
+    pub(crate) fn note_work(&self, now: Duration) {
+        self.0.lock().gauges.worked_at = Some(now);
+    }
+
+    pub(crate) fn note_bad_page(&self) {
+        self.0.lock().gauges.note_bad_page();
+    }
+
+    pub(crate) fn begin_log_write(&self, database: DatabaseId, now: Duration) -> LogWrite {
+        self.0.lock().gauges.begin_log_write(database, now);
+        let health = self.clone();
+        LogWrite { health, database }
+    }
+
+    /// Whether a copy that has been following since then may take its database back now.
+    pub(crate) fn allow_return(&self, following_since: Duration, now: Duration) -> bool {
+        self.0.lock().returns.allow(following_since, now)
+    }
+}
+
+impl State {
+    fn tell_vote(
+        &mut self,
+        now: Duration,
+        is_up: impl Fn(NodeId) -> bool,
+        actions: &mut HealthActions,
+    ) {
+        let (Some(me), vote) = (self.me, self.judge.vote(now)) else {
+            return;
+        };
+        self.votes.hear(now, me, vote);
+        let against = vote.map(|vote| vote.against);
+        let is_due = |(_, at)| now >= at + REPEAT_VOTE_EVERY;
+        if against != self.told.map(|(node, _)| node) || self.told.is_some_and(is_due) {
+            self.told = against.map(|node| (node, now));
+            for &node in self.nodes.iter().filter(|&&it| it != me && is_up(it)) {
+                actions.send(node, Content::Vote(vote));
+            }
+        }
+    }
+
+    fn count_votes(&mut self, now: Duration, actions: &mut HealthActions) {
+        let suspects = self.votes.count(now);
+        actions.has_changed = !suspects.keys().eq(self.suspects.keys());
+        let is_suspect = self.me.is_some_and(|me| suspects.contains_key(&me));
+        self.returns.note_suspicion(is_suspect, now);
+        self.suspects = suspects;
+    }
+}
+
+impl HealthActions {
+    fn send(&mut self, to: NodeId, content: Content) {
+        self.messages.push((to, HealthMessage(content)));
+    }
+}
+
+impl LogWrite {
+    pub fn end(self, now: Duration) {
+        (self.health.0.lock().gauges).measure_log_write(self.database, now);
+    }
+}
+
+impl Drop for LogWrite {
+    fn drop(&mut self) {
+        self.health.0.lock().gauges.forget_log_write(self.database);
+    }
+}
+
+impl fmt::Display for Symptom {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl fmt::Display for Evidence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (own, peers) = (self.measured, self.peers);
+        match self.symptom {
+            Symptom::Processor => write!(f, "its work waits {own} ms for a processor"),
+            Symptom::Link => write!(f, "it takes {own} ms to answer a ping"),
+            Symptom::Disk => write!(f, "its disk takes {own} ms to write the log"),
+            Symptom::BadPages => write!(f, "its disk gave {own} bad pages within seconds"),
+        }?;
+        write!(f, ", against {peers} on other nodes")
+    }
+}

@@ -1,0 +1,84 @@
+//! When a passive takes its database over unasked: from a suspect, or because it is the preferred copy.
+//!
+//! The passive decides, since a slow active would be slow to ask. It then activates as in any
+//! switchover, which needs nothing from the old active while two trusted passives answer.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::passive::Passive;
+use crate::space::is_ample;
+use crate::{Assignment, NodeId, Notice};
+
+/// How long a better placed passive is left to take over from a suspect.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(400);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Succession {
+    /// Since when the leader has been due to be replaced.
+    suspected_since: Option<Duration>,
+    tried_at: Option<Duration>,
+}
+
+impl Passive {
+    /// Call it at each patrol, and when the suspects change.
+    pub fn consider_taking_over(&mut self, cx: &mut Context) {
+        // A symptom from before this epoch is no reason: an operator may have chosen that node.
+        let suspicion = cx.suspects.get(&self.leader);
+        let evidence = suspicion.filter(|it| it.seen_at > self.began);
+        let evidence = evidence.map(|it| it.evidence);
+        let succession = &mut self.succession;
+        succession.suspected_since = evidence.map(|_| succession.suspected_since.unwrap_or(cx.now));
+        let (since, tried_at) = (succession.suspected_since, succession.tried_at);
+
+        let Some(known) = &cx.coordinator.known else {
+            return;
+        };
+        if known.epoch != self.epoch
+            || known.serving() != Some(self.leader)
+            || tried_at.is_some_and(|at| cx.since(at) < TRY_AGAIN_AFTER)
+            || !self.is_fit_to_lead(cx, known)
+        {
+            return;
+        }
+        let reason = match (evidence, since) {
+            (Some(evidence), Some(since)) if is_next_in_line(cx, known, since) => {
+                Notice::TakingOverFromSuspect(self.leader, evidence)
+            }
+            (None, _) if self.may_take_back(cx, known) => Notice::TakingBack(self.leader),
+            _ => return,
+        };
+        cx.notice(reason);
+        self.succession.tried_at = Some(cx.now);
+        self.begin_taking_over(cx, false);
+    }
+
+    fn is_fit_to_lead(&self, cx: &Context, known: &Assignment) -> bool {
+        self.is_caught_up()
+            && known.ackers.contains(&cx.me)
+            && known.names(cx.me, cx.instance)
+            && cx.is_sound()
+            && !cx.disk_lies
+            && !cx.suspects(cx.me)
+            && is_ample(cx.room())
+    }
+
+    /// Only while every copy is up, so that a return that fails costs the least.
+    fn may_take_back(&self, cx: &Context, known: &Assignment) -> bool {
+        known.preferred() == cx.me
+            && (known.copies.iter()).all(|it| *it == cx.me || cx.up.contains(it))
+            && cx.health.allow_return(self.began, cx.now)
+    }
+}
+
+/// A successor gains nothing unless another passive that is well can acknowledge for it.
+fn is_next_in_line(cx: &Context, known: &Assignment, suspected_since: Duration) -> bool {
+    let is_well = |node: &&NodeId| {
+        let is_up = **node == cx.me || cx.up.contains(node);
+        is_up && known.ackers.contains(node) && !cx.suspects(**node)
+    };
+    let mut well: Vec<_> = known.copies.iter().filter(is_well).copied().collect();
+    well.sort_by_key(|&node| node != known.preferred());
+    well.len() >= 2 && (well[0] == cx.me || cx.since(suspected_since) >= SUCCESSOR_TIMEOUT)
+}

@@ -1,0 +1,188 @@
+//! Nobody waits for a node that is merely slow, and a wrong guess or a flapping fault costs little.
+
+use std::time::Duration;
+
+use candor_disk::Slowness;
+use candor_replica::{NodeId, Symptom};
+use candor_sim::cluster::{Cluster, NODES, Path};
+
+use crate::{SECOND, assert_mail_flows, scenario, scenario_of};
+
+const NOTICED_WITHIN: Duration = Duration::from_secs(2);
+const BACK_WITHIN: Duration = Duration::from_secs(120);
+const LINK_DELAY: Duration = Duration::from_millis(150);
+
+type Sickness = fn(&mut Cluster, NodeId);
+
+const SICKNESSES: [(Sickness, Symptom); 4] = [
+    (cap_ios, Symptom::Disk),
+    (delay_ios, Symptom::Disk),
+    (stall_disk, Symptom::Disk),
+    (delay_links, Symptom::Link),
+];
+
+/// One database makes a tenth of a server's I/Os, or less.
+fn cap_ios(cluster: &mut Cluster, node: NodeId) {
+    let slowness = Slowness {
+        ios_per_second: 10,
+        ..Slowness::default()
+    };
+    cluster.throttle_disk(node, slowness);
+}
+
+fn delay_ios(cluster: &mut Cluster, node: NodeId) {
+    let slowness = Slowness {
+        random_delay_ms: 400,
+        ..Slowness::default()
+    };
+    cluster.throttle_disk(node, slowness);
+}
+
+fn stall_disk(cluster: &mut Cluster, node: NodeId) {
+    let slowness = Slowness {
+        stall_ms: 1_000,
+        stall_every_ms: 5_000,
+        ..Slowness::default()
+    };
+    cluster.throttle_disk(node, slowness);
+}
+
+fn delay_links(cluster: &mut Cluster, node: NodeId) {
+    cluster.delay_links_from(node, LINK_DELAY);
+}
+
+fn cure(cluster: &mut Cluster, node: NodeId) {
+    cluster.free_disk(node);
+    cluster.heal_network();
+}
+
+/// Keeps the log of the one database as busy as a server's would be.
+fn deliver_for(cluster: &mut Cluster, through: NodeId, time: Duration) {
+    let until = cluster.now() + time;
+    while cluster.now() < until {
+        cluster.deliver(through).expect("mail is saved");
+        cluster.run_for(SECOND / 50);
+    }
+}
+
+#[test]
+fn a_slow_active_is_replaced_and_returns_once_it_is_well() {
+    for (sicken, symptom) in SICKNESSES {
+        scenario(|cluster, [sick, well, _]| {
+            let activations = cluster.count(Path::Activation);
+            sicken(cluster, sick);
+            deliver_for(cluster, well, NOTICED_WITHIN);
+            assert_mail_flows(cluster, well, 7 * SECOND);
+            for node in NODES {
+                assert_eq!(cluster.suspects(node), [(sick, symptom)]);
+            }
+            cure(cluster, sick);
+            cluster.set_load(false);
+            assert!(cluster.run_until(BACK_WITHIN, |it| it.active() == Some(sick)));
+            assert_eq!(cluster.count(Path::Activation), activations + 2);
+        });
+    }
+}
+
+#[test]
+fn a_slow_passive_costs_nothing_and_moves_nothing() {
+    for (sicken, symptom) in SICKNESSES {
+        scenario(|cluster, [active, sick, well]| {
+            let activations = cluster.count(Path::Activation);
+            sicken(cluster, sick);
+            assert_mail_flows(cluster, well, 7 * SECOND);
+            assert_eq!(cluster.suspects(active), [(sick, symptom)]);
+            assert_eq!(cluster.count(Path::Activation), activations);
+        });
+    }
+}
+
+#[test]
+fn an_active_with_a_tenth_of_a_processor_is_replaced() {
+    scenario(|cluster, [sick, well, _]| {
+        cluster.starve(sick, NOTICED_WITHIN);
+        assert!(cluster.active().is_some_and(|active| active != sick));
+        assert_eq!(cluster.suspects(well), [(sick, Symptom::Processor)]);
+    });
+}
+
+#[test]
+fn nothing_moves_when_all_are_slow() {
+    for sicken in [delay_ios, stall_disk, delay_links] {
+        scenario(|cluster, nodes| {
+            nodes.into_iter().for_each(|node| sicken(cluster, node));
+            cluster.run_for(15 * SECOND);
+            assert_eq!(cluster.count(Path::NodeSuspected), 0);
+            assert_eq!(cluster.active(), Some(nodes[0]));
+        });
+    }
+}
+
+/// Only the active reads pages, so only its disk is at the cap, whichever that is.
+#[test]
+fn a_database_that_overloads_any_disk_is_not_passed_round() {
+    scenario(|cluster, nodes| {
+        nodes.into_iter().for_each(|node| cap_ios(cluster, node));
+        cluster.run_for(BACK_WITHIN);
+        let moves = cluster.count(Path::TakenFromSuspect);
+        assert!(moves <= 2, "{moves} takeovers");
+    });
+}
+
+#[test]
+fn one_slow_link_makes_no_suspect() {
+    scenario(|cluster, [active, far, _]| {
+        cluster.delay_link(active, far, LINK_DELAY);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.count(Path::NodeSuspected), 0);
+    });
+}
+
+/// The worst kind of flapping: the fault comes back whenever the database does.
+#[test]
+fn a_fault_that_flaps_causes_few_switchovers() {
+    scenario_of(0, |cluster, [sick, ..]| {
+        cluster.set_load(false);
+        let mut absences = Vec::new();
+        for _ in 0..4 {
+            delay_links(cluster, sick);
+            assert!(
+                cluster.run_until(2 * NOTICED_WITHIN, |it| it.count(Path::TakenFromSuspect)
+                    > absences.len() as u64)
+            );
+            cluster.run_for(SECOND);
+            cure(cluster, sick);
+            let cured_at = cluster.now();
+            assert!(cluster.run_until(BACK_WITHIN, |it| it.active() == Some(sick)));
+            absences.push((cluster.now() - cured_at).as_secs());
+        }
+        assert!(absences[0] >= 30 && absences[3] >= 90, "{absences:?}");
+    });
+}
+
+#[test]
+fn a_database_returns_to_a_node_that_was_dead() {
+    scenario(|cluster, [preferred, other, _]| {
+        cluster.kill(preferred);
+        cluster.deliver(other).expect("mail is saved");
+        cluster.set_load(false);
+        cluster.start(preferred);
+        assert!(!cluster.run_until(30 * SECOND, |it| it.active() == Some(preferred)));
+        assert!(cluster.run_until(60 * SECOND, |it| it.active() == Some(preferred)));
+    });
+}
+
+#[test]
+fn an_operators_switchover_stays_even_on_a_node_that_has_only_just_recovered() {
+    scenario(|cluster, [_, chosen, well]| {
+        delay_links(cluster, chosen);
+        cluster.run_for(NOTICED_WITHIN);
+        cure(cluster, chosen);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.suspects(well), [(chosen, Symptom::Link)]);
+        cluster.switch_over(chosen);
+        assert!(cluster.run_until(SECOND, |it| it.active() == Some(chosen)));
+        cluster.set_load(false);
+        assert!(!cluster.run_until(2 * BACK_WITHIN, |it| it.active() != Some(chosen)));
+    });
+}
