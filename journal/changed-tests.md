@@ -76,3 +76,5 @@ These four mends were made by the one who checked. A third person has since chec
 | The two `the_last_whole_copy_...` scenarios moved from `sources.rs` to `seeds.rs`, word for word | Not checked yet |
 | `each_mismatch_is_named` shows link version 4 as the wrong one, since 5 is now right | Not checked yet |
 | The rig of `host` gives each process a port key. Zero now means "no process", so a link that came after admission was refused, and the rig hung. Holding the links back 300 ms showed that: it hung with zero, and passed with a key | Not checked yet |
+| `an_active_whose_disk_hangs_hands_over`: the passives now take over before the active asks. The old assertions are kept in a second case, in which the votes are already against another node | Not checked yet |
+| The simulator's "never quiet" starts its wait again, once, if the database returns to its preferred copy meanwhile. A second return fails the run | Not checked yet |

@@ -265,8 +265,20 @@ impl Cluster {
         });
         self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
-        self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
-        self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
+        let until_checkpoint = self.swarm.config.checkpoint_interval.mul_f64(1.25);
+        let is_quiet = |it: &Self| it.now > it.stirred_at + STRAGGLERS;
+        let returns = self.count(Path::TakenBack);
+        self.run_for(until_checkpoint);
+        self.expect("never quiet", |it| {
+            is_quiet(it) || it.count(Path::TakenBack) > returns
+        });
+        // The return to the preferred copy is a later change. There can be only one.
+        if self.count(Path::TakenBack) > returns {
+            self.run_for(until_checkpoint);
+            self.expect("never quiet", is_quiet);
+            let returns = self.count(Path::TakenBack) - returns;
+            assert_eq!(returns, 1, "hang: it keeps returning {}", self.describe());
+        }
         let has_segments = |&node: &NodeId| self.replica(node).store().has_segments();
         assert!(
             !NODES.iter().any(has_segments),

@@ -242,6 +242,17 @@ fn an_active_whose_disk_hangs_hands_over() {
         cluster.hang_disk(active);
         assert_delivers_within(cluster, active, 3 * SECOND);
         assert_ne!(cluster.active(), Some(active));
+        assert!(cluster.count(Path::TakenFromSuspect) > 0);
+    });
+    // The votes are still against a passive, so the active must act by itself.
+    scenario(|cluster, [active, suspect, _]| {
+        cluster.delay_links_from(suspect, SECOND / 5);
+        cluster.run_for(2 * SECOND);
+        cluster.heal_network();
+        cluster.run_for(SECOND);
+        cluster.hang_disk(active);
+        assert_delivers_within(cluster, active, 3 * SECOND);
+        assert_ne!(cluster.active(), Some(active));
         assert!(cluster.count(Path::HandedOverBadDisk) > 0);
     });
 }
