@@ -4,7 +4,7 @@ use std::fmt;
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{FolderId, InstanceId, Member};
+use crate::{FolderId, InstanceId, Member, Move};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
@@ -41,6 +41,19 @@ pub struct Assignment {
     pub preferred: Option<NodeId>,
     /// The coordinator was seen to go backwards, so `active`, `ackers` and `members` prove nothing.
     pub doubted: bool,
+    /// The move that has been ordered. Its new copy is fed, and has no voice until it is `closing`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moving: Option<Move>,
+    /// The move whose new copy has been verified. Two of the copies-to-be must agree to a failover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closing: Option<Move>,
+    /// Rises whenever `copies` or `closing` changes.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub placement_number: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 impl Assignment {
@@ -61,6 +74,9 @@ impl Assignment {
             copies,
             preferred: None,
             doubted: false,
+            moving: None,
+            closing: None,
+            placement_number: 0,
         }
     }
 

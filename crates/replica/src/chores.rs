@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Action;
 use crate::context::Context;
+use crate::joining::VERIFICATION;
 use crate::repair::Repair;
 
 const MAX_CHORES: usize = 16;
@@ -66,7 +67,7 @@ impl Chores {
 
     pub fn start(&mut self, cx: &mut Context, id: ChoreId, chore: Chore) {
         if self.running.len() >= MAX_CHORES || cx.store.failure().is_some() {
-            return cx.actions.push_back(Action::ChoreDone(id, None));
+            return end(cx, id, None);
         }
         self.running.push(Running {
             id,
@@ -94,11 +95,9 @@ impl Chores {
     }
 
     pub fn fail_all(&mut self, cx: &mut Context) {
-        let failed = self
-            .running
-            .drain(..)
-            .map(|running| Action::ChoreDone(running.id, None));
-        cx.actions.extend(failed);
+        for running in self.running.drain(..) {
+            end(cx, running.id, None);
+        }
     }
 
     pub fn advance(&mut self, cx: &mut Context, repair: &mut Repair) {
@@ -108,10 +107,18 @@ impl Chores {
             let is_stuck = cx.since(running.progress.1) > PATIENCE;
             if is_done || is_stuck {
                 let report = is_done.then(|| std::mem::take(&mut running.report));
-                cx.actions.push_back(Action::ChoreDone(running.id, report));
+                end(cx, running.id, report);
             }
             !is_done && !is_stuck
         });
+    }
+}
+
+fn end(cx: &mut Context, id: ChoreId, report: Option<ChoreReport>) {
+    match id {
+        // What it found bad counts as unconfirmed until its repair has been read back.
+        VERIFICATION => cx.end_verification(report.is_some_and(|it| it.unrepairable == 0)),
+        _ => cx.actions.push_back(Action::ChoreDone(id, report)),
     }
 }
 

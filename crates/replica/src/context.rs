@@ -14,12 +14,13 @@ use crate::coordinator::Coordinator;
 use crate::failover::PendingForce;
 use crate::health::LogWrite;
 use crate::invariant::invariant;
+use crate::joining::Verification;
 use crate::repair::{Cases, Pacer};
 use crate::space::Footprint;
 use crate::standing::Standing;
 use crate::{
-    Action, FolderId, Health, InstanceId, Message, NoRoom, NodeId, Notice, Room, SpaceGauge,
-    Suspicion,
+    Action, FolderId, Health, InstanceId, Message, NoRoom, NodeId, Notice, Placement, Room,
+    SpaceGauge, Suspicion,
 };
 
 /// A disk that has sat on a request for this long counts as hung.
@@ -72,6 +73,11 @@ pub(crate) struct Context {
     /// coordinator at start, never from the disk alone (I7).
     promised: (Epoch, Option<(NodeId, InstanceId)>),
     pub highest_version: u64,
+    /// The latest that the coordinator, the node's disk or a peer has told of.
+    pub placement: Placement,
+    /// The number of the one on the node's disk.
+    pub saved_placement: u64,
+    pub verification: Verification,
     pub trusted: bool,
     pub unwilling_until: Duration,
     /// An operator's order to activate whatever is missing.
@@ -110,6 +116,9 @@ impl Context {
             folder,
             promised: (store.end().last.epoch, None),
             highest_version: store.end().mark,
+            placement: Placement::default(),
+            saved_placement: 0,
+            verification: Verification::default(),
             store,
             coordinator: Coordinator::default(),
             now: Duration::ZERO,
@@ -185,19 +194,27 @@ impl Context {
         self.coordinator.check_invariants(self);
     }
 
-    /// The other copies.
+    /// The other copies, a joining one included.
     pub fn peers(&self) -> Vec<NodeId> {
-        let copies = self
-            .coordinator
-            .known
-            .iter()
-            .flat_map(|known| &known.copies);
-        copies.copied().filter(|&node| node != self.me).collect()
+        self.hosts().filter(|&node| node != self.me).collect()
     }
 
     pub fn is_peer(&self, node: NodeId) -> bool {
-        let known = self.coordinator.known.as_ref();
-        node != self.me && known.is_some_and(|known| known.copies.contains(&node))
+        node != self.me && self.hosts().any(|host| host == node)
+    }
+
+    /// Nobody, until the coordinator has answered.
+    fn hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.coordinator.known.iter().flat_map(|known| {
+            let joining = known.moving.map(|it| it.joining);
+            (self.placement.voters()).chain(joining.filter(|&it| !self.placement.has_voter(it)))
+        })
+    }
+
+    pub fn recall_placement(&mut self, placement: &Placement) {
+        if placement.number > self.placement.number {
+            self.placement.clone_from(placement);
+        }
     }
 
     /// Whether the node is slow, so that nothing should wait for it that another can do.
@@ -292,6 +309,7 @@ impl Context {
             committed: store.committed(),
             known_commit: store.known_commit(),
             timeline: store.timeline(),
+            placement: self.placement.clone(),
         }
     }
 

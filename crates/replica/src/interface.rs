@@ -7,7 +7,7 @@ use candor_store::{Epoch, Finding, IoId, JobId, PageFault, Position, StoreError}
 
 use crate::{
     Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Evidence, Force, Incident,
-    KeptLogAlarm, Message, NodeId,
+    KeptLogAlarm, Message, Move, MoveOrder, NodeId, Placement,
 };
 
 /// How often a replica that wants ticks should get one.
@@ -48,6 +48,11 @@ pub enum Input {
     /// Activates a database that waits. Every copy that answers should get the order.
     Force(Force),
     Chore(ChoreId, Chore),
+    /// Only the active acts on it. The coordinator's record shows whether it did.
+    Move(MoveOrder),
+    /// The node has synced this to its disk. A new replica must hear of the last one before it
+    /// hears from the coordinator.
+    PlacementSaved(Placement),
 }
 
 #[derive(Debug)]
@@ -109,6 +114,12 @@ pub enum Notice {
     TakingOverFromSuspect(NodeId, Evidence),
     #[error("taking over from node {0}, since this copy is the preferred one")]
     TakingBack(NodeId),
+    #[error("its copy on node {} is moving to node {}", .0.leaving, .0.joining)]
+    MoveBegun(Move),
+    #[error("its copy on node {} has moved to node {}", .0.leaving, .0.joining)]
+    MoveFinished(Move),
+    #[error("its copy on node {} is no longer moving to node {}", .0.leaving, .0.joining)]
+    MoveCancelled(Move),
     #[error("keeping log beyond the ring, until three copies have its pages for certain")]
     KeepingLog,
     #[error(transparent)]
@@ -133,6 +144,9 @@ impl Notice {
                 | Self::DiskWorksAgain
                 | Self::TakingBack(_)
                 | Self::KeepingLog
+                | Self::MoveBegun(_)
+                | Self::MoveFinished(_)
+                | Self::MoveCancelled(_)
         )
     }
 }

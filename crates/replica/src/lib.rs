@@ -15,8 +15,10 @@ mod health;
 mod identity;
 mod interface;
 mod invariant;
+mod joining;
 mod message;
 mod passive;
+mod placement;
 mod repair;
 mod replica;
 mod roles;
@@ -39,6 +41,7 @@ pub use health::{Evidence, Health, HealthActions, HealthMessage, Suspicion, Symp
 pub use identity::{FolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
 pub use message::{Message, Witness};
+pub use placement::{Move, MoveOrder, MoveRefusal, Placement};
 pub use repair::{Incident, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure};
 pub use replica::Replica;
 pub use space::{Fullness, NoRoom, Room, SpaceGauge, SpaceReport};

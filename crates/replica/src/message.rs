@@ -54,8 +54,8 @@ pub enum Message {
     Superseded {
         epoch: Epoch,
     },
-    /// The coordinator has shown the sender an older record than it had seen before. Repeated
-    /// until it is answered.
+    /// The coordinator has shown the sender an older record than it had seen before, or the
+    /// receiver is behind with a move. Repeated while that is so.
     CoordinatorBehind,
     /// The answer: the sender will read the record.
     WillCheckCoordinator,
@@ -169,6 +169,10 @@ pub struct Ack {
     pub(crate) disk_lies: bool,
     pub(crate) room: crate::Room,
     pub(crate) is_sound: bool,
+    /// It is joining, and has read every page back.
+    pub(crate) is_verified: bool,
+    /// The number of the placement that its node has saved.
+    pub(crate) placement: u64,
 }
 
 impl Message {

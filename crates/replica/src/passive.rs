@@ -176,6 +176,8 @@ impl Passive {
                 disk_lies: false,
                 room: cx.room(),
                 is_sound: false,
+                is_verified: false,
+                placement: 0,
             },
             sent: None,
         });
@@ -265,6 +267,7 @@ impl Passive {
     }
 
     fn take_seed(&mut self, cx: &mut Context, session: Session, image: MapImage) {
+        cx.spoil_verification();
         match cx.store.seed(image) {
             Ok(()) => self.offer(),
             // A new leader may not have applied all that this copy knows to be committed.
@@ -392,6 +395,8 @@ impl Stream {
         self.ack.disk_lies = cx.disk_lies;
         self.ack.room = cx.room();
         self.ack.is_sound = cx.is_sound();
+        self.ack.is_verified = cx.is_verified();
+        self.ack.placement = cx.saved_placement;
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {
             (cx.trusted, cx.force) = (true, None);

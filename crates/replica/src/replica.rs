@@ -78,6 +78,7 @@ impl Replica {
                 {
                     cx.notice(trouble.map_or(Notice::DiskWorksAgain, Notice::DiskTrouble));
                 }
+                cx.verify_if_joining(&self.role, &mut self.chores);
                 self.repair.fetcher.patrol(cx);
                 self.repair.retention.patrol(cx);
                 if let Role::Active(active) = &mut self.role {
@@ -109,6 +110,15 @@ impl Replica {
                 cx.coordinator.refresh();
             }
             Input::Force(order) => self.role.force(cx, order),
+            Input::Move(order) => {
+                if let Role::Active(active) = &mut self.role {
+                    active.order_move(order);
+                }
+            }
+            Input::PlacementSaved(placement) => {
+                cx.recall_placement(&placement);
+                cx.saved_placement = placement.number;
+            }
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {
                     active.hand_over(cx, to, true);

@@ -120,6 +120,11 @@ impl Role {
     }
 
     pub fn coordinator_answered(&mut self, cx: &mut Context, answer: Answer) {
+        if let Answer::Swapped(record) | Answer::Current(record) = &answer
+            && record.placement_number >= cx.placement.number
+        {
+            cx.placement = record.placement();
+        }
         match (answer, &mut *self) {
             // An active must learn how its swap ended. A claim can simply be made again.
             (Answer::Failed, Self::Active(_)) => {}

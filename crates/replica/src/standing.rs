@@ -1,7 +1,7 @@
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
-use crate::{FolderId, InstanceId};
+use crate::{FolderId, InstanceId, Placement};
 
 /// What a copy says of itself, from memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Standing {
     pub known_commit: Position,
     /// The timeline of its log's end.
     pub timeline: Epoch,
+    /// The latest that it knows of.
+    pub placement: Placement,
 }
 
 impl Standing {

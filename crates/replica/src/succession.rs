@@ -67,6 +67,7 @@ impl Passive {
     /// Only while every copy is up, so that a return that fails costs the least.
     fn may_take_back(&self, cx: &Context, known: &Assignment) -> bool {
         known.preferred() == cx.me
+            && known.moving.is_none_or(|it| it.leaving != cx.me)
             && (known.copies.iter()).all(|it| *it == cx.me || cx.up.contains(it))
             && cx.health.allow_return(self.began, cx.now)
     }

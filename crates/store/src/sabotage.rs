@@ -61,6 +61,10 @@ pub enum Sabotage {
     ZeroUnreadableBlock,
     /// What cannot be read at start, or for a peer, is at once taken to be gone.
     ReadErrorMeansGone,
+    /// A move finishes as soon as its new copy is trusted.
+    FinishMoveUnverified,
+    /// A copy is deleted on any record that lacks it, even one from a backup.
+    DeleteOnOldRecord,
 }
 
 #[cfg(not(feature = "sabotage"))]

@@ -9,6 +9,7 @@
 //! promise and a restored coordinator has failed to remind it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use candor_store::Position;
 use candor_store::sabotage::Sabotage;
@@ -24,11 +25,24 @@ pub(super) struct Ackers {
     /// Each acker counts once it has synced the record that marks its joining. So whichever two
     /// copies hold a commit also hold the version of the assignment that allowed it.
     marks: BTreeMap<NodeId, (InstanceId, Position)>,
+    /// The highest that [`Active::jointly_held`] has been. A mark beyond it does not count yet.
+    jointly_held: Position,
+    /// An acker that is about to leave, and until when it does not count.
+    suspended: Option<(NodeId, Duration)>,
     /// The older record that the coordinator has shown, and the proof asked for since.
     rollback: Option<(Assignment, Proof)>,
 }
 
 impl Ackers {
+    pub fn suspend(&mut self, node: NodeId, until: Duration) {
+        self.suspended = Some((node, until));
+    }
+
+    /// If the node stays an acker after all, it needs a new mark.
+    pub fn forget_mark(&mut self, node: NodeId) {
+        self.marks.remove(&node);
+    }
+
     /// The passives that count now, and what they last said.
     pub fn counted(
         &self,
@@ -41,9 +55,10 @@ impl Ackers {
             .filter_map(move |(node, &(instance, mark))| {
                 let feed = feeds.get(node)?;
                 let stays = feed.follower.0 == instance
+                    && !(self.suspended).is_some_and(|(it, until)| it == *node && cx.now < until)
                     && proposal.is_none_or(|proposal| feed.is_listed_in(proposal));
                 let ack = feed.ack?;
-                (stays && ack.durable >= mark).then_some((*node, ack))
+                (stays && mark <= ack.durable.min(self.jointly_held)).then_some((*node, ack))
             })
     }
 }
@@ -109,12 +124,17 @@ impl Active {
                 && assignment.names(node, instance)
         });
         self.ackers.rollback = None;
+        self.follow_placement(cx, &assignment);
         self.assignment = assignment;
     }
 
     pub(super) fn mark_ackers(&mut self, cx: &mut Context) {
         let (listed, marks) = (&self.assignment.ackers, &mut self.ackers.marks);
+        // The leaving copy's next mark must come after the answer to a swap that finishes a move.
+        let is_finishing =
+            (cx.coordinator.proposal()).is_some_and(|it| it.copies != self.assignment.copies);
         if self.assignment.serving().is_some()
+            && !is_finishing
             && listed.len() > marks.len()
             && cx.store.mark(self.assignment.version).is_ok()
         {
@@ -123,6 +143,7 @@ impl Active {
                 (marks.entry(node)).or_insert((instance, cx.store.end().position));
             }
         }
+        self.ackers.jointly_held = self.ackers.jointly_held.max(self.jointly_held(cx));
     }
 
     /// The coordinator last showed a record other than the one that this copy wrote.
@@ -140,10 +161,13 @@ impl Active {
         }
         // Should the same old record show again, what was proved the last time no longer holds.
         self.ackers.rollback = None;
-        let listed = &self.assignment.ackers;
         let Some(mut ackers) = self.wanted_ackers(cx) else {
-            return self.record_preference(cx);
+            return match self.next_move_step(cx) {
+                Some(next) => cx.coordinator.propose(next),
+                None => self.record_preference(cx),
+            };
         };
+        let listed = &self.assignment.ackers;
         // A passive does not count until its removal is settled, even if it comes back meanwhile.
         // So first write the record unchanged: if that gets stuck, both passives still count.
         let removes = self.is_published() && ackers.len() < listed.len();
@@ -202,24 +226,25 @@ impl Active {
         };
         self.ackers.rollback = Some((known, proof));
         let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);
-        if self.is_proven(proof) || self.feeds.values().all(has_echoed) {
+        if self.is_proven(proof) || self.copy_feeds().all(|(_, feed)| has_echoed(feed)) {
             cx.coordinator.propose(self.assignment.successor());
         }
     }
 
     pub(super) fn wanted_ackers(&self, cx: &Context) -> Option<Vec<NodeId>> {
         let holding = |position| {
-            let feeds = self.feeds.iter();
+            let feeds = self.copy_feeds();
             feeds.filter(move |(_, feed)| feed.durable() >= Some(position))
         };
         if !self.is_published() {
             let ready: Vec<_> = holding(self.opened).map(|(&node, _)| node).collect();
-            return (!ready.is_empty() && cx.store.durable() >= self.opened).then_some(ready);
+            let held = cx.store.durable().min(self.ackers.jointly_held);
+            return (!ready.is_empty() && held >= self.opened).then_some(ready);
         }
         let listed = &self.assignment.ackers;
         let keeps_up = |node: &NodeId| self.feeds.get(node).is_some_and(|feed| feed.keeps_up(cx));
         let is_due = |feed: &Feed| feed.keeps_up(cx) && !feed.is_listed_in(&self.assignment);
-        if let Some((&node, _)) = self.feeds.iter().find(|(_, feed)| is_due(feed)) {
+        if let Some((&node, _)) = self.copy_feeds().find(|(_, feed)| is_due(feed)) {
             let joining = (!listed.contains(&node)).then_some(node);
             return Some(listed.iter().copied().chain(joining).collect());
         }
@@ -284,12 +309,15 @@ mod tests {
             disk_lies: false,
             room: Ok(0),
             is_sound: true,
+            is_verified: false,
+            placement: 0,
         });
         let is_heard = |active: &Active, cx: &Context, node, session| {
             let proof = active.hear_witness(cx, Witness { node, session });
             proof.is_some_and(|proof| active.is_proven(proof))
         };
         assert!(!is_heard(&active, &cx, node, session));
+        active.ackers.jointly_held = Position::START;
         (active.ackers.marks).insert(node, (InstanceId::default(), Position::START));
         assert!(is_heard(&active, &cx, node, session));
         assert!(!is_heard(&active, &cx, node, Session(6)));

@@ -158,6 +158,8 @@ mod tests {
             disk_lies: false,
             room: Ok(0),
             is_sound: true,
+            is_verified: false,
+            placement: 0,
         }
     }
 

@@ -5,6 +5,7 @@ mod dispatch;
 mod diverged;
 mod feed;
 mod lag;
+mod moving;
 mod room;
 mod soundness;
 
@@ -20,6 +21,7 @@ use diverged::Divergence;
 pub(crate) use feed::WINDOW_BYTES;
 use feed::{Feed, GATHER_FOR, News};
 use lag::LagClock;
+use moving::Mover;
 
 use crate::context::Context;
 use crate::failover::{Heard, outranks};
@@ -46,6 +48,7 @@ pub(crate) struct Active {
     ackers: Ackers,
     /// The passives that are not fed, because their committed log differs from this one.
     divergences: BTreeMap<NodeId, Divergence>,
+    mover: Mover,
     lag: LagClock,
     dispatch: Dispatch,
     /// When something that is held back may have to leave.
@@ -69,13 +72,15 @@ pub(crate) struct Active {
 impl Active {
     pub fn new(cx: &Context, claim: Assignment) -> Self {
         let feed = |node| (node, Feed::new(node, cx.now));
+        let passives = claim.hosts().filter(|&node| node != cx.me);
         Self {
+            feeds: passives.map(feed).collect(),
             assignment: claim,
             opened: cx.store.end().position,
             began: cx.now,
-            feeds: cx.peers().into_iter().map(feed).collect(),
             ackers: Ackers::default(),
             divergences: BTreeMap::new(),
+            mover: Mover::default(),
             lag: LagClock::new(cx.now),
             dispatch: Dispatch::default(),
             alarm: None,
@@ -154,7 +159,9 @@ impl Active {
                 // its promise and saved mail since. Only publishing rules that out.
                 let published = self.assignment.published_epoch;
                 let runs = cx.store.runs_from(Position::START);
-                let may_cut = published == epoch || !outranks(&standing.runs, &runs, published);
+                let may_cut = published == epoch
+                    || !(outranks(&standing.runs, &runs, published)
+                        || standing.placement.number > self.assignment.placement_number);
                 let diverged = diverged
                     || common_end(&runs, &standing.runs) < standing.committed
                     || standing.is_given_up_by(&runs, published);
@@ -193,7 +200,7 @@ impl Active {
 
     /// The new active fences this one and fetches its tail, so mail flows until the last moment.
     pub fn hand_over(&mut self, cx: &mut Context, to: NodeId, is_preferred: bool) {
-        if self.feeds.get(&to).is_some_and(|feed| feed.keeps_up(cx)) {
+        if (self.copy_feeds()).any(|(&node, feed)| node == to && feed.keeps_up(cx)) {
             self.handed_over = Some((to, cx.now));
             cx.send(
                 to,
@@ -310,24 +317,26 @@ impl Active {
         cx.store.keep_in_memory_from(everywhere);
     }
 
-    /// Asks the passives in turn, since one of them may be unable to reach the coordinator.
     fn seek_successor(&mut self, cx: &mut Context, will_do: impl Fn(Ack) -> bool) {
+        if let Some(node) = self.next_successor(cx, will_do) {
+            cx.notice(Notice::HandingOver(node));
+            self.hand_over(cx, node, false);
+        }
+    }
+
+    /// The passives take turns, since one of them may be unable to reach the coordinator.
+    fn next_successor(&self, cx: &Context, will_do: impl Fn(Ack) -> bool) -> Option<NodeId> {
         if self
             .handed_over
             .is_some_and(|(_, at)| cx.since(at) < HAND_OVER_EVERY)
         {
-            return;
+            return None;
         }
         let is_fit = |feed: &Feed| feed.keeps_up(cx) && feed.ack.is_some_and(&will_do);
-        let fit = self.feeds.iter().filter(|(_, feed)| is_fit(feed));
+        let fit = self.copy_feeds().filter(|(_, feed)| is_fit(feed));
         let last = self.handed_over.map(|(node, _)| node);
-        if let Some(node) = fit
-            .map(|(&node, _)| node)
+        fit.map(|(&node, _)| node)
             .min_by_key(|&node| (Some(node) == last, cx.suspects(node), Some(node) < last))
-        {
-            cx.notice(Notice::HandingOver(node));
-            self.hand_over(cx, node, false);
-        }
     }
 
     /// Call it while mail waits for a passive to report better health. A passive reports each change
@@ -393,13 +402,17 @@ impl Active {
                 true => WaitReason::CoordinatorRestored,
                 false => WaitReason::NoSecondCopy,
             },
-            nodes: self.feeds.keys().copied().filter(is_awaited).collect(),
+            nodes: self
+                .copy_feeds()
+                .map(|(&node, _)| node)
+                .filter(is_awaited)
+                .collect(),
         })
     }
 
     /// The copies that answer. The passives' logs are prefixes of this one, so they add nothing.
     pub fn standings(&self, cx: &Context) -> Heard {
-        let passives = self.feeds.iter().filter(|(_, feed)| feed.ack.is_some());
+        let passives = self.copy_feeds().filter(|(_, feed)| feed.ack.is_some());
         let trusted = Standing {
             trusted: true,
             ..Standing::default()

@@ -36,7 +36,7 @@ impl Active {
     /// Of the passives that can acknowledge, or may be about to.
     fn passive_rooms(&self, cx: &Context) -> impl Iterator<Item = Room> {
         let is_settling_in = cx.since(self.began) < SETTLING_IN;
-        (self.feeds.iter())
+        self.copy_feeds()
             .filter(move |(node, feed)| feed.keeps_up(cx) || is_settling_in && cx.up.contains(node))
             .map(|(_, feed)| feed.ack.map_or(AMPLE_ROOM, |ack| ack.room))
     }

@@ -21,7 +21,8 @@ impl Soundness {
 
 impl Active {
     pub(super) fn soundness(&self, cx: &Context) -> Soundness {
-        let passives = self.feeds.iter().map(|(&node, feed)| {
+        // A joining copy is counted on for nothing, and the leaving one for as much as ever.
+        let passives = self.copy_feeds().map(|(&node, feed)| {
             let ack = feed.ack.filter(|ack| ack.caught_up && ack.is_sound);
             (node, ack.map(|ack| ack.durable))
         });
@@ -40,7 +41,8 @@ impl Active {
     }
 
     /// A passive says only once that it is sound again, and that may be lost.
-    pub fn patrol(&mut self, cx: &Context) {
+    pub fn patrol(&mut self, cx: &mut Context) {
+        self.patrol_move(cx);
         if (self.feeds.values()).any(|feed| feed.ack.is_some_and(|ack| !ack.is_sound)) {
             self.refresh_acks(cx);
         }

@@ -137,8 +137,8 @@ impl Candidate {
         {
             self.fenced_at = Some(cx.now);
             let (epoch, claimant) = (self.claim.epoch, cx.instance);
-            for peer in cx.peers() {
-                if !self.heard.contains_key(&peer) {
+            for peer in self.claim.placement().voters() {
+                if peer != cx.me && !self.heard.contains_key(&peer) {
                     cx.send(peer, Message::Fence { epoch, claimant });
                 }
             }

@@ -9,7 +9,7 @@ use candor_store::{Epoch, Run};
 use super::{Heard, WaitReason, Waiting, rule};
 use crate::context::Context;
 use crate::standing::{Standing, common_end};
-use crate::{Assignment, InstanceId, Message, NodeId};
+use crate::{Assignment, InstanceId, Message, NodeId, Placement};
 
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(200);
 const FORGET_AFTER: Duration = Duration::from_secs(1);
@@ -45,6 +45,7 @@ impl Canvass {
         if Some(standing.version) > last.max(known) {
             cx.coordinator.refresh();
         }
+        cx.recall_placement(&standing.placement);
         if last.is_none() {
             self.announce_again();
         }
@@ -85,13 +86,19 @@ impl Canvass {
         }
 
         self.others
-            .retain(|_, (_, at)| cx.since(*at) < FORGET_AFTER);
-        let (heard, force) = (self.standings(cx), cx.valid_force());
+            .retain(|&node, (_, at)| cx.since(*at) < FORGET_AFTER && cx.placement.has_voter(node));
+        if !cx.placement.copies.contains(&cx.me) {
+            self.waiting = None;
+            return;
+        }
+        let (mut heard, force) = (self.standings(cx), cx.valid_force());
         let claim = claim(cx.me, cx.instance, &known, heard.values());
         let Some(claim) = claim.and_then(|it| force.map_or(Some(it.clone()), |by| by.raise(it)))
         else {
             return;
         };
+        // Forcing gives up a closing move, whose new copy then has no voice.
+        heard.retain(|&node, _| claim.placement().has_voter(node));
         let verdict = match force {
             Some(force) => force.judge(&claim, &heard),
             None => rule::judge(&claim, cx.coordinator.noted_commit, &heard),
@@ -102,7 +109,7 @@ impl Canvass {
             .filter(|standing| standing.disk_works)
             .count();
         let permit = verdict.ok().filter(|_| working >= 2);
-        let Some(rank) = permit.and_then(|it| rank(cx, &known, &heard, &it.chain)) else {
+        let Some(rank) = permit.and_then(|it| rank(cx, &claim, &heard, &it.chain)) else {
             self.possible_since = None;
             return;
         };
@@ -145,6 +152,8 @@ impl Canvass {
 ///
 /// A copy that has seen more than `known` holds may mean that `known` is out of date. Then the swap
 /// fails. If it succeeds, the coordinator went backwards, and the claim says so.
+///
+/// `None` if `me` is not one of the copies, by the latest placement that any has seen.
 pub fn claim<'a>(
     me: NodeId,
     claimant: InstanceId,
@@ -152,18 +161,26 @@ pub fn claim<'a>(
     standings: impl Iterator<Item = &'a Standing>,
 ) -> Option<Assignment> {
     let (mut version, mut epoch) = (known.version, known.epoch);
+    let mut recalled: Option<&Placement> = None;
     for standing in standings {
+        if standing.placement.number > recalled.map_or(known.placement_number, |it| it.number) {
+            recalled = Some(&standing.placement);
+        }
         version = version.max(standing.version);
         epoch = epoch.max(standing.promised);
     }
-    Some(Assignment {
+    let mut claim = Assignment {
         version: version.checked_add(1)?,
         epoch: Epoch(epoch.0.checked_add(1)?),
         candidate: me,
         claimant,
         doubted: known.doubted || version > known.version || epoch > known.epoch,
         ..known.clone()
-    })
+    };
+    if let Some(placement) = recalled {
+        claim.recall(placement);
+    }
+    claim.copies.contains(&me).then_some(claim)
 }
 
 /// How many copies are better placed to activate than this one, if it can at all.

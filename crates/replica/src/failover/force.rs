@@ -44,6 +44,10 @@ pub struct Loss {
 impl Loss {
     fn new(cx: &Context, heard: &Heard) -> Option<Self> {
         let (known, noted) = (cx.coordinator.known.as_ref()?, cx.coordinator.noted_commit);
+        // A forced activation leaves a joining copy out.
+        let mut heard = heard.clone();
+        heard.retain(|node, _| cx.placement.copies.contains(node));
+        let heard = &heard;
         let mut unbroken = heard.clone();
         unbroken.values_mut().for_each(|its| its.islands.clear());
         let best = chain::best(&unbroken, known.published_epoch);
@@ -53,7 +57,11 @@ impl Loss {
         let with_evidence = heard.iter().filter(|(_, its)| {
             its.has_unread || !its.islands.is_empty() || (!its.trusted && known_commit > kept)
         });
-        let missing = known.copies.iter().filter(|it| !heard.contains_key(it));
+        let missing = cx
+            .placement
+            .copies
+            .iter()
+            .filter(|it| !heard.contains_key(it));
         Some(Self {
             answering: heard.keys().copied().collect(),
             missing: missing.copied().collect(),
@@ -128,7 +136,8 @@ impl Force {
     /// The coordinator may have forgotten those, an earlier forced activation among them. Epochs
     /// rise more slowly than the clock, so the time is above them too. The first epoch of a
     /// timeline is also its lowest UIDVALIDITY, and those start from the time as well.
-    pub(super) fn raise(&self, claim: Assignment) -> Option<Assignment> {
+    pub(super) fn raise(&self, mut claim: Assignment) -> Option<Assignment> {
+        claim.reopen_move();
         let now = self.unix_seconds.min(MAX_UNIX_SECONDS) as u32;
         let epoch = claim.epoch.0.max(now).checked_add(Epoch::TIMELINE_GAP)?;
         Some(Assignment {

@@ -51,7 +51,9 @@ pub struct Permit {
 
 /// Whether a fenced copy has seen something that the coordinator had forgotten when it took `claim`.
 pub fn outdates(standing: &Standing, claim: &Assignment) -> bool {
-    standing.version > claim.version || standing.log_end().0 >= claim.epoch
+    standing.version > claim.version
+        || standing.log_end().0 >= claim.epoch
+        || standing.placement.number > claim.placement_number
 }
 
 pub fn judge(
@@ -64,7 +66,13 @@ pub fn judge(
             .filter(|node| !heard.contains_key(node))
             .collect()
     };
-    let silent = unheard(&assignment.copies);
+    // A doubted move may have finished, and the leaving copy be gone for good.
+    let next_copies = assignment.next_copies();
+    let (copies, ackers) = match &next_copies {
+        Some(next_copies) if assignment.doubted => (next_copies, &[][..]),
+        _ => (&assignment.copies, &assignment.ackers[..]),
+    };
+    let silent = unheard(copies);
     let wait = |reason, nodes| Err(Waiting { reason, nodes });
     if assignment.doubted && !silent.is_empty() {
         return wait(WaitReason::CoordinatorRestored, silent);
@@ -76,10 +84,7 @@ pub fn judge(
         let is_named = |it| assignment.names(*node, it) || Sabotage::TrustRestartedDisk.is_on();
         (heard.get(node)).is_some_and(|its| its.trusted && is_named(its.instance))
     };
-    let pairs = assignment
-        .ackers
-        .iter()
-        .map(|&acker| [assignment.active, acker]);
+    let pairs = ackers.iter().map(|&acker| [assignment.active, acker]);
     let untrusted: Vec<_> = pairs.filter(|pair| !pair.iter().any(is_trusted)).collect();
     let missing = folders::missing(assignment, heard, &untrusted);
     if !missing.is_empty() && !Sabotage::IgnoreNewFolders.is_on() {
@@ -97,6 +102,12 @@ pub fn judge(
     }
     if heard.len() < 2 {
         return wait(WaitReason::NoSecondCopy, silent);
+    }
+    if let Some(next_copies) = &next_copies {
+        let sides = [unheard(&assignment.copies), unheard(next_copies)];
+        if let Some(silent) = sides.into_iter().find(|silent| silent.len() >= 2) {
+            return wait(WaitReason::NoSecondCopy, silent);
+        }
     }
 
     let chain = chain::best(heard, assignment.published_epoch);

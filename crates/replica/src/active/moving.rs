@@ -1,0 +1,226 @@
+//! Carries out a move (`journal/moving-a-copy.md`). Each step is one swap of the record, so any
+//! later active goes on from there.
+//!
+//! ```text
+//!        begin           the new copy is verified           the copies have saved that
+//! none ---------> moving -------------------------> closing --------------------------> none
+//!      <---------        <-------------------------
+//!        cancel           cancelled, or it is not fit
+//! ```
+
+use std::time::Duration;
+
+use candor_store::Position;
+use candor_store::sabotage::Sabotage;
+
+use super::{Active, Feed};
+use crate::context::Context;
+use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Proof};
+
+/// A closing move waits this long for a copy that does not keep up. Then it goes on, or back,
+/// without that copy.
+const ABSENT_COPY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time enough for another acker to draw level, and short in case the move does not finish.
+const SUSPEND_LEAVING_ACKER_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Mover {
+    order: Option<MoveOrder>,
+    /// When this active first saw the move closing.
+    closing_since: Option<Duration>,
+    /// The probe that was sent after it decided to reopen the move.
+    reopening: Option<Proof>,
+}
+
+impl Active {
+    pub fn order_move(&mut self, order: MoveOrder) {
+        self.mover.order = Some(order);
+    }
+
+    /// The passives that may be ackers or successors: all but the joining one.
+    pub(super) fn copy_feeds(&self) -> impl Iterator<Item = (&NodeId, &Feed)> + Clone {
+        (self.feeds.iter()).filter(|(node, _)| self.assignment.copies.contains(node))
+    }
+
+    /// Call it before `next` replaces the record.
+    pub(super) fn follow_placement(&mut self, cx: &mut Context, next: &Assignment) {
+        match (self.assignment.moving, next.moving) {
+            (None, Some(begun)) => cx.notice(Notice::MoveBegun(begun)),
+            (Some(ended), None) if next.copies.contains(&ended.joining) => {
+                cx.notice(Notice::MoveFinished(ended));
+            }
+            (Some(ended), None) => cx.notice(Notice::MoveCancelled(ended)),
+            _ => {}
+        }
+        if next.placement_number != self.assignment.placement_number {
+            (self.mover.closing_since, self.mover.reopening) = (None, None);
+        }
+        let is_fed = |node: &NodeId| next.hosts().any(|host| host == *node);
+        self.feeds.retain(|node, _| is_fed(node));
+        self.divergences.retain(|node, _| is_fed(node));
+        for node in next.hosts().filter(|&node| node != cx.me) {
+            (self.feeds.entry(node)).or_insert_with(|| Feed::new(node, cx.now));
+        }
+    }
+
+    /// How far two of the copies-to-be have this log, while a move is closing. Without this limit
+    /// a deposed active could go on with the leaving copy, after a restore of the coordinator.
+    pub(super) fn jointly_held(&self, cx: &Context) -> Position {
+        let Some(next_copies) = self.assignment.next_copies() else {
+            return cx.store.end().position;
+        };
+        let durable = |node: NodeId| match self.feeds.get(&node) {
+            Some(feed) => feed.durable().unwrap_or_default(),
+            None => cx.store.end().position,
+        };
+        let mut held: Vec<_> = next_copies.into_iter().map(durable).collect();
+        held.sort();
+        held.into_iter().nth_back(1).unwrap_or_default()
+    }
+
+    /// A passive says only once that it is verified or has saved a placement, and that may be lost.
+    /// So may the hint that makes it read the record.
+    pub(super) fn patrol_move(&mut self, cx: &mut Context) {
+        if self.assignment.moving.or(self.assignment.closing).is_none() {
+            return;
+        }
+        self.refresh_acks(cx);
+        for (&node, feed) in &self.feeds {
+            if (feed.ack).is_some_and(|ack| ack.placement < self.assignment.placement_number) {
+                cx.send(node, Message::CoordinatorBehind);
+            }
+        }
+    }
+
+    /// The record after the move's next step, if one is due.
+    pub(super) fn next_move_step(&mut self, cx: &mut Context) -> Option<Assignment> {
+        if !self.is_published() {
+            return None;
+        }
+        if let Some(order) = (self.mover.order.take()).filter(|it| it.applies_to(&self.assignment))
+        {
+            return Some(Assignment {
+                moving: order.wanted,
+                ..self.assignment.successor()
+            });
+        }
+        let Some(closing) = self.assignment.closing else {
+            return self.close(cx, self.assignment.moving?);
+        };
+        let since = *self.mover.closing_since.get_or_insert(cx.now);
+        let is_overdue = cx.since(since) >= ABSENT_COPY_TIMEOUT;
+        if self.assignment.moving != Some(closing)
+            || closing.leaving == cx.me
+            || self.mover.reopening.is_some()
+            || (is_overdue && !self.is_fit_to_join(cx, closing.joining))
+        {
+            return self.reopen(cx, is_overdue);
+        }
+        match self.may_finish(cx, closing, is_overdue) {
+            true => self.finish(cx, closing),
+            false => None,
+        }
+    }
+
+    fn is_fit_to_join(&self, cx: &Context, node: NodeId) -> bool {
+        let feed = &self.feeds[&node];
+        feed.keeps_up(cx)
+            && (feed.ack).is_some_and(|ack| {
+                ack.disk_works && (ack.is_verified || Sabotage::FinishMoveUnverified.is_on())
+            })
+    }
+
+    fn close(&mut self, cx: &mut Context, moving: Move) -> Option<Assignment> {
+        if !self.is_fit_to_join(cx, moving.joining) {
+            return None;
+        }
+        if moving.leaving == cx.me {
+            self.make_way(cx);
+            return None;
+        }
+        // A copy may have saved a placement that a restore of the coordinator has undone.
+        let saved = self.feeds.values().filter_map(|it| Some(it.ack?.placement));
+        let highest = saved.fold(cx.placement.number, u64::max);
+        Some(Assignment {
+            closing: Some(moving),
+            placement_number: highest.checked_add(1)?,
+            ..self.assignment.successor()
+        })
+    }
+
+    /// Hands over, since the active's own copy is the one to leave.
+    fn make_way(&mut self, cx: &mut Context) {
+        if let Some(node) = self.next_successor(cx, |ack| ack.disk_works) {
+            self.hand_over(cx, node, false);
+        }
+    }
+
+    /// Whether the new copy is fit, and enough copies would remember the move after a restore.
+    fn may_finish(&self, cx: &Context, closing: Move, is_overdue: bool) -> bool {
+        let number = self.assignment.placement_number;
+        let has_saved = |feed: &Feed| feed.ack.is_some_and(|ack| ack.placement >= number);
+        let is_excused = |feed: &Feed| is_overdue && !feed.keeps_up(cx);
+        let mut staying = (self.copy_feeds()).filter(|(node, _)| **node != closing.leaving);
+        // If a staying copy is absent, the leaving one must remember in its stead, if it can.
+        let is_remembered = staying.all(|(_, feed)| has_saved(feed))
+            || (self.copy_feeds()).all(|(_, feed)| has_saved(feed) || is_excused(feed));
+        is_remembered
+            && cx.saved_placement >= number
+            && has_saved(&self.feeds[&closing.joining])
+            && self.is_fit_to_join(cx, closing.joining)
+    }
+
+    fn finish(&mut self, cx: &Context, closing: Move) -> Option<Assignment> {
+        let mut next = self.assignment.successor();
+        // A trial write, as before any removal of an acker.
+        if !cx.coordinator.is_writable(cx.now) {
+            return Some(next);
+        }
+        // The leaving copy will no longer be asked for commits, so another acker must hold them all.
+        // Under load that may never happen while the leaving copy counts.
+        self.ackers
+            .suspend(closing.leaving, cx.now + SUSPEND_LEAVING_ACKER_FOR);
+        let has_all = |(&node, feed): (&NodeId, &Feed)| {
+            let is_staying_acker = node != closing.leaving && feed.is_listed_in(&self.assignment);
+            (is_staying_acker || node == closing.joining)
+                && feed.durable() >= Some(cx.store.committed())
+        };
+        if !self.feeds.iter().any(has_all) {
+            return None;
+        }
+        let (number, joining) = (next.placement_number, &self.feeds[&closing.joining]);
+        next.copies = closing.applied_to(&next.copies);
+        (next.moving, next.closing, next.placement_number) = (None, None, number.checked_add(1)?);
+        next.preferred = (next.preferred).map(|node| closing.applied_to(&[node])[0]);
+        next.ackers.retain(|&node| node != closing.leaving);
+        next.ackers.push(closing.joining);
+        next.members.remove(&closing.leaving);
+        next.enrol(closing.joining, joining.follower.0, joining.follower.1);
+        self.ackers.forget_mark(closing.leaving);
+        Some(next)
+    }
+
+    /// The move may have finished, and a restored coordinator have forgotten that. Then the new
+    /// copies may have another active, unless two of them still obey this one.
+    fn reopen(&mut self, cx: &mut Context, is_overdue: bool) -> Option<Assignment> {
+        let proof = match self.mover.reopening {
+            Some(proof) => proof,
+            None => {
+                let proof = self.request_proof();
+                self.ship(cx);
+                *self.mover.reopening.insert(proof)
+            }
+        };
+        let next_copies = self.assignment.next_copies()?;
+        let feeds = || next_copies.iter().filter_map(|node| self.feeds.get(node));
+        let has_echoed = |feed: &&Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);
+        let obeying =
+            feeds().filter(has_echoed).count() + usize::from(next_copies.contains(&cx.me));
+        let are_absent = is_overdue && feeds().filter(|it| !it.keeps_up(cx)).count() >= 2;
+        (obeying >= 2 || are_absent).then(|| {
+            let mut next = self.assignment.successor();
+            next.reopen_move();
+            next
+        })
+    }
+}

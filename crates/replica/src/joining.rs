@@ -1,0 +1,69 @@
+//! A copy that a move brings in reads every page back from its own disk before it replaces another.
+//! Being trusted says only that it has the log's end.
+
+use std::time::Duration;
+
+use crate::chores::Chores;
+use crate::context::Context;
+use crate::roles::Role;
+use crate::{Chore, ChoreId};
+
+/// The copy's own verification. No caller counts its chores this far.
+pub(crate) const VERIFICATION: ChoreId = ChoreId(u64::MAX);
+const VERIFY_AGAIN_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Verification {
+    #[default]
+    Due,
+    Running,
+    /// A seed has come meanwhile, so the result will say nothing.
+    Spoilt,
+    FailedAt(Duration),
+    Passed,
+}
+
+impl Context {
+    /// Every page has been read right since the copy's last seed, and none has been bad since.
+    pub fn is_verified(&self) -> bool {
+        self.verification == Verification::Passed
+            && self.store.unconfirmed().is_empty()
+            && !self.store.is_seeding()
+    }
+
+    pub fn spoil_verification(&mut self) {
+        self.verification = match self.verification {
+            Verification::Running | Verification::Spoilt => Verification::Spoilt,
+            _ => Verification::Due,
+        };
+    }
+
+    pub fn end_verification(&mut self, is_clean: bool) {
+        self.verification = match is_clean && self.verification == Verification::Running {
+            true => Verification::Passed,
+            false => Verification::FailedAt(self.now),
+        };
+    }
+
+    pub fn verify_if_joining(&mut self, role: &Role, chores: &mut Chores) {
+        let moving = (self.coordinator.known.as_ref()).and_then(|known| known.moving);
+        if moving.is_none_or(|it| it.joining != self.me) {
+            // Should the copy be asked to join again, its pages are read again.
+            return self.spoil_verification();
+        }
+        let is_due = match self.verification {
+            Verification::Due => true,
+            Verification::FailedAt(at) => self.since(at) >= VERIFY_AGAIN_DELAY,
+            Verification::Running | Verification::Spoilt | Verification::Passed => false,
+        };
+        if is_due
+            && matches!(role, Role::Passive(passive) if passive.is_caught_up())
+            && self.store.has_pages()
+            && self.store.pending().is_empty()
+        {
+            self.verification = Verification::Running;
+            let (through, verify) = (self.store.committed(), true);
+            chores.start(self, VERIFICATION, Chore { through, verify });
+        }
+    }
+}

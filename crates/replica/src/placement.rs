@@ -1,0 +1,156 @@
+//! Where a database's copies are, and the orders that change that: `journal/moving-a-copy.md`.
+
+use candor_store::sabotage::Sabotage;
+use serde::{Deserialize, Serialize};
+
+use crate::{Assignment, NodeId};
+
+/// One copy is to be replaced by a new one on another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub leaving: NodeId,
+    pub joining: NodeId,
+}
+
+impl Move {
+    /// The joining copy takes the other's place in the order of preference.
+    pub fn applied_to(self, copies: &[NodeId]) -> Vec<NodeId> {
+        let replace = |&node| match node == self.leaving {
+            true => self.joining,
+            false => node,
+        };
+        copies.iter().map(replace).collect()
+    }
+}
+
+/// The part of the [`Assignment`] that says who has a voice in a failover. Each node that it
+/// concerns saves it on disk, since a restored coordinator forgets it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Zero for the layout's own. The higher number wins.
+    pub number: u64,
+    pub copies: Vec<NodeId>,
+    pub closing: Option<Move>,
+}
+
+impl Placement {
+    /// The copies, and the joining one of a move that is closing.
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> {
+        (self.copies.iter().copied()).chain(self.closing.map(|it| it.joining))
+    }
+
+    pub fn has_voter(&self, node: NodeId) -> bool {
+        self.voters().any(|voter| voter == node)
+    }
+}
+
+/// Asks the active to begin or cancel a move. It names what its sender saw, so one that arrives
+/// late does not undo a later move (I11).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveOrder {
+    seen_version: u64,
+    pub(crate) wanted: Option<Move>,
+}
+
+impl MoveOrder {
+    pub(crate) fn applies_to(self, assignment: &Assignment) -> bool {
+        self.seen_version == assignment.version
+            && self.wanted != assignment.moving
+            && (self.wanted).is_none_or(|it| assignment.check_move(it).is_ok())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MoveRefusal {
+    #[error("node {0} has no copy of this database")]
+    NoCopy(NodeId),
+    #[error("node {0} has a copy of this database already")]
+    HasCopy(NodeId),
+    #[error(
+        "its copy on node {} is moving to node {}; wait for that, or cancel it",
+        .0.leaving,
+        .0.joining
+    )]
+    UnderWay(Move),
+    #[error("the cluster has no node {0}")]
+    UnknownNode(NodeId),
+    #[error("no move is under way. If there was one, it has ended")]
+    NothingToCancel,
+    #[error(
+        "no active copy has recorded the order, though one still may. A move needs the database's \
+         active copy and the coordinator; see `candor status`"
+    )]
+    NotRecorded,
+}
+
+impl Assignment {
+    pub fn placement(&self) -> Placement {
+        Placement {
+            number: self.placement_number,
+            copies: self.copies.clone(),
+            closing: self.closing,
+        }
+    }
+
+    /// The nodes that are to run a copy: three, and a fourth during a move.
+    pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
+        let joining = self.closing.or(self.moving).map(|it| it.joining);
+        self.copies.iter().copied().chain(joining)
+    }
+
+    /// Whether `node` may delete its copy, if the coordinator has just answered with this record.
+    /// `saved` is the number of the placement on that node's disk. An older record has been
+    /// restored from a backup, and one that is not published may still need the copy's log.
+    pub fn dismisses(&self, node: NodeId, saved: u64) -> bool {
+        (self.placement_number >= saved || Sabotage::DeleteOnOldRecord.is_on())
+            && self.serving().is_some()
+            && self.hosts().all(|host| host != node)
+    }
+
+    /// Whether `wanted` may begin, or is the move that is under way.
+    pub fn check_move(&self, wanted: Move) -> Result<(), MoveRefusal> {
+        match self.moving.or(self.closing) {
+            _ if self.moving == Some(wanted) => Ok(()),
+            Some(other) => Err(MoveRefusal::UnderWay(other)),
+            None if !self.copies.contains(&wanted.leaving) => {
+                Err(MoveRefusal::NoCopy(wanted.leaving))
+            }
+            None if self.copies.contains(&wanted.joining) => {
+                Err(MoveRefusal::HasCopy(wanted.joining))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// `None` cancels. The order is void once the record has changed.
+    pub fn order_move(&self, wanted: Option<Move>) -> MoveOrder {
+        MoveOrder {
+            seen_version: self.version,
+            wanted,
+        }
+    }
+
+    /// The copies as they will be, if a move is closing.
+    pub(crate) fn next_copies(&self) -> Option<Vec<NodeId>> {
+        self.closing.map(|it| it.applied_to(&self.copies))
+    }
+
+    /// Gives up closing. That outnumbers the finish, which some node may have seen before the
+    /// coordinator was restored.
+    pub(crate) fn reopen_move(&mut self) {
+        if self.closing.take().is_some() {
+            self.placement_number = self.placement_number.saturating_add(2);
+        }
+    }
+
+    /// Puts into a claim a later placement than the coordinator's. Who was active in it, and who
+    /// acknowledged, is not known.
+    pub(crate) fn recall(&mut self, placement: &Placement) {
+        let others = placement.copies.iter().copied();
+        self.ackers = others.filter(|&node| node != self.candidate).collect();
+        self.members.retain(|&node, _| placement.has_voter(node));
+        self.copies.clone_from(&placement.copies);
+        (self.placement_number, self.closing) = (placement.number, placement.closing);
+        (self.active, self.moving, self.doubted) = (self.candidate, None, true);
+    }
+}
