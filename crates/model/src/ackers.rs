@@ -1,7 +1,9 @@
 //! Whose acknowledgements count, and the changes that an active makes to its record
 //! (`active/ackers.rs`).
 
+use crate::copy::Role;
 use crate::log::Content;
+use crate::moving::{LEAVING, Stage};
 use crate::record::{Node, Nodes, Record, Swap};
 use crate::world::World;
 use crate::{Mutation, Scenario};
@@ -13,8 +15,9 @@ pub enum Change {
     /// Another instance takes an acker's place.
     ReplaceAcker(Node),
     DropAcker(Node),
-    BeginMove,
+    CloseMove,
     FinishMove,
+    ReopenMove,
 }
 
 impl World {
@@ -32,9 +35,8 @@ impl World {
             };
             is_named(active.record)
                 && proposal.is_none_or(|swap| swap.new.ackers.has(*node) && is_named(swap.new))
-                && feed.mark.is_some_and(|mark| {
-                    feed.ack.durable >= mark && self.is_jointly_held(scenario, me, mark)
-                })
+                && feed.mark.is_some_and(|mark| feed.ack.durable >= mark)
+                && !feed.awaits_new_copies
         };
         active.record.ackers.iter().filter(counts).collect()
     }
@@ -80,8 +82,9 @@ impl World {
                 };
                 (record.ackers.has(node) && staying.iter().any(has_all)).then_some(staying)?
             }
-            Change::BeginMove => return self.with_move_begun(scenario, me),
-            Change::FinishMove => return self.with_move_finished(scenario, me),
+            Change::CloseMove | Change::FinishMove | Change::ReopenMove => {
+                return self.with_move_step(scenario, me, change);
+            }
         };
         let next = Record {
             published: record.epoch,
@@ -114,41 +117,64 @@ impl World {
         trial.filter(|_| is_stuck).unwrap_or(new)
     }
 
-    pub fn propose(&mut self, me: Node, new: Record) {
+    pub fn propose(&mut self, scenario: &Scenario, me: Node, new: Record) {
         if let Some(active) = self[me].active_mut() {
             active.synced = active.synced.max(active.opened);
             let expected = active.record;
+            let finishes = (expected.stage, new.stage) == (Stage::Closing, Stage::After);
+            if finishes && !scenario.has(Mutation::KeepLeavingMark) {
+                let feed = &mut active.feeds[LEAVING.index()];
+                (feed.mark, feed.awaits_new_copies) = (None, false);
+            }
             self[me].proposal = Some(Swap { expected, new });
         }
     }
 
     pub fn swapped(&mut self, scenario: &Scenario, me: Node, record: Record) {
-        let copy = &mut self[me];
-        let mut needs_mark = copy.log().mark().1 != record.stage;
-        let marked_at = copy.log().end() + 1;
-        let Some(active) = copy.active_mut() else {
+        let Some(active) = self[me].active_mut() else {
             return;
         };
         let last = std::mem::replace(&mut active.record, record);
         for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
-            feed.mark
-                .take_if(|_| !record.names(node, last.members[node.index()].identity));
-            needs_mark |= record.ackers.has(node) && feed.mark.is_none();
-            feed.mark = record
-                .ackers
-                .has(node)
-                .then(|| feed.mark.unwrap_or(marked_at));
+            let is_same = record.names(node, last.members[node.index()].identity);
+            if !is_same || !record.ackers.has(node) {
+                (feed.mark, feed.awaits_new_copies) = (None, false);
+            }
+        }
+        self.mark_ackers(me);
+        self[me].earn_trust();
+        self.settle(scenario, me);
+    }
+
+    pub fn mark_ackers(&mut self, me: Node) {
+        let copy = &mut self[me];
+        let (marked_at, proposed) = (copy.log().end() + 1, copy.proposal.map(|it| it.new.stage));
+        let Some(active) = copy.active_mut() else {
+            return;
+        };
+        let (record, mut needs_mark) = (active.record, false);
+        let is_finishing = (record.stage, proposed) == (Stage::Closing, Some(Stage::After));
+        for node in (record.ackers.iter()).filter(|_| record.is_published() && !is_finishing) {
+            let feed = &mut active.feeds[node.index()];
+            if feed.mark.is_none() {
+                (feed.mark, needs_mark) = (Some(marked_at), true);
+                feed.awaits_new_copies = record.stage == Stage::Closing;
+            }
         }
         if needs_mark {
-            let Record {
-                epoch,
-                version,
-                stage,
-                ..
-            } = record;
-            copy.write(epoch, Content::Mark { version, stage });
+            let Record { epoch, version, .. } = record;
+            copy.write(epoch, Content::Mark { version });
         }
-        copy.earn_trust();
-        self.settle(scenario, me);
+    }
+
+    pub fn note_joint_marks(&mut self, scenario: &Scenario, me: Node) {
+        let Some(mut active) = self[me].active().copied() else {
+            return;
+        };
+        for feed in active.feeds.iter_mut().filter(|it| it.awaits_new_copies) {
+            feed.awaits_new_copies =
+                (feed.mark).is_some_and(|mark| !self.is_jointly_held(scenario, me, mark));
+        }
+        self[me].role = Role::Active(active);
     }
 }

@@ -64,6 +64,7 @@ impl World {
             }));
         } else {
             self.observe(scenario, me, record);
+            self.mark_ackers(me);
         }
     }
 

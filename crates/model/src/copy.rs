@@ -2,6 +2,7 @@
 
 use crate::disk::Disk;
 use crate::log::{Content, Entry, Log};
+use crate::moving::Stage;
 use crate::record::{Identity, Leader, NODES, Node, Record, Swap};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -19,6 +20,8 @@ pub struct Replica {
     pub role: Role,
     /// Has verified every page. Only a copy that is being moved lacks any.
     pub has_pages: bool,
+    /// The placement on its node's disk.
+    pub saved: Stage,
     /// Unknown to the copy: its disk has lied, and it has not caught up since.
     pub is_harmed: bool,
     /// Unknown to the copy: its log before the last cut, which an old disk may bring back.
@@ -61,6 +64,7 @@ pub struct Standing {
     pub known_commit: u8,
     pub trusted: bool,
     pub has_unread: bool,
+    pub stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -86,6 +90,8 @@ pub struct Feed {
     pub ack: Ack,
     /// Where an acker starts to count.
     pub mark: Option<u8>,
+    /// The mark was made while a move was closing, and two of the new copies have yet to hold it.
+    pub awaits_new_copies: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -133,10 +139,11 @@ impl Replica {
             identity: self.identity,
             disk: self.disk,
             promised: self.promised.0,
-            version: self.highest_version.max(self.log().mark().0),
+            version: self.highest_version.max(self.log().mark()),
             known_commit: self.known_commit,
             trusted: self.trusted,
             has_unread: self.unread.is_some(),
+            stage: self.saved,
         }
     }
 

@@ -31,7 +31,7 @@ impl World {
             expected,
             &self.standings(canvassed.with(me)),
         );
-        if new.stage.copies().has(me) {
+        if let Some(new) = new {
             self[me].proposal = Some(Swap { expected, new });
             self.ask(scenario, me, fate);
         }

@@ -54,6 +54,7 @@ impl World {
             promised: (disk.log.epoch(), None),
             trusted: scenario.has(Mutation::TrustRestartedDisk),
             has_pages: self[me].has_pages,
+            saved: self[me].saved,
             is_harmed: self[me].is_harmed,
             before_cut: self[me].before_cut,
             ..Replica::default()

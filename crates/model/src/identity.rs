@@ -87,7 +87,7 @@ impl World {
             self.observe(scenario, me, expected);
             let own = [(me, self[me].standing())];
             let new = scenario.claim(me, self[me].identity, expected, &own);
-            self[me].proposal = Some(Swap { expected, new });
+            self[me].proposal = new.map(|new| Swap { expected, new });
             self.ask(scenario, me, Fate::Answered);
             self.switch_twins(me);
         }

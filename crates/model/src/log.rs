@@ -4,15 +4,12 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::OnceLock;
 
-use crate::moving::Stage;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Content {
     Opening,
     /// Notes the coordinator's record as the active knew it.
     Mark {
         version: u8,
-        stage: Stage,
     },
     /// Numbered, so that no two deliveries are alike.
     Mail(u8),
@@ -96,10 +93,10 @@ impl Log {
         std::iter::successors(self.0.last, |(parent, _)| parent.0.last).map(|(_, entry)| entry)
     }
 
-    /// What the last mark says.
-    pub fn mark(self) -> (u8, Stage) {
+    /// The version in the last mark.
+    pub fn mark(self) -> u8 {
         let mark = self.newest_first().find_map(|entry| match entry.content {
-            Content::Mark { version, stage } => Some((version, stage)),
+            Content::Mark { version } => Some(version),
             _ => None,
         });
         mark.unwrap_or_default()
@@ -129,7 +126,7 @@ impl fmt::Debug for Log {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = |Entry { epoch, content, .. }| match content {
             Content::Opening => format!("{epoch}:open"),
-            Content::Mark { version, .. } => format!("{epoch}:v{version}"),
+            Content::Mark { version } => format!("{epoch}:v{version}"),
             Content::Mail(number) => format!("{epoch}:mail{number}"),
         };
         let mut names: Vec<_> = self.newest_first().map(name).collect();

@@ -1,28 +1,34 @@
-//! Moving a copy from C to D. The product does not do this yet: this is the rule that it is to
-//! follow, as `journal/moving-a-copy.md` states it.
+//! Moving a copy from C to D (`active/moving.rs`, and `journal/moving-a-copy.md`).
+//!
+//! The search starts where D gets a voice. Before that it is only fed, and no rule looks at it.
 
-use crate::copy::{Replica, Standing};
+use crate::ackers::Change;
+use crate::copy::Replica;
 use crate::record::{Node, Nodes, Record};
+use crate::steps::Step;
 use crate::world::World;
 use crate::{Mutation, Scenario};
 
 pub const LEAVING: Node = Node(2);
 pub const JOINING: Node = Node(3);
 
+/// A placement. They are in the order of their numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Stage {
     #[default]
     Before,
     /// The joining copy is fed and fenced, but is no acker and no candidate.
-    Moving,
+    Closing,
     After,
+    /// Closing was given up.
+    Reopened,
 }
 
 impl Stage {
     /// The copies that may be active or ackers. There are always three.
     pub fn copies(self) -> Nodes {
         match self {
-            Self::Before | Self::Moving => Nodes::ORIGINAL,
+            Self::Before | Self::Closing | Self::Reopened => Nodes::ORIGINAL,
             Self::After => Nodes::ORIGINAL.without(LEAVING).with(JOINING),
         }
     }
@@ -30,85 +36,104 @@ impl Stage {
     /// The copies that are fed and fenced.
     pub fn peers(self) -> Nodes {
         match self {
-            Self::Moving => self.copies().with(JOINING),
-            Self::Before | Self::After => self.copies(),
-        }
-    }
-}
-
-impl Record {
-    /// A copy may have logged a later stage than a restored coordinator remembers.
-    pub fn recalling_move(self, standing: &Standing) -> Self {
-        let stage = self.stage.max(standing.disk.log.mark().1);
-        Self {
-            stage,
-            doubted: self.doubted || stage > self.stage,
-            ..self
-        }
-    }
-
-    /// The copies and the ackers that the failover rule is to ask for. A doubted record never waits
-    /// for the leaving copy, which may be gone for good.
-    pub fn whom_to_hear(self) -> (Nodes, Nodes) {
-        match self.doubted && self.stage > Stage::Before {
-            true => (Stage::After.copies(), Nodes::default()),
-            false => (self.stage.copies(), self.ackers),
+            Self::Closing => self.copies().with(JOINING),
+            Self::Before | Self::After | Self::Reopened => self.copies(),
         }
     }
 }
 
 impl World {
-    /// Whether two of the new copies have the active's log up to `end`, if that was written during
-    /// the move. Without this, a deposed active could go on with the leaving copy alone.
+    pub fn moving_steps(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
+        if self[JOINING].trusted && !self[JOINING].has_pages {
+            steps.push(Step::VerifyPages);
+        }
+        let stage = self.record.stage;
+        for node in Stage::Closing.peers().iter() {
+            // What a node has saved matters only if the coordinator can forget.
+            if scenario.budget.restores > 0 && self[node].saved < stage {
+                steps.push(Step::SavePlacement(node));
+            }
+        }
+        // After a restore, a cancel may leave the leaving copy to be seeded again.
+        let dismissed = match stage {
+            Stage::After => Some(LEAVING),
+            Stage::Reopened if scenario.budget.restores == 0 => Some(JOINING),
+            _ => None,
+        };
+        let may_go = |&node: &Node| self[node].has_pages && self[node].saved <= stage;
+        let dismissed = dismissed.filter(|it| may_go(it) && self.record.is_published());
+        steps.extend(dismissed.map(Step::Retire));
+    }
+
+    /// Whether two of the new copies have the active's log up to `end`, if the move is closing.
+    /// Without this, a deposed active could go on with the leaving copy alone.
     pub fn is_jointly_held(&self, scenario: &Scenario, me: Node, end: u8) -> bool {
         let Some(active) = self[me].active() else {
             return false;
         };
-        let is_marked_before =
-            active.record.is_published() && self[me].log().until(end).mark().1 == Stage::Before;
         let holds = |&node: &Node| node == me || active.feeds[node.index()].ack.durable >= end;
-        active.record.stage != Stage::Moving
-            || is_marked_before
+        active.record.stage != Stage::Closing
             || Stage::After.copies().iter().filter(holds).count() >= 2
             || scenario.has(Mutation::MoveWithoutJointMarks)
     }
 
-    pub fn with_move_begun(&self, scenario: &Scenario, me: Node) -> Option<Record> {
+    pub fn with_move_step(&self, scenario: &Scenario, me: Node, change: Change) -> Option<Record> {
         let record = self[me].active()?.record;
-        (scenario.moves_a_copy && record.stage == Stage::Before).then(|| Record {
-            stage: Stage::Moving,
+        let with_stage = |stage| Record {
+            stage,
             ..record.successor()
-        })
-    }
-
-    pub fn with_move_finished(&self, scenario: &Scenario, me: Node) -> Option<Record> {
-        let (copy, active) = (&self[me], self[me].active()?);
-        let record = active.record;
-        let knows = |end| copy.log().until(end).mark().1 == Stage::Moving;
-        let is_ready = |node: Node| {
-            let ack = active.feeds[node.index()].ack;
-            ack.caught_up && (knows(ack.durable) || scenario.has(Mutation::FinishMoveUnlogged))
         };
-        let may = record.stage == Stage::Moving
-            && me != LEAVING
-            && (knows(active.synced) || scenario.has(Mutation::FinishMoveUnlogged))
-            && Stage::After.copies().without(me).iter().all(is_ready)
+        match (change, record.stage) {
+            (Change::CloseMove, Stage::Before) if scenario.moves_a_copy && me != LEAVING => {
+                Some(with_stage(Stage::Closing))
+            }
+            (Change::FinishMove, Stage::Closing) => self.with_move_finished(scenario, me),
+            (Change::ReopenMove, Stage::Closing) if scenario.cancels_the_move => {
+                let obeys = |&node: &Node| node == me || self.is_in_session(me, node);
+                (Stage::After.copies().iter().filter(obeys).count() >= 2
+                    || scenario.moves_with_two_absent
+                    || scenario.has(Mutation::ReopenMoveWithoutProof))
+                .then(|| with_stage(Stage::Reopened))
+            }
+            _ => None,
+        }
+    }
+
+    fn with_move_finished(&self, scenario: &Scenario, me: Node) -> Option<Record> {
+        let (copy, active) = (&self[me], self[me].active()?);
+        let (record, feed) = (active.record, |node: Node| active.feeds[node.index()]);
+        let remembers = |node: Node| {
+            let has_saved = self[node].saved >= Stage::Closing || scenario.budget.restores == 0;
+            (has_saved && (node == me || feed(node).ack.caught_up))
+                || scenario.has(Mutation::FinishMoveUnsaved)
+        };
+        let mut passives = Nodes::ORIGINAL.without(me).iter();
+        let staying = record.ackers.without(LEAVING).iter();
+        let mut ackers = (staying.filter(|&node| record.names(node, feed(node).follower)))
+            .chain([JOINING])
+            .map(|node| feed(node).ack.durable);
+        let may = me != LEAVING
+            && remembers(me)
+            && remembers(JOINING)
+            && (passives.any(remembers) || scenario.moves_with_two_absent)
+            && feed(JOINING).ack.caught_up
             && (self[JOINING].has_pages || scenario.has(Mutation::DropCopyUnverified))
-            && (!record.ackers.has(LEAVING) || scenario.has(Mutation::DropCopyWhileAcker));
-        let ackers = record.ackers.without(LEAVING);
-        (may && ackers.count() > 0).then(|| Record {
+            && (ackers.any(|durable| durable >= copy.committed)
+                || scenario.has(Mutation::DropCopyWithLastCommits));
+        may.then(|| Record {
             stage: Stage::After,
-            ackers,
-            ..record.successor()
+            ackers: record.ackers.without(LEAVING).with(JOINING),
+            ..(record.successor()).enrolling(JOINING, feed(JOINING).follower)
         })
     }
 
-    /// The leaving copy reads that the move has finished, and deletes its files.
-    pub fn retire(&mut self, scenario: &Scenario) {
-        self[LEAVING] = Replica {
-            identity: self[LEAVING].identity,
+    /// A copy reads a record without it, saves that, and deletes its files.
+    pub fn retire(&mut self, scenario: &Scenario, me: Node) {
+        self[me] = Replica {
+            identity: self[me].identity,
+            saved: self.record.stage,
             ..Replica::default()
         };
-        self.observe(scenario, LEAVING, self.record);
+        self.observe(scenario, me, self.record);
     }
 }

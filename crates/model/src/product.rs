@@ -1,13 +1,18 @@
 //! Puts the model's questions to the product's own decision functions.
 
 use candor_replica::decisions::{self, Heard};
-use candor_replica::{Assignment, FolderId, InstanceId, Member, NodeId, NotedCommit};
+use candor_replica::{
+    Assignment, FolderId, InstanceId, Member, Move, NodeId, NotedCommit, Placement,
+};
 use candor_store::{Epoch, Position, Run};
 
 use crate::copy::Standing;
 use crate::log::Log;
+use crate::moving::{JOINING, LEAVING, Stage};
 use crate::record::{Identity, Node, Nodes, Record};
 use crate::{Mutation, Scenario};
+
+const STAGES: [Stage; 4] = [Stage::Before, Stage::Closing, Stage::After, Stage::Reopened];
 
 /// The log to adopt, as the epoch of each position.
 pub struct Permit {
@@ -24,7 +29,7 @@ impl Scenario {
         identity: Identity,
         known: Record,
         heard: &[(Node, Standing)],
-    ) -> Record {
+    ) -> Option<Record> {
         let heard = if self.has(Mutation::IgnoreRollback) {
             &[]
         } else {
@@ -35,25 +40,24 @@ impl Scenario {
             true => InstanceId::default(),
             false => InstanceId(identity.instance.into()),
         };
-        let claim = decisions::claim(id(me), claimant, &assignment(known), standings.iter())
-            .expect("the numbers are small");
-        let claim = Record {
+        let claim = decisions::claim(id(me), claimant, &assignment(known), standings.iter())?;
+        let node = |id: &NodeId| Node(id.0 as u8);
+        Some(Record {
+            active: node(&claim.active),
+            ackers: claim.ackers.iter().map(node).collect(),
+            stage: STAGES[claim.placement_number as usize],
             version: claim.version as u8,
             epoch: claim.epoch.0 as u8,
             candidate: me,
             claimant: claim.claimant.0 as u8,
             doubted: claim.doubted,
             ..known
-        };
-        heard
-            .iter()
-            .fold(claim, |claim, (_, its)| claim.recalling_move(its))
+        })
     }
 
     pub(crate) fn outdates(&self, standing: &Standing, claim: Record) -> bool {
         !self.has(Mutation::IgnoreRollback)
-            && (decisions::outdates(&self.standing(standing), &assignment(claim))
-                || claim.recalling_move(standing) != claim)
+            && decisions::outdates(&self.standing(standing), &assignment(claim))
     }
 
     /// Islands end at the `dead_ends`: epochs and positions that no copy could produce.
@@ -137,6 +141,7 @@ impl Scenario {
             runs: self.unbroken(standing.disk.log),
             islands: self.runs(standing.disk.islands()),
             known_commit: self.position(standing.known_commit),
+            placement: placement(standing.stage),
             ..Default::default()
         }
     }
@@ -184,9 +189,18 @@ fn id(node: Node) -> NodeId {
     NodeId(node.0.into())
 }
 
+fn placement(stage: Stage) -> Placement {
+    let (leaving, joining) = (id(LEAVING), id(JOINING));
+    Placement {
+        number: stage as u64,
+        copies: stage.copies().iter().map(id).collect(),
+        closing: (stage == Stage::Closing).then_some(Move { leaving, joining }),
+    }
+}
+
 fn assignment(record: Record) -> Assignment {
     let ids = |nodes: Nodes| nodes.iter().map(id).collect();
-    let (copies, ackers) = record.whom_to_hear();
+    let placement = placement(record.stage);
     let member = |node: Node| {
         let member = record.members[node.index()];
         let member = Member {
@@ -204,8 +218,10 @@ fn assignment(record: Record) -> Assignment {
         candidate: id(record.candidate),
         published_epoch: Epoch(record.published.into()),
         active: id(record.active),
-        ackers: ids(ackers),
+        ackers: ids(record.ackers),
         doubted: record.doubted,
-        ..Assignment::new(ids(copies))
+        closing: placement.closing,
+        placement_number: placement.number,
+        ..Assignment::new(placement.copies)
     }
 }

@@ -3,7 +3,7 @@
 use stateright::Property;
 
 use crate::copy::Replica;
-use crate::moving::{JOINING, LEAVING};
+use crate::moving::{JOINING, LEAVING, Stage};
 use crate::record::Node;
 use crate::record::Swap;
 use crate::search::Search;
@@ -22,16 +22,19 @@ pub enum Promise {
     ServiceResumes,
     /// While the coordinator takes no writes, the active saves mail with any one of its ackers.
     MailNeedsNoWrites,
+    /// An active that has lost both passives finishes a move, and saves mail again.
+    ActiveRebuilds,
 }
 
 impl Promise {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::OneHistory,
         Self::NoStaleRead,
         Self::OneLeaderAnEpoch,
         Self::ThreeWholeCopies,
         Self::ServiceResumes,
         Self::MailNeedsNoWrites,
+        Self::ActiveRebuilds,
     ];
 
     pub(crate) fn property(self) -> Property<Search> {
@@ -54,6 +57,12 @@ impl Promise {
                 "mail needs no writes",
                 |Search { scenario, .. }, world: &World| {
                     !world.is_coordinator_full || world.saves_mail_with_each_acker(scenario)
+                },
+            ),
+            Self::ActiveRebuilds => Property::always(
+                "the active rebuilds",
+                |Search { scenario, .. }, world: &World| {
+                    !scenario.moves_with_two_absent || world.rebuilds_from_its_active(scenario)
                 },
             ),
             Self::ServiceResumes => Property::always(
@@ -80,6 +89,7 @@ pub enum Sight {
     LostMailIsFetched,
     HolesAreJoined,
     MovedCopyServes,
+    KeptCopyServes,
     TwinReplacesAnAcker,
     NewFolderServes,
 }
@@ -160,6 +170,11 @@ impl Sight {
             Self::NewFolderServes => sometimes("a new folder serves", |_, world| {
                 any(world, |copy| copy.is_serving() && copy.identity.folder > 0)
             }),
+            Self::KeptCopyServes => {
+                sometimes("the leaving copy serves after a cancel", |_, world| {
+                    world[LEAVING].is_serving() && world.record.stage == Stage::Reopened
+                })
+            }
             Self::MovedCopyServes => sometimes("the moved copy serves", |_, world| {
                 world[JOINING].is_serving() && !world[LEAVING].has_pages
             }),

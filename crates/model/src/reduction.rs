@@ -49,7 +49,7 @@ impl World {
     }
 
     fn end_dead_sessions(&mut self, scenario: &Scenario) {
-        let nodes = Stage::Moving.peers();
+        let nodes = Stage::Closing.peers();
         for me in nodes.iter() {
             // The finer searches keep such an active, to show that it can do no harm.
             if scenario.is_coarse && self.is_shut_out(me) {

@@ -135,6 +135,7 @@ impl World {
 
     /// Commits what it may (I6), and answers a read that is proven.
     pub fn settle(&mut self, scenario: &Scenario, me: Node) {
+        self.note_joint_marks(scenario, me);
         let counted = self.counted(scenario, me);
         let copy = &mut self[me];
         let Some(mut active) = copy.active().copied() else {

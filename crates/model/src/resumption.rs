@@ -6,7 +6,7 @@
 use crate::ackers::Change;
 use crate::copy::Role;
 use crate::lost_frames::{Frame, LostFrames};
-use crate::moving::Stage;
+use crate::moving::{JOINING, LEAVING, Stage};
 use crate::network::Fate::Answered;
 use crate::record::{Node, Nodes, Record};
 use crate::world::World;
@@ -15,8 +15,8 @@ use crate::{Mutation, Scenario};
 const ROUNDS: usize = 4;
 
 impl World {
-    /// With every copy back. And unless the coordinator may be restored or a copy moved, also with
-    /// any two trusted copies, while the third stays dead.
+    /// With every copy back. And unless the coordinator may be restored, also while any one node
+    /// stays dead, if the other copies are trusted.
     pub fn resumes(&self, scenario: &Scenario) -> bool {
         let scenario = &Scenario {
             is_coarse: true,
@@ -27,19 +27,45 @@ impl World {
             let mut lossy = Frame::ALL.into_iter().filter(|_| scenario.loses_frames);
             calm().run() && lossy.all(|kind| calm().losing(kind).run())
         };
-        if scenario.moves_a_copy {
-            return resumes_with(Stage::Moving.peers());
-        }
-        let pairs = Nodes::ORIGINAL
-            .iter()
-            .map(|dead| Nodes::ORIGINAL.without(dead));
+        let all = match scenario.moves_a_copy {
+            true => Stage::Closing.peers(),
+            false => Nodes::ORIGINAL,
+        };
+        let survivors = all.iter().map(|dead| all.without(dead));
         let is_trusted = |node: Node| {
             let is_asked = self.record.active == node || self.record.ackers.has(node);
             self[node].trusted && (!is_asked || self.record.names(node, self[node].identity))
         };
-        let mut enough =
-            pairs.filter(|pair| scenario.budget.restores == 0 && pair.iter().all(is_trusted));
-        resumes_with(Nodes::ORIGINAL) && enough.all(resumes_with)
+        let are_trusted = |nodes: Nodes| {
+            nodes
+                .among(self.record.stage.copies())
+                .iter()
+                .all(is_trusted)
+        };
+        let mut enough = survivors.filter(|&it| scenario.budget.restores == 0 && are_trusted(it));
+        resumes_with(all) && enough.all(resumes_with)
+    }
+
+    /// Whether the active, if one is published, can finish the move and save mail with the joining
+    /// copy, while both others stay dead. The leaving copy cannot replace itself.
+    pub fn rebuilds_from_its_active(&self, scenario: &Scenario) -> bool {
+        let (me, stage) = (self.record.active, self.record.stage);
+        let is_published = self.record.is_published() && self[me].leading() == Some(self.record);
+        if !is_published || me == LEAVING || stage > Stage::Closing {
+            return true;
+        }
+        let mut calm = Calm::new(self, scenario, Nodes::from_iter([me, JOINING]));
+        calm.ask(me);
+        for change in [Change::CloseMove, Change::FinishMove] {
+            calm.feed(me);
+            calm.world[JOINING].has_pages |= calm.world[JOINING].trusted;
+            if let Some(new) = calm.world.revised(scenario, me, change) {
+                calm.world.propose(scenario, me, new);
+                calm.ask(me);
+            }
+        }
+        calm.feed(me);
+        calm.world.record.stage == Stage::Reopened || calm.serve(me)
     }
 
     /// Whether the active, if one serves the latest epoch, can save mail with any one acker and no
@@ -166,12 +192,14 @@ impl<'a> Calm<'a> {
             .collect();
         let (world, scenario) = (&self.world, self.scenario);
         let peers = self.peers(me, world.record.stage).among(audible);
-        let claim = scenario.claim(
+        let Some(claim) = scenario.claim(
             me,
             world[me].identity,
             world.record,
             &world.standings(peers.with(me)),
-        );
+        ) else {
+            return;
+        };
         let heard = world.standings(self.peers(me, claim.stage).among(audible).with(me));
         if scenario
             .judge(claim, world.noted_commit, &heard, &[])
@@ -205,7 +233,7 @@ impl<'a> Calm<'a> {
             .chain(peers.iter().map(Change::ReplaceAcker))
         {
             if let Some(new) = self.world.revised(self.scenario, me, change) {
-                self.world.propose(me, new);
+                self.world.propose(self.scenario, me, new);
                 self.ask(me);
                 self.feed(me);
             }

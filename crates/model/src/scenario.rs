@@ -63,6 +63,9 @@ pub struct Scenario {
     /// Nodes note their commit positions in the coordinator.
     pub notes_commits: bool,
     pub moves_a_copy: bool,
+    pub cancels_the_move: bool,
+    /// The active may take any two copies for absent, and end the move without them.
+    pub moves_with_two_absent: bool,
     /// A restart makes a new instance, which counts only after a swap, as in the product. Without
     /// this it counts at once. That allows more, and takes about a tenth of the states.
     pub tells_instances_apart: bool,
@@ -109,10 +112,14 @@ pub enum Mutation {
     KeepDivergedTail,
     /// The old copy goes before the new one has verified its pages.
     DropCopyUnverified,
-    /// The old copy goes while it is an acker.
-    DropCopyWhileAcker,
-    /// The move finishes before both staying copies have logged that it began.
-    FinishMoveUnlogged,
+    /// The old copy goes although no other acker has all the commits.
+    DropCopyWithLastCommits,
+    /// The move finishes before the copies have saved that it is closing.
+    FinishMoveUnsaved,
+    /// The old copy counts again as soon as the swap that finishes the move has failed.
+    KeepLeavingMark,
+    /// A closing move is given up without asking the new copies.
+    ReopenMoveWithoutProof,
     /// During a move, an opening record or an acker's mark needs only two of the old copies.
     MoveWithoutJointMarks,
     /// A claim names its node alone, so twins can both win one.
@@ -136,6 +143,8 @@ impl Scenario {
         third_answers: false,
         notes_commits: false,
         moves_a_copy: false,
+        cancels_the_move: false,
+        moves_with_two_absent: false,
         tells_instances_apart: false,
         swaps_outlive_restores: false,
         loses_frames: false,

@@ -226,6 +226,25 @@ pub const MOVE_AND_RESTORE: Scenario = Scenario {
     ..Scenario::PLAIN
 };
 
+pub const CANCEL_AND_RESTORE: Scenario = Scenario {
+    name: "a cancelled move and a restore",
+    budget: Budget {
+        acker_changes: 0,
+        ..MOVE_AND_RESTORE.budget
+    },
+    cancels_the_move: true,
+    sights: &[MovedCopyServes, KeptCopyServes, DoubtedClaimOpens],
+    ..MOVE_AND_RESTORE
+};
+
+pub const REBUILD_MAIL_AND_LIAR: Scenario = Scenario {
+    name: "a move or a cancel with two copies absent, mail and a liar",
+    cancels_the_move: true,
+    moves_with_two_absent: true,
+    sights: &[MovedCopyServes, KeptCopyServes, MailOutlivesItsActive],
+    ..MOVE_MAIL_AND_LIAR
+};
+
 pub const TWINS_AND_FAILOVER: Scenario = Scenario {
     name: "twins and a failover",
     budget: Budget {

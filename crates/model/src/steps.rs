@@ -4,7 +4,7 @@ use crate::Scenario;
 use crate::ackers::Change;
 use crate::copy::Role;
 use crate::disk::Disk;
-use crate::moving::{JOINING, LEAVING, Stage};
+use crate::moving::{JOINING, Stage};
 use crate::network::Fate;
 use crate::record::{Node, Nodes, Record};
 use crate::world::World;
@@ -25,7 +25,8 @@ pub enum Step {
     WitnessedRead(Node, Node),
     NoteCommit(Node),
     VerifyPages,
-    Retire,
+    SavePlacement(Node),
+    Retire(Node),
     Release(usize),
     Restart(Node, Disk),
     Lie(Node, Disk),
@@ -43,7 +44,7 @@ pub enum Step {
 impl World {
     pub fn steps(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
         let nodes = if scenario.moves_a_copy {
-            Stage::Moving
+            Stage::Closing
         } else {
             Stage::Before
         }
@@ -75,11 +76,8 @@ impl World {
         if scenario.liars_overlap || self.copies.iter().all(|copy| !copy.is_harmed) {
             steps.extend(self.backups.iter().copied().map(Step::Restore));
         }
-        if self[JOINING].trusted && !self[JOINING].has_pages {
-            steps.push(Step::VerifyPages);
-        }
-        if self.record.stage == Stage::After && self[LEAVING].has_pages {
-            steps.push(Step::Retire);
+        if scenario.moves_a_copy {
+            self.moving_steps(scenario, steps);
         }
     }
 
@@ -92,7 +90,7 @@ impl World {
             let its = self[node].standing();
             its.version > self.record.version
                 || its.promised > self.record.epoch
-                || its.disk.log.mark().1 > self.record.stage
+                || its.stage > self.record.stage
         };
         let peers = nodes.without(me).iter().filter(knows_more);
         for node in peers.chain([me]) {
@@ -133,8 +131,9 @@ impl World {
         let replaced = (peers.iter()).filter(|_| self.left.acker_changes > 0 || !self.has_twins());
         let changes = of_ackers.chain(replaced.map(Change::ReplaceAcker)).chain([
             Change::Publish,
-            Change::BeginMove,
+            Change::CloseMove,
             Change::FinishMove,
+            Change::ReopenMove,
         ]);
         let allowed = changes.filter(|&change| self.revised(scenario, me, change).is_some());
         steps.extend(allowed.map(|change| Step::Propose(me, change)));
@@ -176,7 +175,11 @@ impl World {
                     || (matches!(change, Change::ReplaceAcker(_)) && self.has_twins());
                 self.left.acker_changes -= u8::from(is_of_ackers);
                 if let Some(new) = self.revised(scenario, me, change) {
-                    self.propose(me, self.after_trial_write(scenario, me, change, new));
+                    self.propose(
+                        scenario,
+                        me,
+                        self.after_trial_write(scenario, me, change, new),
+                    );
                 }
             }
             Step::Ask(me, fate) => self.ask(scenario, me, fate),
@@ -188,7 +191,8 @@ impl World {
             Step::WitnessedRead(me, peer) => self.witnessed_read(scenario, me, peer),
             Step::NoteCommit(me) => self.noted_commit = self[me].committed,
             Step::VerifyPages => self[JOINING].has_pages = true,
-            Step::Retire => self.retire(scenario),
+            Step::SavePlacement(me) => self[me].saved = self.record.stage,
+            Step::Retire(me) => self.retire(scenario, me),
             Step::Release(index) => self.release(scenario, index),
             Step::Restart(me, disk) => {
                 self.left.restarts -= 1;
@@ -226,7 +230,7 @@ impl World {
             }
         }
         self.is_coordinator_harmed =
-            self.is_coordinator_harmed && !self.is_healthy(Stage::Moving.peers());
+            self.is_coordinator_harmed && !self.is_healthy(Stage::Closing.peers());
         self.compress(scenario);
     }
 }

@@ -57,7 +57,7 @@ impl World {
             published: 0,
             ..record
         };
-        let log = [Content::Opening, Content::Mark { version, stage }]
+        let log = [Content::Opening, Content::Mark { version }]
             .into_iter()
             .fold(Log::default(), |log, content| {
                 log.with(Entry {

@@ -285,18 +285,56 @@ fn dropping_the_old_copy_before_the_new_is_verified_leaves_two() {
 }
 
 #[test]
-fn dropping_the_old_copy_while_it_is_an_acker_loses_commits() {
-    assert_breaks(OneHistory, MOVE_MAIL_AND_LIAR.mutated(DropCopyWhileAcker));
+fn dropping_the_only_acker_that_has_every_commit_loses_some() {
+    assert_breaks(
+        OneHistory,
+        MOVE_MAIL_AND_LIAR.mutated(DropCopyWithLastCommits),
+    );
 }
 
 #[test]
-fn finishing_a_move_that_is_not_logged_loses_commits() {
-    assert_breaks(OneHistory, MOVE_AND_RESTORE.mutated(FinishMoveUnlogged));
+fn finishing_a_move_that_is_not_saved_loses_commits() {
+    assert_breaks(OneHistory, MOVE_AND_RESTORE.mutated(FinishMoveUnsaved));
 }
 
 #[test]
 fn marking_an_acker_on_the_old_copies_alone_during_a_move_loses_commits() {
     assert_breaks(OneHistory, MOVE_AND_RESTORE.mutated(MoveWithoutJointMarks));
+}
+
+#[test]
+fn promises_hold_through_a_cancelled_move_and_a_restore() {
+    assert_holds(CANCEL_AND_RESTORE);
+}
+
+#[test]
+fn promises_hold_through_a_move_that_ends_with_two_copies_absent() {
+    assert_holds(REBUILD_MAIL_AND_LIAR);
+}
+
+#[test]
+fn counting_the_old_copy_again_after_a_failed_finish_loses_commits() {
+    assert_breaks(OneHistory, CANCEL_AND_RESTORE.mutated(KeepLeavingMark));
+}
+
+#[test]
+fn cancelling_a_closing_move_without_the_new_copies_loses_commits() {
+    assert_breaks(
+        OneHistory,
+        CANCEL_AND_RESTORE.mutated(ReopenMoveWithoutProof),
+    );
+}
+
+/// A limit of the design. Two copies that never heard of the move meet a coordinator that forgot it.
+#[test]
+fn a_restore_is_not_survived_by_a_move_that_ended_with_two_copies_absent() {
+    assert_breaks(
+        OneHistory,
+        Scenario {
+            moves_with_two_absent: true,
+            ..CANCEL_AND_RESTORE
+        },
+    );
 }
 
 /// A limit of the design. The liar forgets the very failover that the coordinator forgot.
