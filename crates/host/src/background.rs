@@ -14,9 +14,14 @@ pub(crate) async fn watch_assignments(host: Host) {
     let mut assignments = host.0.coordinator.watch();
     while let Some((database, assignment)) = assignments.recv().await {
         let version = assignment.version;
+        let is_host = assignment.hosts().any(|node| node == host.me());
         if let Some(route) = host.0.routes.get(database.0 as usize) {
             route.update(|route| route.assigned(assignment));
         }
+        if is_host {
+            host.attend(database, false);
+        }
+        host.0.copies.note_reassigned(database);
         if let Some(copy) = host.0.copies.get(&database) {
             copy.drive(&host, [Work::Input(Input::AssignmentSeen { version })]);
         }
@@ -41,7 +46,7 @@ pub(crate) async fn note_commits(host: Host) {
         tokio::time::sleep(NOTE_EVERY).await;
         is_in_doubt |= starts.borrow_and_update().has_changed();
         let mut commits = noted.clone();
-        for (&id, copy) in &host.0.copies {
+        for (&id, copy) in host.0.copies.iter() {
             let commit = copy.inspect(|database| {
                 let replica = database.replica();
                 let now = host.now().unix_seconds;

@@ -35,6 +35,8 @@ pub(crate) struct HostedCopy {
     pub stirred: Notify,
     /// The copy has an alarm again.
     pub alarm_set: Notify,
+    /// The coordinator's record has changed.
+    pub reassigned: Notify,
 }
 
 struct State {
@@ -96,6 +98,7 @@ impl HostedCopy {
             requests: AtomicU64::new(0),
             stirred: Notify::new(),
             alarm_set: Notify::new(),
+            reassigned: Notify::new(),
         })
     }
 
@@ -118,6 +121,10 @@ impl HostedCopy {
         });
         drop(state);
         self.drive(host, []);
+    }
+
+    pub fn set_peers_up(&self, nodes: BTreeSet<NodeId>) {
+        self.state.lock().peers_up = nodes;
     }
 
     pub fn close(&self, why: String) {
@@ -161,7 +168,7 @@ impl HostedCopy {
         let open = state.open.as_ref().ok();
         if open.is_none_or(|open| open.database.replica().is_absent()) {
             // Under the lock, so that this cannot overtake what the copy says once it is back.
-            for node in host.layout().copies(self.id) {
+            for node in host.hosts(self.id) {
                 host.send(node, Frame::Replica(self.id, Message::Closed));
             }
         }
@@ -317,6 +324,7 @@ impl HostedCopy {
                     copy.post(to, Work::Answer(generation, number, input));
                 });
             }
+            Action::Failed(StoreError::Moved) => self.stirred.notify_one(),
             Action::Failed(error) => {
                 tracing::error!("database {}: this copy has stopped: {error}", self.id);
                 self.stirred.notify_one();

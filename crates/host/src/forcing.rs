@@ -80,7 +80,14 @@ impl Host {
             {
                 Ok(path) => {
                     let detail = format!("{why}. Its files are kept in {}", path.display());
-                    tracing::error!("database {database}: {detail}, and a new copy is seeded");
+                    match why {
+                        StoreError::Moved => tracing::error!(
+                            "database {database}: {detail}: they may hold mail that it gave up"
+                        ),
+                        _ => tracing::error!(
+                            "database {database}: {detail}, and a new copy is seeded"
+                        ),
+                    }
                     return self.0.recorder.data_loss(database, "diverged", detail);
                 }
                 Err(error) => {

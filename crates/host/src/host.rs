@@ -24,15 +24,17 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
 use crate::Caller;
-use crate::copy::{HostedCopy, Work};
+use crate::copies::Copies;
+use crate::copy::Work;
 use crate::disk::DiskQueue;
 use crate::incidents::{IncidentExtract, Recorder};
 use crate::peers::OpenQuestions;
+use crate::placements::Placements;
 use crate::push::Debts;
 use crate::router::SharedRoute;
 use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
-use crate::{background, forcing, health, lifecycle, push, space};
+use crate::{background, forcing, health, moving, push, space};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
@@ -100,7 +102,8 @@ pub(crate) struct Shared {
     pub links: Links,
     pub coordinator: Coordinator,
     pub roster: Roster,
-    pub copies: BTreeMap<DatabaseId, Arc<HostedCopy>>,
+    pub copies: Copies,
+    pub placements: Placements,
     /// One for each database of the cluster, by number.
     pub routes: Vec<SharedRoute>,
     pub questions: OpenQuestions,
@@ -125,10 +128,6 @@ impl Host {
             ..
         } = settings;
         peers.remove(&me);
-        let hosted = layout
-            .database_ids()
-            .filter(|&id| layout.copies(id).contains(&me));
-        let copies: BTreeMap<_, _> = hosted.map(|id| (id, HostedCopy::new(id))).collect();
         let (run, pacer) = (crate::random(), Pacer::default());
         pacer.health().start(me, &layout.nodes, Duration::ZERO);
         let host = Self(Arc::new(Shared {
@@ -137,7 +136,7 @@ impl Host {
             started: Instant::now(),
             identify_folder: settings.identify_folder,
             runtime: Handle::current(),
-            disk: DiskQueue::start(disk, copies.len())?,
+            disk: DiskQueue::start(disk, layout.databases as usize)?,
             cache: PageCache::new(settings.cache_bytes),
             health: pacer.health(),
             pacer,
@@ -154,7 +153,8 @@ impl Host {
             }),
             coordinator,
             roster: settings.roster,
-            copies,
+            copies: Copies::new(&layout),
+            placements: Placements::new(&settings.data_folder),
             routes: layout
                 .database_ids()
                 .map(|id| SharedRoute::new(Route::new(me, run, layout.copies(id))))
@@ -167,11 +167,13 @@ impl Host {
             layout,
         }));
         host.0.pacer.set(settings.repair);
-        host.0.links.start(peer_listener, Arc::new(host.clone()));
-        for copy in host.0.copies.values() {
-            tokio::spawn(lifecycle::keep_running(host.clone(), copy.clone()));
-            tokio::spawn(lifecycle::ring_alarms(host.clone(), copy.clone()));
+        for id in host.layout().database_ids() {
+            if host.layout().copies(id).contains(&me) {
+                host.attend(id, true);
+            }
         }
+        host.0.links.start(peer_listener, Arc::new(host.clone()));
+        tokio::spawn(moving::find_moved_copies(host.clone()));
         tokio::spawn(host.0.coordinator.clone().keep_up());
         tokio::spawn(background::recheck_coordinator(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));

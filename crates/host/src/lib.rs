@@ -2,6 +2,7 @@
 //! It also takes each request to the active copy, wherever that is. It decides nothing about data.
 
 mod background;
+mod copies;
 mod copy;
 mod disk;
 mod forcing;
@@ -10,7 +11,9 @@ mod host;
 mod incidents;
 mod keeper;
 mod lifecycle;
+mod moving;
 mod peers;
+mod placements;
 mod push;
 mod relays;
 mod router;

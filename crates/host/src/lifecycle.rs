@@ -1,11 +1,11 @@
-//! Keeps one copy open, and gives it the ticks and alarms that it wants.
+//! Keeps one copy open for as long as the node is to have it, and gives it the ticks and alarms that it wants.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_mail::Database;
-use candor_replica::{FolderId, Input, Replica, TICK};
+use candor_replica::{FolderId, Input, Placement, Replica, TICK};
 use candor_store::sabotage::Sabotage;
 use candor_store::{Config, Damage, OpenMode, OpeningRetries, Store, StoreError};
 
@@ -19,16 +19,31 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
     let (mut retry, mut openings) = (FIRST_RETRY, OpeningRetries::default());
     loop {
         let folder = identify_folder(&host, &copy).await;
+        let mut saved = match host.placement_to_run(copy.id).await {
+            Ok(Some(saved)) => saved,
+            Ok(None) => {
+                host.0.copies.set_running(&copy, false);
+                copy.reassigned.notified().await;
+                continue;
+            }
+            Err(error) => {
+                tracing::error!(
+                    "database {}: cannot use its placement file: {error}",
+                    copy.id
+                );
+                copy.close(format!("its placement file cannot be used: {error}"));
+                tokio::time::sleep(FIRST_RETRY).await;
+                continue;
+            }
+        };
+        host.0.copies.set_running(&copy, true);
         match open(&host, &copy, &mut openings).await {
             Ok(store) => {
                 let pacer = host.0.pacer.clone();
-                let replica = Replica::new(host.me(), folder, store, pacer, crate::random());
+                let mut replica = Replica::new(host.me(), folder, store, pacer, crate::random());
+                replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
                 copy.open(&host, Database::new(replica));
-                let failure = run(&host, &copy).await;
-                copy.close(failure.to_string());
-                if let StoreError::Diverged { .. } = failure {
-                    host.set_aside(&copy, &failure).await;
-                }
+                serve(&host, &copy, &mut saved).await;
                 retry = FIRST_RETRY;
             }
             Err(error) => {
@@ -38,9 +53,32 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                     return;
                 }
                 retry = (retry * 2).min(LAST_RETRY);
+                let dismissal = host.await_dismissal(&copy, &mut saved);
+                match tokio::time::timeout(retry, dismissal).await {
+                    Ok(record) => host.remove_copy(&copy, &record, None).await,
+                    Err(_) => continue,
+                }
             }
         }
         tokio::time::sleep(retry).await;
+    }
+}
+
+/// Ends when the copy has failed or been dismissed, and is closed.
+async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement) {
+    let (failure, dismissal) = tokio::select! {
+        failure = run(host, copy) => (failure, None),
+        record = host.await_dismissal(copy, saved) => {
+            let end = copy.inspect(|database| database.replica().store().end());
+            copy.drive(host, [Work::Input(Input::Dismiss)]);
+            (run(host, copy).await, Some((record, end.ok())))
+        }
+    };
+    copy.close(failure.to_string());
+    match (&failure, dismissal) {
+        (StoreError::Diverged { .. }, _) => host.set_aside(copy, &failure).await,
+        (_, Some((record, end))) => host.remove_copy(copy, &record, end).await,
+        (_, None) => {}
     }
 }
 

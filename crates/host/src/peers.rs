@@ -180,12 +180,14 @@ impl Host {
 
 impl LinkHandler for Host {
     fn up(&self, node: NodeId) {
+        self.0.copies.note_link(node, true);
         self.tell_copies(|| Input::PeerUp(node));
         self.tell_epochs(node);
     }
 
     fn down(&self, node: NodeId) {
         self.0.health.peer_down(node);
+        self.0.copies.note_link(node, false);
         self.tell_copies(|| Input::PeerDown(node));
         self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);
@@ -200,6 +202,9 @@ impl LinkHandler for Host {
                 }
                 Ok(Frame::Switchover(database, to)) => {
                     Some((database, Work::Input(Input::Switchover { to })))
+                }
+                Ok(Frame::Move(database, order)) => {
+                    Some((database, Work::Input(Input::Move(order))))
                 }
                 Ok(Frame::Ask(id, question)) => {
                     self.sort(question, frame.len(), Asker::Peer(node, id))

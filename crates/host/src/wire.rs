@@ -7,7 +7,9 @@ use bytes::Bytes;
 use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
-use candor_replica::{Chore, ChoreReport, HealthMessage, Loss, Message, NodeId, Witness};
+use candor_replica::{
+    Chore, ChoreReport, HealthMessage, Loss, Message, MoveOrder, NodeId, Witness,
+};
 use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,7 @@ pub(crate) enum Frame {
     ResponsesLost,
     Health(HealthMessage),
     Prefer(DatabaseId, NodeId),
+    Move(DatabaseId, MoveOrder),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -100,6 +100,8 @@ pub struct Ack {
     pub caught_up: bool,
     /// Echoes a probe that was sent after the waiting read arrived.
     pub echoes: bool,
+    /// Its node has saved that the move is closing.
+    pub has_saved: bool,
 }
 
 impl Replica {

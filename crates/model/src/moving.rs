@@ -103,9 +103,16 @@ impl World {
         let (copy, active) = (&self[me], self[me].active()?);
         let (record, feed) = (active.record, |node: Node| active.feeds[node.index()]);
         let remembers = |node: Node| {
-            let has_saved = self[node].saved >= Stage::Closing || scenario.budget.restores == 0;
-            (has_saved && (node == me || feed(node).ack.caught_up))
-                || scenario.has(Mutation::FinishMoveUnsaved)
+            let ack = feed(node).ack;
+            match (
+                node == me,
+                scenario.budget.restores > 0 && !scenario.has(Mutation::FinishMoveUnsaved),
+            ) {
+                (true, true) => copy.saved >= Stage::Closing,
+                (true, false) => true,
+                (false, true) => ack.has_saved,
+                (false, false) => ack.caught_up,
+            }
         };
         let mut passives = Nodes::ORIGINAL.without(me).iter();
         let staying = record.ackers.without(LEAVING).iter();

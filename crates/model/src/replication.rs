@@ -2,6 +2,7 @@
 
 use crate::copy::{Ack, Passive, Read, Role};
 use crate::log::Content;
+use crate::moving::Stage;
 use crate::network::{Append, Fate, Message, Parcel};
 use crate::record::Node;
 use crate::world::World;
@@ -117,6 +118,7 @@ impl World {
             durable,
             caught_up,
             echoes: append.probes,
+            has_saved: copy.saved >= Stage::Closing,
         }))
     }
 
@@ -128,6 +130,7 @@ impl World {
         if feed.is_streaming && !parcel.is_from_old_session {
             feed.ack.durable = feed.ack.durable.max(ack.durable);
             feed.ack.caught_up |= ack.caught_up;
+            feed.ack.has_saved |= ack.has_saved;
             feed.ack.echoes |= ack.echoes && active.read.is_some();
             self.settle(scenario, parcel.to);
         }

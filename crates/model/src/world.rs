@@ -102,6 +102,7 @@ impl World {
                 durable: log.end(),
                 caught_up: true,
                 echoes: false,
+                has_saved: false,
             };
             feeds[acker.index()] = Feed {
                 is_streaming: true,

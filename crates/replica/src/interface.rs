@@ -53,6 +53,8 @@ pub enum Input {
     /// The node has synced this to its disk. A new replica must hear of the last one before it
     /// hears from the coordinator.
     PlacementSaved(Placement),
+    /// Stops the copy with `StoreError::Moved`. See [`crate::Assignment::dismisses`].
+    Dismiss,
 }
 
 #[derive(Debug)]

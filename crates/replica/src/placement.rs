@@ -1,6 +1,7 @@
 //! Where a database's copies are, and the orders that change that: `journal/moving-a-copy.md`.
 
 use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, LogPoint};
 use serde::{Deserialize, Serialize};
 
 use crate::{Assignment, NodeId};
@@ -41,6 +42,14 @@ impl Placement {
 
     pub fn has_voter(&self, node: NodeId) -> bool {
         self.voters().any(|voter| voter == node)
+    }
+
+    /// Whether `node`, which has saved this placement, is to run a copy.
+    pub fn runs_on(&self, node: NodeId, record: Option<&Assignment>) -> bool {
+        match record.filter(|record| record.placement_number >= self.number) {
+            Some(record) => record.hosts().any(|host| host == node),
+            None => self.has_voter(node),
+        }
     }
 }
 
@@ -105,6 +114,15 @@ impl Assignment {
         (self.placement_number >= saved || Sabotage::DeleteOnOldRecord.is_on())
             && self.serving().is_some()
             && self.hosts().all(|host| host != node)
+    }
+
+    /// Whether all that a dismissed copy has committed is still the database's, given the end of
+    /// its log if that is known. If not, its files are set aside instead of deleted (I11).
+    pub fn has_history_of(&self, end: Option<LogPoint>) -> bool {
+        let (epoch, version) = end.map_or((Epoch(0), 0), |end| (end.last.epoch, end.mark));
+        let is_empty = end == Some(LogPoint::GENESIS);
+        let was_forced_since = self.published_epoch.starts_timeline(epoch);
+        is_empty || (epoch <= self.published_epoch && version <= self.version && !was_forced_since)
     }
 
     /// Whether `wanted` may begin, or is the move that is under way.

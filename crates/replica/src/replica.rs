@@ -115,6 +115,7 @@ impl Replica {
                     active.order_move(order);
                 }
             }
+            Input::Dismiss => cx.store.stop_as_moved(),
             Input::PlacementSaved(placement) => {
                 cx.recall_placement(&placement);
                 cx.saved_placement = placement.number;

@@ -6,10 +6,14 @@ use candor_mail::{CommitPoint, Era};
 use candor_replica::{Assignment, NodeId};
 use candor_store::Epoch;
 
+/// Those of the record, and as many again that it may lack.
+const MAX_COPIES_KNOWN: usize = 6;
+
 pub struct Route {
     pub(crate) me: NodeId,
     /// Random for each run of the process.
     pub(crate) run: u64,
+    /// Where the active may be.
     pub(crate) copies: Vec<NodeId>,
     active: NodeId,
     assignment: Option<Assignment>,
@@ -58,6 +62,15 @@ impl Route {
         self.active = assignment.serving().unwrap_or(self.active);
         // Even an earlier one, since a restored coordinator counts on from there.
         self.epoch = assignment.published_epoch;
+        // A restored coordinator may have forgotten a move.
+        let last = self.assignment.as_ref().map(|it| it.placement_number);
+        if last <= Some(assignment.placement_number) {
+            self.copies.clone_from(&assignment.copies);
+        }
+        assignment
+            .copies
+            .iter()
+            .for_each(|&node| self.add_copy(node));
         self.assignment = Some(assignment);
     }
 
@@ -65,8 +78,15 @@ impl Route {
     pub fn heard_of(&mut self, epoch: Epoch, active: Option<NodeId>) {
         if epoch > self.epoch {
             self.epoch = epoch;
-            let active = active.filter(|active| self.copies.contains(active));
+            active.into_iter().for_each(|node| self.add_copy(node));
             self.active = active.unwrap_or(self.active);
+        }
+    }
+
+    fn add_copy(&mut self, node: NodeId) {
+        if !self.copies.contains(&node) {
+            self.copies.insert(0, node);
+            self.copies.truncate(MAX_COPIES_KNOWN);
         }
     }
 

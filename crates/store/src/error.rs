@@ -92,6 +92,8 @@ pub enum StoreError {
         database: DatabaseId,
         position: Position,
     },
+    #[error("the database no longer has a copy on this node")]
+    Moved,
     #[error(
         "this copy's log, which ends at {end} in epoch {epoch}, holds changes that database \
          {database} does not have"

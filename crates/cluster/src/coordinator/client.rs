@@ -106,13 +106,16 @@ impl Coordinator {
             CoordinatorRequest::Read => None,
             CoordinatorRequest::Swap { expected, new } => Some((expected, new)),
         };
-        let notes = copies.iter().map(|node| keys.commits(*node));
+        let gets = |copies: &[NodeId]| {
+            let notes = copies.iter().map(|node| keys.commits(*node));
+            Vec::from_iter([key.clone()].into_iter().chain(notes))
+        };
         let mut transaction = Transaction {
             swap: change.map(|(expected, new)| swap(Some(expected.encode()), new)),
-            gets: [key.clone()].into_iter().chain(notes).collect(),
+            gets: gets(change.map_or(&copies, |(_, new)| &new.copies)),
         };
         loop {
-            let values = self.transact(&transaction, deadline).await?;
+            let mut values = self.transact(&transaction, deadline).await?;
             let Some(stored) = &values[0] else {
                 transaction.swap = Some(swap(None, &Assignment::new(copies.clone())));
                 continue;
@@ -134,6 +137,11 @@ impl Coordinator {
             {
                 transaction.swap = Some(swap(Some(stored.clone()), new));
                 continue;
+            }
+            // The notes must be those of the present copies. Reading them later only raises them.
+            if transaction.gets != gets(&assignment.copies) {
+                (transaction.swap, transaction.gets) = (None, gets(&assignment.copies));
+                values = self.transact(&transaction, deadline).await?;
             }
             let mut noted_commit = NotedCommit::default();
             for (key, note) in transaction.gets.iter().zip(&values).skip(1) {

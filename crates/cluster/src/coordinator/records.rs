@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use candor_disk::DatabaseId;
-use candor_replica::{Assignment, NodeId, NotedCommit};
+use candor_replica::{Assignment, Move, NodeId, NotedCommit};
 use candor_store::{Epoch, Position};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -175,6 +175,15 @@ impl Record for Assignment {
         let mut named = self.ackers.iter().chain([&self.active, &self.candidate]);
         if named.any(|node| !self.copies.contains(node)) {
             return Err("it gives a role to a node that has no copy");
+        }
+        let is_move =
+            |it: Move| self.copies.contains(&it.leaving) && !self.copies.contains(&it.joining);
+        let is_other = self
+            .moving
+            .zip(self.closing)
+            .is_some_and(|(one, other)| one != other);
+        if is_other || !self.moving.into_iter().chain(self.closing).all(is_move) {
+            return Err("its move does not lead from a node with a copy to one without");
         }
         Ok(())
     }

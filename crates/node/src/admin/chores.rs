@@ -58,10 +58,10 @@ pub async fn verify(State(admin): Shared, Path(id): Path<u32>) -> Result<Json<Ve
     let reports: Vec<_> = (on_every_copy(host, database, true).await?.into_iter())
         .filter_map(|(node, report)| Some((node, report?)))
         .collect();
-    let copies = host.layout().copies(database);
+    let copies = host.copies(database);
     let afterwards = Survey::of_database(host, database).await;
     let whole = (afterwards.open_copies(database))
-        .filter(|(_, copy)| copy.pages_pending == 0 && !copy.seeding)
+        .filter(|(node, copy)| copies.contains(node) && copy.pages_pending == 0 && !copy.seeding)
         .count();
 
     let sum = |figure: fn(&ChoreReport) -> u64| reports.iter().map(|(_, it)| figure(it)).sum();
@@ -95,7 +95,9 @@ async fn on_every_copy(
         if let Some((_, leader)) = survey.leader(database) {
             let through = leader.applied;
             let chore = Chore { through, verify };
-            let nodes: Vec<_> = survey.open_copies(database).map(|(node, _)| node).collect();
+            let mut nodes = host.copies(database);
+            nodes.retain(|&node| survey.open_copies(database).any(|(open, _)| open == node));
+            nodes.sort();
             let run = async |node| (node, host.chore(node, database, chore).await);
             return Ok(join_all(nodes.into_iter().map(run)).await);
         }

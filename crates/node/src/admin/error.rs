@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use candor_cluster::CoordinatorError;
 use candor_disk::DatabaseId;
 use candor_mail::{Address, BadAddress, Refusal};
-use candor_replica::NodeId;
+use candor_replica::{MoveRefusal, NodeId};
 use serde::de::DeserializeOwned;
 
 use super::faults::FaultError;
@@ -43,6 +43,10 @@ pub enum ApiError {
     SwitchoverUnfinished(NodeId),
     #[error("node {0} is not recorded as preferred yet, and may still be; see `candor status`")]
     PreferenceUnrecorded(NodeId),
+    #[error("database {0}: {1}")]
+    Move(DatabaseId, MoveRefusal),
+    #[error("node {0} is down, so it cannot take a copy. Nothing was changed")]
+    TargetDown(NodeId),
     #[error("{0}. Nothing was changed")]
     CannotForce(String),
     #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
@@ -63,7 +67,10 @@ impl IntoResponse for ApiError {
             Self::NoSuchDatabase(_)
             | Self::NoSuchNode(_)
             | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,
+            Self::Move(_, MoveRefusal::NotRecorded) => StatusCode::SERVICE_UNAVAILABLE,
             Self::UserExists(_)
+            | Self::Move(..)
+            | Self::TargetDown(_)
             | Self::NoSuccessor(_)
             | Self::CannotForce(_)
             | Self::HonestDisk(_) => StatusCode::CONFLICT,

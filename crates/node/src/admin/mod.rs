@@ -8,6 +8,7 @@ pub mod health;
 pub mod import;
 pub mod incidents;
 mod metrics;
+pub mod moves;
 pub mod nodes;
 pub mod quarantine;
 mod repair;
@@ -65,6 +66,10 @@ impl Admin {
             .route("/v1/databases/{id}/switchover", post(switchover::run))
             .route("/v1/databases/{id}/preferred", put(switchover::prefer))
             .route("/v1/databases/{id}/force-activate", post(force::run))
+            .route(
+                "/v1/databases/{id}/move",
+                post(moves::begin).delete(moves::cancel),
+            )
             .route("/v1/faults", get(faults::show).post(faults::act))
             .route("/v1/incidents", get(incidents::list))
             .route("/v1/nodes/{id}/moved", post(nodes::moved))

@@ -15,6 +15,8 @@ const FORCED_AT_ONCE: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Move one of a database's copies to another node, while mail flows
+    Move(super::moves::Arguments),
     /// Bring a waiting database online without the copies that it waits for. Mail may be lost
     ForceActivate {
         /// The databases' numbers
@@ -31,11 +33,14 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
-        let Self::ForceActivate {
-            mut databases,
-            all,
-            accept_data_loss,
-        } = self;
+        let (mut databases, all, accept_data_loss) = match self {
+            Self::Move(arguments) => return arguments.run(client).await,
+            Self::ForceActivate {
+                databases,
+                all,
+                accept_data_loss,
+            } => (databases, all, accept_data_loss),
+        };
         if all {
             let status: ClusterStatus = client.read(&["status"], &()).await?;
             databases = waiting(&status).collect();

@@ -8,6 +8,7 @@ mod fault;
 mod import;
 mod incidents;
 mod init;
+mod moves;
 mod node;
 mod quarantine;
 pub mod status;

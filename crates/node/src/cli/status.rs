@@ -110,6 +110,7 @@ fn notes(database: &DatabaseStatus) -> impl Iterator<Item = String> {
         .map(move |shortage| format!("Database {id} is SHORT OF ROOM, so {shortage}."));
     waits
         .chain(shortage)
+        .chain(super::moves::note(database))
         .chain(database.copies.iter().filter_map(move |copy| {
             let (node, problem) = (copy.node, copy.problem.as_ref()?);
             Some(format!("Database {id}, on node {node}: {problem}"))

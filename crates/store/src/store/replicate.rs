@@ -54,6 +54,11 @@ impl Store {
         });
     }
 
+    /// Stops the copy, so that its files can be removed.
+    pub fn stop_as_moved(&mut self) {
+        self.fail(StoreError::Moved);
+    }
+
     /// Whether [`Store::append`] would take a record now.
     pub fn has_room_to_append(&self) -> bool {
         // A recovering copy cannot make room, and may need more log to learn what is committed.

@@ -240,7 +240,12 @@ async fn a_response_that_finds_a_queue_full_ends_the_wait_for_it() {
 async fn idle_passives_replace_an_active_that_closed_without_a_word() {
     let rig = Rig::start().await;
     sleep(Duration::from_secs(2)).await;
-    rig.active.0.copies[&DATABASE].close("a test closed it".into());
+    rig.active
+        .0
+        .copies
+        .get(&DATABASE)
+        .unwrap()
+        .close("a test closed it".into());
     let serving = || rig.near.assignment(DATABASE).and_then(|it| it.serving());
     let replaced = async {
         while serving().is_none_or(|node| node == rig.active.me()) {

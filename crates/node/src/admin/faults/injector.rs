@@ -8,6 +8,7 @@ use candor_disk::{
     DatabaseId, Disk, DiskError, Fault, FaultRates, FaultyDisk, PlanError, Rule, Slowness,
 };
 use candor_store::{PAGE_BYTES, PageId};
+use parking_lot::Mutex;
 
 use super::{FaultAction, FaultLedger, FileName};
 
@@ -16,7 +17,7 @@ const MAX_SCRIPTS: usize = 100_000;
 
 pub struct Injector {
     disk: Arc<FaultyDisk<Arc<dyn Disk>>>,
-    hosted: BTreeSet<DatabaseId>,
+    hosted: Mutex<BTreeSet<DatabaseId>>,
     scripts: AtomicUsize,
 }
 
@@ -45,9 +46,14 @@ impl Injector {
         let scripts = AtomicUsize::new(0);
         Self {
             disk,
-            hosted,
+            hosted: Mutex::new(hosted),
             scripts,
         }
+    }
+
+    /// Moves change which copies the node has.
+    pub fn set_hosted(&self, hosted: BTreeSet<DatabaseId>) {
+        *self.hosted.lock() = hosted;
     }
 
     pub fn ledger(&self, with_list: bool) -> FaultLedger {
@@ -105,7 +111,7 @@ impl Injector {
     }
 
     fn check_hosted(&self, databases: &[DatabaseId]) -> Result<(), FaultError> {
-        match databases.iter().find(|id| !self.hosted.contains(id)) {
+        match databases.iter().find(|id| !self.hosted.lock().contains(id)) {
             Some(&id) => Err(FaultError::NotHosted(id)),
             None => Ok(()),
         }

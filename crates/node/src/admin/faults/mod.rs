@@ -32,6 +32,7 @@ pub(super) async fn act(State(admin): Shared, body: Bytes) -> Result<impl IntoRe
     let injector = admin.injector()?;
     let action = parse_body(&body)?;
     tracing::warn!(?action, "the fault injector was given an order");
+    injector.set_hosted(admin.host().hosted().collect());
     blocking(move || injector.apply(action, || admin.host().drop_page_cache())).await?;
     Ok(Json(serde_json::json!({})))
 }

@@ -1,5 +1,6 @@
 //! The body of `GET /v1/status`.
 
+mod moves;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::health::SuspicionStatus;
+pub use moves::MoveStatus;
 pub use survey::Survey;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,6 +56,9 @@ pub struct DatabaseStatus {
     pub short_of_room: Option<String>,
     /// In order of preference for being active.
     pub copies: Vec<CopySummary>,
+    /// The new copy joins `copies` only when the move has finished.
+    #[serde(rename = "move", default, skip_serializing_if = "Option::is_none")]
+    pub moving: Option<MoveStatus>,
     /// As the active counts them. `GET /v1/quarantine` names them.
     pub quarantined_mailboxes: u64,
 }

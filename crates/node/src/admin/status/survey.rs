@@ -9,7 +9,7 @@ use std::time::Duration;
 use candor_disk::DatabaseId;
 use candor_host::{CopyReport, Host, NodeReport, Suspect};
 use candor_mail::QuarantineReport;
-use candor_replica::{CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName, Room};
+use candor_replica::{Assignment, CopyStatus, NodeId, PassiveStatus, RepairCounts, RoleName, Room};
 use candor_store::Epoch;
 use futures_util::future::join_all;
 
@@ -32,7 +32,7 @@ impl Survey {
     }
 
     pub async fn of_database(host: &Host, database: DatabaseId) -> Self {
-        Self::take(host, &host.layout().copies(database)).await
+        Self::take(host, &host.hosts(database)).await
     }
 
     pub fn node(&self, id: NodeId, suspect: Option<Suspect>) -> NodeStatus {
@@ -72,11 +72,12 @@ impl Survey {
     }
 
     pub fn describe(&self, host: &Host, database: DatabaseId) -> DatabaseStatus {
-        let recorded = host.assignment(database).map(|record| record.epoch);
-        let nodes = host.layout().copies(database);
+        let first = || Assignment::new(host.layout().copies(database));
+        let record = host.assignment(database).unwrap_or_else(first);
         DatabaseStatus {
             preferred: host.assignment(database).map(|record| record.preferred()),
-            ..self.conclude(database, &nodes, recorded.unwrap_or_default())
+            moving: self.describe_move(database, &record),
+            ..self.conclude(database, &record.copies, record.epoch)
         }
     }
 
@@ -130,6 +131,7 @@ impl Survey {
             reason,
             short_of_room: leader.and_then(|(_, leader)| describe_shortage(leader.room)),
             copies: nodes.iter().map(summarize).collect(),
+            moving: None,
             quarantined_mailboxes: self.quarantine(id).map_or(0, |it| it.mailbox_count),
         }
     }

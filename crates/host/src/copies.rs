@@ -1,0 +1,93 @@
+//! The copies that this node runs now. Moves add and remove them.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use candor_cluster::Layout;
+use candor_disk::DatabaseId;
+use candor_replica::NodeId;
+use parking_lot::Mutex;
+
+use crate::copy::HostedCopy;
+
+pub(crate) struct Copies {
+    /// One for each database of the cluster, by number, so that finding one takes no lock.
+    slots: Vec<Slot>,
+    /// A copy that starts to run has missed the news of these links.
+    peers_up: Mutex<BTreeSet<NodeId>>,
+}
+
+#[derive(Default)]
+struct Slot {
+    copy: OnceLock<Arc<HostedCopy>>,
+    is_running: AtomicBool,
+}
+
+impl Slot {
+    fn running(&self) -> Option<&Arc<HostedCopy>> {
+        (self.copy.get()).filter(|_| self.is_running.load(Ordering::Acquire))
+    }
+}
+
+impl Copies {
+    pub fn new(layout: &Layout) -> Self {
+        Self {
+            slots: layout.database_ids().map(|_| Slot::default()).collect(),
+            peers_up: Mutex::default(),
+        }
+    }
+
+    pub fn get(&self, database: &DatabaseId) -> Option<&Arc<HostedCopy>> {
+        self.slots.get(database.0 as usize)?.running()
+    }
+
+    pub fn contains_key(&self, database: &DatabaseId) -> bool {
+        self.get(database).is_some()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &Arc<HostedCopy>> {
+        self.slots.iter().filter_map(Slot::running)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&DatabaseId, &Arc<HostedCopy>)> {
+        self.values().map(|copy| (&copy.id, copy))
+    }
+
+    pub fn len(&self) -> usize {
+        self.values().count()
+    }
+
+    /// The database's copy, which does not run yet. Only the first caller gets it.
+    pub fn create(&self, database: DatabaseId) -> Option<Arc<HostedCopy>> {
+        let (slot, mut is_new) = (self.slots.get(database.0 as usize)?, false);
+        let copy = slot.copy.get_or_init(|| {
+            is_new = true;
+            HostedCopy::new(database)
+        });
+        is_new.then(|| copy.clone())
+    }
+
+    pub fn note_reassigned(&self, database: DatabaseId) {
+        if let Some(copy) = (self.slots.get(database.0 as usize)).and_then(|slot| slot.copy.get()) {
+            copy.reassigned.notify_one();
+        }
+    }
+
+    /// The copy must be closed.
+    pub fn set_running(&self, copy: &HostedCopy, is_running: bool) {
+        let (peers_up, slot) = (self.peers_up.lock(), &self.slots[copy.id.0 as usize]);
+        if slot.is_running.load(Ordering::Acquire) != is_running {
+            copy.set_peers_up(peers_up.clone());
+            slot.is_running.store(is_running, Ordering::Release);
+        }
+    }
+
+    /// Call it before the running copies are told.
+    pub fn note_link(&self, node: NodeId, is_up: bool) {
+        match is_up {
+            true => self.peers_up.lock().insert(node),
+            false => self.peers_up.lock().remove(&node),
+        };
+    }
+}

@@ -1,0 +1,228 @@
+//! A node's part in moves: it passes orders to the active, saves each placement, and removes a copy
+//! that the coordinator's record has dismissed. The rules are in `candor_replica`.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_replica::{Assignment, CoordinatorRequest, Input, Move, MoveRefusal, NodeId, Placement};
+use candor_store::{LogPoint, StoreError};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::copy::{HostedCopy, Work};
+use crate::placements::Placements;
+use crate::wire::Frame;
+use crate::{Host, lifecycle};
+
+/// Long enough for a failover.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
+const ORDER_AGAIN_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Host {
+    /// The database's three copies, by the coordinator's record as last seen.
+    pub fn copies(&self, database: DatabaseId) -> Vec<NodeId> {
+        let recorded = self.assignment(database).map(|record| record.copies);
+        recorded.unwrap_or_else(|| self.layout().copies(database))
+    }
+
+    /// The same, and the joining copy of a move.
+    pub fn hosts(&self, database: DatabaseId) -> Vec<NodeId> {
+        let recorded = self.assignment(database).map(|it| it.hosts().collect());
+        recorded.unwrap_or_else(|| self.layout().copies(database))
+    }
+
+    /// The databases of which this node runs a copy now.
+    pub fn hosted(&self) -> impl Iterator<Item = DatabaseId> {
+        self.0.copies.values().map(|copy| copy.id)
+    }
+
+    /// Returns once the coordinator's record has the move. The active then carries it out.
+    pub async fn move_copy(&self, database: DatabaseId, wanted: Move) -> Result<(), MoveRefusal> {
+        let mut nodes = [wanted.leaving, wanted.joining].into_iter();
+        if let Some(node) = nodes.find(|node| !self.layout().nodes.contains(node)) {
+            return Err(MoveRefusal::UnknownNode(node));
+        }
+        let mut was_ordered = false;
+        self.order_move(database, Some(wanted), |record| {
+            let has_finished = was_ordered
+                && record.copies.contains(&wanted.joining)
+                && !record.copies.contains(&wanted.leaving);
+            was_ordered = true;
+            match has_finished {
+                true => Ok(true),
+                false => (record.check_move(wanted)).map(|()| record.moving == Some(wanted)),
+            }
+        })
+        .await
+    }
+
+    /// Returns once the move can no longer finish.
+    pub async fn cancel_move(&self, database: DatabaseId) -> Result<(), MoveRefusal> {
+        let mut first_seen = None;
+        self.order_move(database, None, |record| {
+            first_seen = first_seen.or(record.moving);
+            match first_seen {
+                Some(it) if !record.copies.contains(&it.joining) => Ok(record.moving != Some(it)),
+                _ => Err(MoveRefusal::NothingToCancel),
+            }
+        })
+        .await
+    }
+
+    async fn order_move(
+        &self,
+        database: DatabaseId,
+        wanted: Option<Move>,
+        mut is_done: impl FnMut(&Assignment) -> Result<bool, MoveRefusal>,
+    ) -> Result<(), MoveRefusal> {
+        let deadline = Instant::now() + ORDER_TIMEOUT;
+        let mut delay = ORDER_AGAIN_DELAY;
+        while Instant::now() < deadline {
+            if let Some(record) = self.read_assignment(database).await {
+                if is_done(&record)? {
+                    return Ok(());
+                }
+                let order = record.order_move(wanted);
+                match record.serving() {
+                    Some(active) if active == self.me() => {
+                        self.drive(database, [Work::Input(Input::Move(order))]);
+                    }
+                    Some(active) => drop(self.send(active, Frame::Move(database, order))),
+                    None => {}
+                }
+            }
+            sleep(delay).await;
+            delay = (delay * 2).min(RETRY_DELAY);
+        }
+        Err(MoveRefusal::NotRecorded)
+    }
+
+    async fn read_assignment(&self, database: DatabaseId) -> Option<Assignment> {
+        let reply = self.ask_coordinator(database, CoordinatorRequest::Read);
+        reply.await.map(|reply| reply.assignment)
+    }
+
+    /// From now on the node looks after its copy of this database, whether or not it has one.
+    /// A copy that `is_expected` is reported from the start, before the disk has been looked at.
+    pub(crate) fn attend(&self, database: DatabaseId, is_expected: bool) {
+        if let Some(copy) = self.0.copies.create(database) {
+            self.0.copies.set_running(&copy, is_expected);
+            tokio::spawn(lifecycle::keep_running(self.clone(), copy.clone()));
+            tokio::spawn(lifecycle::ring_alarms(self.clone(), copy));
+        }
+    }
+
+    /// The placement on this node's disk, or else the layout's. `None` if it has no copy to run.
+    pub(crate) async fn placement_to_run(
+        &self,
+        database: DatabaseId,
+    ) -> io::Result<Option<Placement>> {
+        let (saved, has_files) = self
+            .on_placements(move |files| {
+                _ = files.finish_removal(database);
+                Ok((files.load(database)?, files.has_copy(database)?))
+            })
+            .await?;
+        let first = Assignment::new(self.layout().copies(database)).placement();
+        let is_known = saved.is_some() || first.has_voter(self.me());
+        let (saved, record) = (saved.unwrap_or(first), self.assignment(database));
+        let is_wanted = saved.runs_on(self.me(), record.as_ref());
+        // A joining copy that is cancelled while its node is down must be found again, and removed.
+        if is_wanted && !is_known {
+            self.save_placement(database, &saved).await?;
+        }
+        // Files that are left run as a copy without a voice, until a record dismisses them.
+        Ok((is_wanted || (is_known && has_files)).then_some(saved))
+    }
+
+    /// Saves each later placement than `saved`, until a record dismisses the copy.
+    pub(crate) async fn await_dismissal(
+        &self,
+        copy: &Arc<HostedCopy>,
+        saved: &mut Placement,
+    ) -> Assignment {
+        loop {
+            let mut must_retry = false;
+            if let Some(record) = self.assignment(copy.id) {
+                let placement = record.placement();
+                if placement.number >= saved.number.max(1) && placement != *saved {
+                    match self.save_placement(copy.id, &placement).await {
+                        Ok(()) => {
+                            saved.clone_from(&placement);
+                            copy.drive(self, [Work::Input(Input::PlacementSaved(placement))]);
+                        }
+                        Err(error) => {
+                            tracing::warn!(
+                                "database {}: cannot save its placement: {error}",
+                                copy.id
+                            );
+                            must_retry = true;
+                        }
+                    }
+                }
+                // A watch may show an old record, so only a read decides.
+                if record.dismisses(self.me(), saved.number) {
+                    match self.read_assignment(copy.id).await {
+                        Some(record) if record.dismisses(self.me(), saved.number) => return record,
+                        _ => must_retry = true,
+                    }
+                }
+            }
+            match must_retry {
+                true => _ = timeout(RETRY_DELAY, copy.reassigned.notified()).await,
+                false => copy.reassigned.notified().await,
+            }
+        }
+    }
+
+    /// The copy must be closed. `end` is that of its log, if it could be opened.
+    pub(crate) async fn remove_copy(
+        &self,
+        copy: &HostedCopy,
+        record: &Assignment,
+        end: Option<LogPoint>,
+    ) {
+        let (database, gauge) = (copy.id, self.0.pacer.space());
+        if !record.has_history_of(end) {
+            return self.set_aside(copy, &StoreError::Moved).await;
+        }
+        let (placement, disk) = (record.placement(), self.0.disk.disk.clone());
+        let removal = self.on_placements(move |files| {
+            // A full disk may have room for this only afterwards.
+            let saving = files.save(database, &placement);
+            gauge.withdraw(database);
+            disk.release(database);
+            files.remove_copy(database)?;
+            saving.or_else(|_| files.save(database, &placement))
+        });
+        match removal.await {
+            Ok(()) => tracing::info!("database {database}: this node's copy has been removed"),
+            Err(error) => tracing::error!("database {database}: cannot remove its copy: {error}"),
+        }
+    }
+
+    async fn save_placement(&self, database: DatabaseId, placement: &Placement) -> io::Result<()> {
+        let placement = placement.clone();
+        (self.on_placements(move |files| files.save(database, &placement))).await
+    }
+
+    async fn on_placements<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Placements) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let host = self.clone();
+        tokio::task::spawn_blocking(move || work(&host.0.placements)).await?
+    }
+}
+
+/// The coordinator may have forgotten the copies that were moved here.
+pub(crate) async fn find_moved_copies(host: Host) {
+    loop {
+        match host.on_placements(Placements::list).await {
+            Ok(databases) => return databases.into_iter().for_each(|id| host.attend(id, false)),
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! What a node keeps on disk of the moves that concerned it, and the removal of a copy's files.
+//!
+//! | path | holds |
+//! |---|---|
+//! | `placements/db<N>` | The latest placement. It outlives the copy, so that a restored coordinator cannot bring that back empty |
+//! | `removed-db<N>` | A copy that is being deleted. It gets there by one rename |
+//!
+//! A database that never moved has neither. Every call here blocks.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+
+use candor_disk::DatabaseId;
+use candor_replica::Placement;
+use parking_lot::Mutex;
+use twox_hash::XxHash3_64;
+
+const MAX_FILE_BYTES: u64 = 4 << 10;
+
+pub(crate) struct Placements {
+    data_folder: PathBuf,
+    /// A save whose caller has stopped waiting must not overwrite a later one.
+    saving: Mutex<()>,
+}
+
+impl Placements {
+    pub fn new(data_folder: &Path) -> Self {
+        Self {
+            data_folder: data_folder.to_owned(),
+            saving: Mutex::default(),
+        }
+    }
+
+    pub fn list(&self) -> io::Result<Vec<DatabaseId>> {
+        let mut databases = Vec::new();
+        for entry in unless_absent(fs::read_dir(self.folder()))?
+            .into_iter()
+            .flatten()
+        {
+            let name = entry?.file_name();
+            let number = name
+                .to_str()
+                .and_then(|it| it.strip_prefix("db")?.parse().ok());
+            databases.extend(number.map(DatabaseId));
+        }
+        Ok(databases)
+    }
+
+    /// `None` if the file is missing or garbled, which is one more way for a disk to lie.
+    pub fn load(&self, database: DatabaseId) -> io::Result<Option<Placement>> {
+        let path = self.folder().join(name(database));
+        let Some(file) = unless_absent(File::open(path))? else {
+            return Ok(None);
+        };
+        let mut bytes = Vec::new();
+        file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)?;
+        let body = bytes.split(|&byte| byte == b'\n').next();
+        let placement = body.and_then(|body| serde_json::from_slice(body).ok());
+        Ok(placement.filter(|it| encode(database, it).as_bytes() == bytes))
+    }
+
+    /// Does nothing if a later one is saved.
+    pub fn save(&self, database: DatabaseId, placement: &Placement) -> io::Result<()> {
+        let (_saving, folder) = (self.saving.lock(), self.folder());
+        if (self.load(database)?).is_some_and(|saved| saved.number > placement.number) {
+            return Ok(());
+        }
+        fs::create_dir_all(&folder)?;
+        let draft = folder.join("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(encode(database, placement).as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, folder.join(name(database)))?;
+        File::open(folder)?.sync_all()?;
+        File::open(&self.data_folder)?.sync_all()
+    }
+
+    pub fn has_copy(&self, database: DatabaseId) -> io::Result<bool> {
+        self.data_folder.join(name(database)).try_exists()
+    }
+
+    /// The copy must be closed. A crash leaves it whole or absent.
+    pub fn remove_copy(&self, database: DatabaseId) -> io::Result<()> {
+        self.finish_removal(database)?;
+        if self.has_copy(database)? {
+            fs::rename(
+                self.data_folder.join(name(database)),
+                self.removed(database),
+            )?;
+            File::open(&self.data_folder)?.sync_all()?;
+        }
+        self.finish_removal(database)
+    }
+
+    pub fn finish_removal(&self, database: DatabaseId) -> io::Result<()> {
+        unless_absent(fs::remove_dir_all(self.removed(database))).map(drop)
+    }
+
+    /// No folder has to be made for it, which a full disk would refuse.
+    fn removed(&self, database: DatabaseId) -> PathBuf {
+        self.data_folder.join(format!("removed-{}", name(database)))
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.data_folder.join("placements")
+    }
+}
+
+fn name(database: DatabaseId) -> String {
+    format!("db{database}")
+}
+
+fn encode(database: DatabaseId, placement: &Placement) -> String {
+    let body = serde_json::to_string(placement).expect("a placement is plain data");
+    let checksum = XxHash3_64::oneshot_with_seed(database.0.into(), body.as_bytes());
+    format!("{body}\nchecksum {checksum:016x}\n")
+}
+
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_replica::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_placement_never_goes_back_and_a_garbled_or_misplaced_one_is_not_believed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (placements, database) = (Placements::new(folder.path()), DatabaseId(7));
+        let numbered = |number| Placement {
+            number,
+            copies: [1, 2, 3].map(NodeId).into(),
+            closing: None,
+        };
+        assert_eq!(placements.list().unwrap(), []);
+        placements.save(database, &numbered(4)).unwrap();
+        placements.save(database, &numbered(2)).unwrap();
+        assert_eq!(placements.load(database).unwrap(), Some(numbered(4)));
+        assert_eq!(placements.list().unwrap(), [database]);
+
+        let text = fs::read_to_string(placements.folder().join("db7")).unwrap();
+        fs::write(placements.folder().join("db8"), &text).unwrap();
+        fs::write(placements.folder().join("db7"), text.replace("[1,", "[5,")).unwrap();
+        for database in [database, DatabaseId(8)] {
+            assert_eq!(placements.load(database).unwrap(), None);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Moves one of a database's copies to another node, or cancels that.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use candor_replica::{Move, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::status::{DatabaseStatus, Survey};
+use super::{ApiError, Shared};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MoveCopy {
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+/// Answers once the move has begun. The status shows how far it is.
+pub(super) async fn begin(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+    body: Bytes,
+) -> Result<Json<DatabaseStatus>, ApiError> {
+    let (host, database) = (admin.host(), admin.database(id)?);
+    let MoveCopy { from, to } = parse_body(&body)?;
+    let is_new = host.layout().nodes.contains(&to) && !host.hosts(database).contains(&to);
+    if is_new && !host.is_up(to) {
+        return Err(ApiError::TargetDown(to));
+    }
+    let (leaving, joining) = (from, to);
+    let begun = host.move_copy(database, Move { leaving, joining }).await;
+    begun.map_err(|refusal| ApiError::Move(database, refusal))?;
+    let survey = Survey::of_database(host, database).await;
+    Ok(Json(survey.describe(host, database)))
+}
+
+/// Answers once the move can no longer finish.
+pub(super) async fn cancel(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+) -> Result<Json<DatabaseStatus>, ApiError> {
+    let (host, database) = (admin.host(), admin.database(id)?);
+    let cancelled = host.cancel_move(database).await;
+    cancelled.map_err(|refusal| ApiError::Move(database, refusal))?;
+    let survey = Survey::of_database(host, database).await;
+    Ok(Json(survey.describe(host, database)))
+}
