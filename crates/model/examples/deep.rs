@@ -132,6 +132,11 @@ const DEEP: &[Scenario] = &[
         ..Scenario::PLAIN
     },
     Scenario {
+        name: "a cancelled move and a restore, with placements saved one by one",
+        saves_one_by_one: true,
+        ..candor_model::scenarios::CANCEL_AND_RESTORE
+    },
+    Scenario {
         name: "a move, mail and a restore",
         budget: Budget {
             deliveries: 1,

@@ -121,6 +121,7 @@ impl World {
         if let Some(active) = self[me].active_mut() {
             active.synced = active.synced.max(active.opened);
             let expected = active.record;
+            active.is_reopening |= (expected.stage, new.stage) == (Stage::Closing, Stage::Reopened);
             let finishes = (expected.stage, new.stage) == (Stage::Closing, Stage::After);
             if finishes && !scenario.has(Mutation::KeepLeavingMark) {
                 let feed = &mut active.feeds[LEAVING.index()];
@@ -135,6 +136,7 @@ impl World {
             return;
         };
         let last = std::mem::replace(&mut active.record, record);
+        active.is_reopening &= record.stage == Stage::Closing;
         for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
             let is_same = record.names(node, last.members[node.index()].identity);
             if !is_same || !record.ackers.has(node) {

@@ -75,6 +75,8 @@ pub struct Active {
     pub synced: u8,
     pub feeds: [Feed; NODES],
     pub read: Option<Read>,
+    /// It has proposed to give up the closing move.
+    pub is_reopening: bool,
 }
 
 /// A client's read that waits for its proof.

@@ -123,6 +123,7 @@ impl World {
             synced: synced.max(copy.committed),
             feeds: Default::default(),
             read: None,
+            is_reopening: false,
         });
     }
 }

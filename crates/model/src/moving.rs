@@ -48,11 +48,18 @@ impl World {
             steps.push(Step::VerifyPages);
         }
         let stage = self.record.stage;
-        for node in Stage::Closing.peers().iter() {
-            // What a node has saved matters only if the coordinator can forget.
-            if scenario.budget.restores > 0 && self[node].saved < stage {
-                steps.push(Step::SavePlacement(node));
+        let all = Stage::Closing.peers();
+        let behind: Nodes = all.iter().filter(|&it| self[it].saved < stage).collect();
+        let one_by_one = behind.iter().map(|node| Nodes::from_iter([node]));
+        // What a node has saved matters only if the coordinator can forget.
+        match (scenario.budget.restores, scenario.saves_one_by_one, stage) {
+            (0, ..) => {}
+            (_, true, _) => steps.extend(one_by_one.map(Step::SavePlacement)),
+            (_, false, Stage::Closing) if behind == all => {
+                let all_but_one = Nodes::ORIGINAL.iter().map(|node| all.without(node));
+                steps.extend(all_but_one.map(Step::SavePlacement));
             }
+            (_, false, _) => {}
         }
         // After a restore, a cancel may leave the leaving copy to be seeded again.
         let dismissed = match stage {
@@ -120,6 +127,7 @@ impl World {
             .chain([JOINING])
             .map(|node| feed(node).ack.durable);
         let may = me != LEAVING
+            && (!active.is_reopening || scenario.has(Mutation::FinishAfterReopening))
             && remembers(me)
             && remembers(JOINING)
             && (passives.any(remembers) || scenario.moves_with_two_absent)

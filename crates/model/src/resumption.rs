@@ -51,7 +51,8 @@ impl World {
     pub fn rebuilds_from_its_active(&self, scenario: &Scenario) -> bool {
         let (me, stage) = (self.record.active, self.record.stage);
         let is_published = self.record.is_published() && self[me].leading() == Some(self.record);
-        if !is_published || me == LEAVING || stage > Stage::Closing {
+        let is_reopening = self[me].active().is_some_and(|it| it.is_reopening);
+        if !is_published || is_reopening || me == LEAVING || stage > Stage::Closing {
             return true;
         }
         let mut calm = Calm::new(self, scenario, Nodes::from_iter([me, JOINING]));
@@ -65,7 +66,7 @@ impl World {
             }
         }
         calm.feed(me);
-        calm.world.record.stage == Stage::Reopened || calm.serve(me)
+        calm.serve(me)
     }
 
     /// Whether the active, if one serves the latest epoch, can save mail with any one acker and no

@@ -64,6 +64,9 @@ pub struct Scenario {
     pub notes_commits: bool,
     pub moves_a_copy: bool,
     pub cancels_the_move: bool,
+    /// Any node saves any placement at any time. Without this, all but one old copy save together
+    /// that the move is closing, and the leaving copy alone that it has finished.
+    pub saves_one_by_one: bool,
     /// The active may take any two copies for absent, and end the move without them.
     pub moves_with_two_absent: bool,
     /// A restart makes a new instance, which counts only after a swap, as in the product. Without
@@ -120,6 +123,8 @@ pub enum Mutation {
     KeepLeavingMark,
     /// A closing move is given up without asking the new copies.
     ReopenMoveWithoutProof,
+    /// An active whose swap to give up closing has failed may finish the move after all.
+    FinishAfterReopening,
     /// During a move, an opening record or an acker's mark needs only two of the old copies.
     MoveWithoutJointMarks,
     /// A claim names its node alone, so twins can both win one.
@@ -144,6 +149,7 @@ impl Scenario {
         notes_commits: false,
         moves_a_copy: false,
         cancels_the_move: false,
+        saves_one_by_one: false,
         moves_with_two_absent: false,
         tells_instances_apart: false,
         swaps_outlive_restores: false,

@@ -25,7 +25,7 @@ pub enum Step {
     WitnessedRead(Node, Node),
     NoteCommit(Node),
     VerifyPages,
-    SavePlacement(Node),
+    SavePlacement(Nodes),
     Retire(Node),
     Release(usize),
     Restart(Node, Disk),
@@ -191,7 +191,9 @@ impl World {
             Step::WitnessedRead(me, peer) => self.witnessed_read(scenario, me, peer),
             Step::NoteCommit(me) => self.noted_commit = self[me].committed,
             Step::VerifyPages => self[JOINING].has_pages = true,
-            Step::SavePlacement(me) => self[me].saved = self.record.stage,
+            Step::SavePlacement(nodes) => nodes
+                .iter()
+                .for_each(|me| self[me].saved = self.record.stage),
             Step::Retire(me) => self.retire(scenario, me),
             Step::Release(index) => self.release(scenario, index),
             Step::Restart(me, disk) => {

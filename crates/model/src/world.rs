@@ -117,6 +117,7 @@ impl World {
             synced: log.end(),
             feeds,
             read: None,
+            is_reopening: false,
         });
         world[JOINING] = Replica::default();
         world

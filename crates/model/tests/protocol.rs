@@ -325,6 +325,11 @@ fn cancelling_a_closing_move_without_the_new_copies_loses_commits() {
     );
 }
 
+#[test]
+fn finishing_a_move_after_a_failed_cancel_loses_commits() {
+    assert_breaks(OneHistory, CANCEL_AND_RESTORE.mutated(FinishAfterReopening));
+}
+
 /// A limit of the design. Two copies that never heard of the move meet a coordinator that forgot it.
 #[test]
 fn a_restore_is_not_survived_by_a_move_that_ended_with_two_copies_absent() {
