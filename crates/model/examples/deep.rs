@@ -137,7 +137,7 @@ const DEEP: &[Scenario] = &[
         ..candor_model::scenarios::CANCEL_AND_RESTORE
     },
     Scenario {
-        name: "a move, mail and a restore",
+        name: "a move, mail, two acker changes and a restore",
         budget: Budget {
             deliveries: 1,
             claims: 1,

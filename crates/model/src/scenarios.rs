@@ -216,7 +216,7 @@ pub const MOVE_AND_RESTORE: Scenario = Scenario {
     name: "a move and a restore",
     budget: Budget {
         claims: 1,
-        acker_changes: 2,
+        acker_changes: 1,
         restores: 1,
         ..Budget::NONE
     },
@@ -224,6 +224,16 @@ pub const MOVE_AND_RESTORE: Scenario = Scenario {
     is_coarse: true,
     sights: &[MovedCopyServes, DoubtedClaimOpens],
     ..Scenario::PLAIN
+};
+
+pub const MOVE_MAIL_AND_RESTORE: Scenario = Scenario {
+    name: "a move, mail and a restore",
+    budget: Budget {
+        deliveries: 1,
+        acker_changes: 0,
+        ..MOVE_AND_RESTORE.budget
+    },
+    ..MOVE_AND_RESTORE
 };
 
 pub const CANCEL_AND_RESTORE: Scenario = Scenario {

@@ -107,6 +107,7 @@ fn promises_hold_through_a_move_mail_and_a_liar() {
 #[test]
 fn promises_hold_through_a_move_and_a_restore() {
     assert_holds(MOVE_AND_RESTORE);
+    assert_holds(MOVE_MAIL_AND_RESTORE);
 }
 
 #[test]
@@ -314,7 +315,7 @@ fn promises_hold_through_a_move_that_ends_with_two_copies_absent() {
 
 #[test]
 fn counting_the_old_copy_again_after_a_failed_finish_loses_commits() {
-    assert_breaks(OneHistory, CANCEL_AND_RESTORE.mutated(KeepLeavingMark));
+    assert_breaks(OneHistory, MOVE_MAIL_AND_RESTORE.mutated(KeepLeavingMark));
 }
 
 #[test]

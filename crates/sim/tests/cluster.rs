@@ -29,6 +29,12 @@ fn the_cluster_keeps_its_promises_under_every_fault() {
             Path::PageLostToLies => 0,
             // `forced.rs` has these.
             Path::Forced | Path::CommitsGivenUp | Path::CopySetAside => 0,
+            // And `moving.rs` these.
+            Path::MoveFinished
+            | Path::MoveCancelled
+            | Path::MoveReopened
+            | Path::RebuiltFromActiveAlone
+            | Path::CopyRemoved => 0,
             // These take several faults at once. Each has a scripted scenario as well.
             Path::PageLostBeyondHelp | Path::OnlyOwnersRefused => 5,
             _ => 20,

@@ -11,7 +11,7 @@ use super::Path;
 use super::process::Local;
 use super::router::Routing;
 use super::swarm::{micros, millis};
-use super::world::{Cluster, Event, NODES, PerNode, Run};
+use super::world::{Cluster, Event, MACHINES, NODES, PerNode, Run};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -53,7 +53,7 @@ impl Cluster {
 
     pub fn stop_coordinator(&mut self) {
         self.totals.hit(Path::CoordinatorDown);
-        self.coordinator.is_cut_off = PerNode([true; 3]);
+        self.coordinator.is_cut_off = PerNode([true; MACHINES.len()]);
     }
 
     pub fn cut_off_coordinator(&mut self, node: NodeId) {
@@ -83,8 +83,12 @@ impl Cluster {
         self.coordinator.backup = self.coordinator.state.clone();
     }
 
-    pub(super) fn backed_up_version(&self) -> u64 {
-        self.coordinator.backup.assignment.version
+    pub(super) fn reaches_coordinator(&self, node: NodeId) -> bool {
+        !self.coordinator.is_cut_off[node]
+    }
+
+    pub(super) fn backed_up_record(&self) -> &Assignment {
+        &self.coordinator.backup.assignment
     }
 
     pub fn restore_coordinator(&mut self) {
@@ -139,6 +143,7 @@ impl Cluster {
             self.story(format_args!("{new:?}"));
             self.totals
                 .add(Path::SwapAppliedLate, asker.is_none().into());
+            self.check_move(&new);
             self.coordinator.state.assignment = new;
             self.send_hints();
         }
@@ -160,7 +165,7 @@ impl Cluster {
 
     fn send_hints(&mut self) {
         let version = self.assignment().version;
-        for node in NODES {
+        for &node in self.machines() {
             if !self.coordinator.is_cut_off[node] && !self.is_unlucky() {
                 let delay = self.coordinator_delay();
                 self.tell(node, delay, Local::Input(Input::AssignmentSeen { version }));
@@ -178,7 +183,7 @@ impl Cluster {
     }
 
     pub(super) fn note_commits(&mut self) {
-        for node in NODES {
+        for &node in self.machines() {
             if let Some(replica) = self.nodes[node].replica()
                 && self.nodes[node].is_awake()
                 && !self.coordinator.is_cut_off[node]

@@ -7,11 +7,12 @@ use candor_disk::{
     Disk, Fault, FaultOptions, FaultRates, FaultyDisk, FileKind, MemoryDisk, Request, Rule,
     Slowness, Throttle,
 };
-use candor_replica::{FolderId, NodeId};
+use candor_replica::{FolderId, NodeId, Placement};
 use candor_store::IoId;
 use rand::RngExt;
 
 use super::Path;
+use super::moves::first_placement;
 use super::process::Local;
 use super::read_errors::Burst;
 use super::swarm::micros;
@@ -25,6 +26,9 @@ pub(super) struct Device {
     pub folder: FolderId,
     /// What the disk held at some earlier time.
     pub backup: MemoryDisk,
+    /// As the node has saved it, and as it was in that backup.
+    pub placement: Placement,
+    backed_up_placement: Placement,
     /// Added to every request.
     slowness: Duration,
     throttle: Throttle,
@@ -41,6 +45,8 @@ impl Device {
             disk: faulty(MemoryDisk::new(), random),
             folder: FolderId(0),
             backup: MemoryDisk::new(),
+            placement: first_placement(),
+            backed_up_placement: first_placement(),
             slowness: Duration::ZERO,
             throttle: Throttle::default(),
             hung_files: BTreeSet::new(),
@@ -55,6 +61,7 @@ impl Device {
         Self {
             disk: faulty(self.disk.inner().clone(), random),
             folder: self.folder,
+            placement: self.placement.clone(),
             ..Self::new(random)
         }
     }
@@ -105,10 +112,12 @@ impl Cluster {
             _ => false,
         };
         let result = request.run(&device.disk);
+        let stall = device.disk.take_stall();
         if let Ok(outcome) = &result {
-            self.sources.note_io(run.node, &request, outcome);
+            let copies = self.copies();
+            self.sources.note_io(run.node, &request, outcome, copies);
         }
-        let delay = device.disk.take_stall() + micros(&mut self.random, 20, 500);
+        let delay = stall + micros(&mut self.random, 20, 500);
         let next = match then_sync && result.is_ok() {
             true => Event::Disk(
                 run,
@@ -187,18 +196,22 @@ impl Cluster {
     pub fn back_up_disk(&mut self, node: NodeId) {
         let device = &mut self.nodes[node].device;
         device.backup = device.disk.inner().clone();
+        device.backed_up_placement = device.placement.clone();
     }
 
     /// Kills the node, and puts its disk back to the last backup.
     pub fn roll_back_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::OldDisk);
         self.replace_disk(node, self.nodes[node].device.backup.clone());
+        let device = &mut self.nodes[node].device;
+        device.placement = device.backed_up_placement.clone();
     }
 
     /// Kills the node, and empties its disk.
     pub fn wipe_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::EmptyDisk);
         self.replace_disk(node, MemoryDisk::new());
+        self.nodes[node].device.placement = first_placement();
     }
 
     fn replace_disk(&mut self, node: NodeId, contents: MemoryDisk) {

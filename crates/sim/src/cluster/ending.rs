@@ -42,7 +42,9 @@ impl Cluster {
         }
         self.run_for(STRAGGLERS);
         self.expect("no active copy", |it| it.active().is_some());
-        if self.mend() {
+        if self.swarm.moves_copies && !self.move_copies_home() {
+            self.totals.hit(Path::PageLostBeyondHelp);
+        } else if self.mend() {
             self.expect("the accounts are not created", |it| {
                 it.workload.has_accounts
             });
@@ -59,7 +61,7 @@ impl Cluster {
         } else {
             self.check_quarantine();
         }
-        for node in NODES {
+        for &node in self.machines() {
             self.end_process(node);
             self.totals
                 .add_ledger(self.nodes[node].device.disk.ledger());
@@ -103,7 +105,7 @@ impl Cluster {
         self.swarm.noise = Noise::default();
         self.plan_lost_frames(0.0);
         self.set_repair(RepairSettings::default());
-        for node in NODES {
+        for &node in self.machines() {
             self.end_lies(node);
             self.free_disk(node);
             self.disk(node).clear_script();
@@ -130,7 +132,7 @@ impl Cluster {
             return false;
         };
         self.assignment().ackers.len() == 2
-            && NODES.iter().all(|&node| {
+            && self.assignment().copies.iter().all(|&node| {
                 self.status(node).is_some_and(|status| {
                     let ackers = status.passives.iter().filter(|passive| passive.is_acker);
                     status.caught_up
@@ -142,7 +144,7 @@ impl Cluster {
     /// Waits until the cluster is healthy, and no copy lacks a page.
     pub fn await_health(&mut self) {
         self.expect("not healthy", |it| {
-            it.is_healthy() && NODES.iter().all(|&node| !it.nodes[node].lacked_pages)
+            it.is_healthy() && it.copies().iter().all(|&node| !it.nodes[node].lacked_pages)
         });
     }
 

@@ -11,7 +11,7 @@ use super::Path;
 use super::process::Local;
 use super::swarm::millis;
 use super::traps::Trap;
-use super::world::{Cluster, Event, NODES, others};
+use super::world::{Cluster, Event};
 use crate::chance::{rates, spread};
 
 const DAY_SECONDS: u32 = 24 * 60 * 60;
@@ -187,7 +187,16 @@ impl Cluster {
             return;
         }
         self.plan_harm();
-        let any = NODES[self.random.random_range(0..NODES.len())];
+        self.harm_now();
+    }
+
+    pub(super) fn harm_now(&mut self) {
+        let mut nodes = Vec::from_iter(self.assignment().hosts());
+        nodes.sort();
+        if self.swarm.moves_copies && self.random.random_bool(0.2) {
+            nodes = self.machines().to_vec();
+        }
+        let any = nodes[self.random.random_range(0..nodes.len())];
         match self.random.random_range(0..6) {
             0 => self.back_up_coordinator(),
             1..4 => self.back_up_disk(any),
@@ -196,9 +205,10 @@ impl Cluster {
         let harm = self.swarm.harms[self.random.random_range(0..self.swarm.harms.len())];
         let node = match self.random.random_bool(0.4) {
             true => self.assignment().candidate,
-            false => NODES[self.random.random_range(0..NODES.len())],
+            false => nodes[self.random.random_range(0..nodes.len())],
         };
-        let peer = others(node)[self.random.random_range(0..2)];
+        let peers = Vec::from_iter(self.other_machines(node).filter(|it| nodes.contains(it)));
+        let peer = peers[self.random.random_range(0..peers.len())];
         self.story(format_args!("{harm:?} {node}"));
         self.inflict(harm, node, peer);
     }
@@ -263,7 +273,7 @@ impl Cluster {
             Harm::OneWayIsolation => {
                 self.totals.hit(Path::OneWayPartition);
                 let is_deaf = self.random.random();
-                for peer in others(node) {
+                for peer in self.other_machines(node) {
                     match is_deaf {
                         true => self.block(peer, node),
                         false => self.block(node, peer),
@@ -333,7 +343,7 @@ impl Cluster {
             }
             Harm::ActiveKeepsRotting => return self.start_rotting(self.assignment().candidate),
             Harm::RotAheadOfLaggard => {
-                let passives = others(self.assignment().candidate);
+                let passives = self.other_copies(self.assignment().candidate);
                 return self.make_laggard(if passives.contains(&node) { node } else { peer });
             }
         };

@@ -16,7 +16,7 @@ use super::Path;
 use super::faults::{Harm, Relief};
 use super::node::Node;
 use super::swarm::millis;
-use super::world::{Cluster, Event, NODES, PerNode, Run, others};
+use super::world::{Cluster, Event, PerNode, Run};
 
 const MEND_EVERY: Duration = Duration::from_millis(500);
 
@@ -134,10 +134,13 @@ impl Cluster {
         self.calm_clock(node);
         self.disk(node).clear_script();
         self.nodes[node].device.set_rates(FaultRates::default());
-        let linked = others(node).map(|peer| self.network.is_up(node, peer).then_some(peer));
+        let linked = Vec::from_iter(
+            self.other_machines(node)
+                .filter(|&peer| self.network.is_up(node, peer)),
+        );
         self.break_links(node);
         if self.run_of(node).is_some() {
-            for peer in linked.into_iter().flatten() {
+            for peer in linked {
                 self.input(node, Input::PeerDown(peer));
                 self.fail_calls_to(node, peer);
             }
@@ -169,13 +172,13 @@ impl Cluster {
     fn may_add_spare(&self) -> bool {
         !self.swarm.has_several_liars
             && self.liars.is_empty()
-            && NODES.iter().all(|&node| self.may_lose_data(node))
+            && self.copies().iter().all(|&node| self.may_lose_data(node))
     }
 
     /// A copy that lacks pages is not a whole second copy yet.
     fn may_exchange(&self, node: NodeId) -> bool {
         !self.swarm.harms.is_empty()
-            && (others(node).iter()).all(|&it| !self.nodes[it].lacked_pages)
+            && (self.other_copies(node).iter()).all(|&it| !self.nodes[it].lacked_pages)
     }
 
     fn plan(&mut self, shortest_ms: u32, longest_ms: u32, step: Step) {
@@ -244,7 +247,7 @@ impl Cluster {
             self.switch_twins();
             let active = self.assignment().active;
             if active != node && self.random.random_bool(0.3) {
-                let third = others(node).into_iter().find(|&it| it != active);
+                let third = self.other_copies(node).into_iter().find(|&it| it != active);
                 self.isolate(third.expect("there are three"));
                 self.relieve_later(Relief::Network);
                 self.plan(500, 1_500, Step::Ambush);
@@ -260,7 +263,7 @@ impl Cluster {
             let member = self.assignment().members.get(node);
             member.is_some_and(|it| it.folder != self.nodes[*node].device.folder)
         };
-        let misplaced = Vec::from_iter(NODES.into_iter().filter(is_misplaced));
+        let misplaced = Vec::from_iter(self.copies().into_iter().filter(is_misplaced));
         if misplaced.is_empty() && self.is_healthy() {
             return self.discard_spares();
         }

@@ -18,7 +18,7 @@ use super::Path;
 use super::faults::Relief;
 use super::process::Verification;
 use super::swarm::millis;
-use super::world::{Cluster, Event, NODES, others};
+use super::world::{Cluster, Event};
 use crate::chance::{rates, some_files, spread};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(300);
@@ -36,6 +36,7 @@ enum Suspect {
 struct Restore {
     from: u64,
     to: u64,
+    to_placement: u64,
 }
 
 #[derive(Default)]
@@ -69,6 +70,10 @@ impl Liars {
         }
     }
 
+    pub fn has_restore(&self) -> bool {
+        self.restore.is_some()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.restore.is_none() && self.suspects.is_empty()
     }
@@ -90,26 +95,31 @@ impl Cluster {
     pub(super) fn is_beyond_help(&self, page: PageId) -> bool {
         let is_harmed = |node| self.harmed_pages(node).contains(&page);
         let lost_it = |node| is_harmed(node) && self.sources.was_out_of_room(node);
-        let never_had_it =
-            |&keeper: &NodeId| !is_harmed(keeper) && others(keeper).into_iter().all(lost_it);
+        let never_had_it = |&keeper: &NodeId| {
+            !is_harmed(keeper) && self.other_copies(keeper).into_iter().all(lost_it)
+        };
         self.liars.rotted.contains(&page) || self.liars.seeded_keepers.iter().any(never_had_it)
     }
 
     /// A copy that lacks pages is not a whole second copy yet.
     pub(super) fn may_lose_data(&self, node: NodeId) -> bool {
-        let is_whole = |it| !self.liars.suspects.contains_key(&it) && !self.nodes[it].lacked_pages;
-        others(node).into_iter().all(is_whole)
+        // A node without a copy may be about to get one.
+        self.liars.suspects.keys().all(|&it| it == node)
+            && (self.other_copies(node).iter()).all(|&it| !self.nodes[it].lacked_pages)
             && !self.identities.has_spares()
             && (self.liars.restore).is_none_or(|restore| self.others_would_notice(node, restore))
     }
 
     fn others_would_notice(&self, node: NodeId, restore: Restore) -> bool {
-        (others(node).iter()).all(|&it| self.nodes[it].logged_version > restore.to)
+        (self.other_copies(node).iter()).all(|&it| self.nodes[it].logged_version > restore.to)
+            && self.are_moves_remembered(restore.to_placement, Some(node))
+            && (!self.swarm.moves_copies
+                || self.nodes[node].device.placement.number <= restore.to_placement)
     }
 
     pub(super) fn start_lies(&mut self, node: NodeId) {
         if self.swarm.has_several_liars {
-            for node in NODES {
+            for node in self.copies() {
                 self.tell_lies(node, Filter::kinds([FileKind::Pages]));
             }
         } else if self.may_lose_data(node) {
@@ -147,12 +157,13 @@ impl Cluster {
     }
 
     pub(super) fn lose_same_writes(&mut self, node: NodeId, peer: NodeId) {
-        if !(self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node))) {
+        if !(self.liars.is_empty() && self.copies().iter().all(|&node| self.may_lose_data(node))) {
             return;
         }
+        let copies = self.copies();
         // A cache that outlasts the read-back answers that too, and then the log is recycled.
         let (nodes, path, longest) = match self.swarm.repair.log_rebuilds && self.random.random() {
-            true => (&NODES[..], Path::SameWritesLostThrice, 300),
+            true => (&copies[..], Path::SameWritesLostThrice, 300),
             false => (
                 &[node, peer][..],
                 Path::SameWritesLostTwice,
@@ -160,7 +171,7 @@ impl Cluster {
             ),
         };
         self.totals.hit(path);
-        self.liars.keeper = NODES.into_iter().find(|node| !nodes.contains(node));
+        self.liars.keeper = self.copies().into_iter().find(|node| !nodes.contains(node));
         let lasts = millis(&mut self.random, longest / 4, longest);
         for &node in nodes {
             self.disk(node)
@@ -174,7 +185,8 @@ impl Cluster {
     /// Meanwhile `peer` may be away.
     pub(super) fn never_take_page(&mut self, node: NodeId, peer: NodeId) {
         let pages = self.nodes[node].replica().map(|it| it.store().page_count());
-        let is_calm = self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node));
+        let is_calm =
+            self.liars.is_empty() && self.copies().iter().all(|&node| self.may_lose_data(node));
         let Some(pages) = pages.filter(|_| is_calm) else {
             return;
         };
@@ -183,9 +195,9 @@ impl Cluster {
             true => spread(&mut self.random, 1, 32) - 1,
             false => pages + self.random.random_range(0..32),
         });
-        let mut nodes = NODES;
+        let mut nodes = self.copies();
         nodes.sort_by_key(|&it| (it == peer, it != node));
-        let count = self.random.random_range(1..=NODES.len());
+        let count = self.random.random_range(1..=nodes.len());
         self.story(format_args!("{:?} never take page {page}", &nodes[..count]));
         self.totals.hit(Path::PageNeverTaken);
         let lasts = millis(&mut self.random, 4_000, 60_000);
@@ -213,7 +225,7 @@ impl Cluster {
         self.story(format_args!("page {page} rots on every disk"));
         self.totals.hit(Path::SamePageRotted);
         self.liars.rotted.insert(page);
-        for node in NODES {
+        for node in self.copies() {
             self.rot(node, FileKind::Pages, page.offset());
             self.liars.suspect(node);
         }
@@ -222,7 +234,8 @@ impl Cluster {
     /// An old page that was changed of late rots in its header on every disk, and every cache forgets
     /// it. Only the rotten image and the log together can bring it back.
     pub(super) fn rot_changed_page(&mut self, node: NodeId) {
-        let is_calm = self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node));
+        let is_calm =
+            self.liars.is_empty() && self.copies().iter().all(|&node| self.may_lose_data(node));
         let Some(store) = self.nodes[node]
             .replica()
             .map(|it| it.store())
@@ -241,7 +254,7 @@ impl Cluster {
         self.story(format_args!("changed page {page} rots on every disk"));
         self.totals.hit(Path::ChangedPageRotted);
         self.liars.rotted.insert(page);
-        for node in NODES {
+        for node in self.copies() {
             self.kill(node);
             self.rot(node, FileKind::Pages, page.offset());
             self.liars.suspect(node);
@@ -296,10 +309,11 @@ impl Cluster {
     pub(super) fn lie_about_assignment(&mut self) {
         let restore = Restore {
             from: self.assignment().version,
-            to: self.backed_up_version(),
+            to: self.backed_up_record().version,
+            to_placement: self.backed_up_record().placement_number,
         };
         let is_survivable = match self.liars.suspects.keys().collect::<Vec<_>>()[..] {
-            [] => true,
+            [] => self.are_moves_remembered(restore.to_placement, None),
             [&suspect] => self.others_would_notice(suspect, restore),
             _ => false,
         };
@@ -312,9 +326,9 @@ impl Cluster {
     }
 
     pub(super) fn lie_with_log_holes(&mut self) {
-        if self.liars.is_empty() && NODES.iter().all(|&node| self.may_lose_data(node)) {
+        if self.liars.is_empty() && self.copies().iter().all(|&node| self.may_lose_data(node)) {
             self.punch_log_holes();
-            for node in NODES {
+            for node in self.copies() {
                 self.liars.suspects.insert(node, Suspect::Unverified);
                 self.relieve_later(Relief::Start(node));
             }
@@ -325,7 +339,7 @@ impl Cluster {
     /// No record is spoiled twice. Returns how many were.
     pub fn punch_log_holes(&mut self) -> usize {
         let (config, mut spoiled) = (self.swarm.config, Vec::<Position>::new());
-        for node in NODES {
+        for node in self.copies() {
             let store = self.nodes[node].replica().map(|replica| replica.store());
             let needed = store.map(|store| (store.checkpoint().position, store.durable()));
             self.kill(node);
@@ -347,7 +361,7 @@ impl Cluster {
 
     pub(super) fn review_liars(&mut self) {
         self.after(REVIEW_EVERY, Event::ReviewLiars);
-        for node in NODES {
+        for node in self.copies() {
             let waiting = self.status(node).and_then(|status| status.waiting);
             match waiting.map(|waiting| waiting.reason) {
                 Some(WaitReason::MayHoldNewestMail) => self.totals.hit(Path::WaitedForNewestMail),
@@ -373,6 +387,10 @@ impl Cluster {
     }
 
     fn review(&mut self, node: NodeId, suspect: Suspect) {
+        if self.process(node).has_no_copy {
+            self.liars.suspects.remove(&node);
+            return;
+        }
         let is_whole = self
             .status(node)
             .is_some_and(|it| it.caught_up && it.pages_pending == 0);

@@ -34,6 +34,7 @@ mod lost_frames;
 mod mail;
 mod mail_state;
 mod mailbox;
+mod moves;
 mod network;
 mod node;
 mod operator;
@@ -56,7 +57,7 @@ mod world;
 use crate::Simulation;
 pub use paths::Path;
 pub use reshaping::Reshaping;
-pub use world::{Cluster, NODES};
+pub use world::{Cluster, MACHINES, NODES};
 
 pub type Totals = crate::Totals<Path>;
 
@@ -65,7 +66,13 @@ pub const SIMULATION: Simulation<Totals> = Simulation {
     body: |seed| Cluster::stormy(seed).weather(),
 };
 
-/// The same, with an operator who forces the database on whenever it waits.
+/// The same, on five nodes among which the copies move. Some runs have an operator too.
+pub const MOVING: Simulation<Totals> = Simulation {
+    example: "moving",
+    body: |seed| Cluster::stormy_with_moves(seed).weather(),
+};
+
+/// Like [`SIMULATION`], with an operator who forces the database on whenever it waits.
 pub const FORCED: Simulation<Totals> = Simulation {
     example: "forced",
     body: |seed| Cluster::stormy_with_operator(seed).weather(),

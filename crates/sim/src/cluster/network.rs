@@ -9,7 +9,7 @@ use super::Path;
 use super::lost_frames::LostFrames;
 use super::process::Local;
 use super::swarm::{micros, millis};
-use super::world::{Cluster, Event, NODES, PerNode, others};
+use super::world::{Cluster, Event, PerNode};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 const PING_TRANSIT: Duration = Duration::from_millis(1);
@@ -55,8 +55,7 @@ impl Cluster {
     }
 
     pub fn isolate(&mut self, node: NodeId) {
-        others(node)
-            .into_iter()
+        self.other_machines(node)
             .for_each(|peer| self.sever(node, peer));
     }
 
@@ -81,7 +80,7 @@ impl Cluster {
 
     /// The node's process has died, or is a new one.
     pub(super) fn break_links(&mut self, node: NodeId) {
-        for peer in others(node) {
+        for peer in self.other_machines(node) {
             self.network.ends[node][peer].is_up = false;
             self.close_end(peer, node);
         }
@@ -100,8 +99,8 @@ impl Cluster {
     }
 
     pub(super) fn update_links(&mut self) {
-        for node in NODES {
-            for peer in others(node) {
+        for &node in self.machines() {
+            for peer in self.other_machines(node) {
                 if self.nodes[node].is_awake() {
                     self.update_end(node, peer);
                 }

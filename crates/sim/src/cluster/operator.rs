@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::Path;
 use super::process::Local;
 use super::swarm::millis;
-use super::world::{Cluster, Event, NODES};
+use super::world::{Cluster, Event};
 
 #[derive(Default)]
 pub(super) struct Operator {
@@ -18,7 +18,11 @@ pub(super) struct Operator {
 impl Cluster {
     /// What the command would show, unless it would refuse.
     pub fn loss(&self) -> Option<Loss> {
-        let awake = NODES.into_iter().filter(|&it| self.nodes[it].is_awake());
+        let awake = self
+            .machines()
+            .iter()
+            .copied()
+            .filter(|&it| self.nodes[it].is_awake());
         let losses = awake.filter_map(|node| self.status(node)?.loss);
         let best = losses.max_by_key(|loss| (loss.answering.len(), loss.kept_epoch, loss.kept));
         best.filter(|loss| loss.answering.len() >= 2)
@@ -37,7 +41,9 @@ impl Cluster {
             self.tell(node, delay, Local::Input(Input::Force(order)));
         }
         // They may hold nothing of the new timeline, so no other disk may be lost meanwhile.
-        NODES.into_iter().for_each(|node| self.liars.suspect(node));
+        self.copies()
+            .into_iter()
+            .for_each(|node| self.liars.suspect(node));
     }
 
     /// This operator is hasty, but gives up no pages.

@@ -109,6 +109,13 @@ crate::totals::paths! {
     CommitsGivenUp,
     CopySetAside,
 
+    /// These take copies that move.
+    MoveFinished,
+    MoveCancelled,
+    MoveReopened,
+    RebuiltFromActiveAlone,
+    CopyRemoved,
+
     RunWithSeveralLiars,
     /// Every disk lost the same page, and the log could not save it. Its owner is excused then.
     PageLostToLies,

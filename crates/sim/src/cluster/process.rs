@@ -6,20 +6,20 @@ use std::time::Duration;
 
 use candor_disk::{DiskError, Outcome};
 use candor_mail::{Call, Database, Output, QuarantineReport, Refusal, Ticket};
-use candor_replica::{Action, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
+use candor_replica::{Action, Assignment, Chore, ChoreId, ChoreReport, CoordinatorReply, Input};
 use candor_replica::{
     HealthMessage, KeptLogAlarm, Message, NodeId, Notice, PATROL, Pacer, Replica, TICK, Witness,
 };
 use candor_store::sabotage::Sabotage;
 use candor_store::{
-    IoId, OpenMode, Opening, OpeningRetries, PageCache, Routine, Step, Store, StoreError,
+    IoId, LogPoint, OpenMode, Opening, OpeningRetries, PageCache, Routine, Step, Store, StoreError,
 };
 use rand::RngExt;
 
 use super::Path;
 use super::router::{Attempt, Router, Routing};
 use super::swarm::Swarm;
-use super::world::{Cluster, Run, others};
+use super::world::{Cluster, Run};
 
 const REOPEN_AFTER: Duration = Duration::from_millis(300);
 /// A timer never rings early.
@@ -65,6 +65,10 @@ pub(super) struct Process {
     /// Numbers the requests to the coordinator. It also rises when the copy closes.
     pub requests: u64,
     pub pacer: Pacer,
+    /// Its copy has moved away, or has never been here.
+    pub has_no_copy: bool,
+    /// The record that has dismissed its copy, and the end of that copy's log.
+    pub dismissal: Option<(Assignment, LogPoint)>,
     copy: Copy,
     opening_retries: OpeningRetries,
     cache: Arc<PageCache>,
@@ -86,6 +90,8 @@ impl Process {
             paused: None,
             verification: Verification::NotAsked,
             requests: 0,
+            has_no_copy: false,
+            dismissal: None,
             copy: Copy::Closed,
             opening_retries: OpeningRetries::default(),
             cache: PageCache::new(swarm.cache_bytes),
@@ -136,11 +142,13 @@ impl Cluster {
             return;
         }
         let (node, config) = (run.node, self.swarm.config);
+        let is_needless = matches!(local, Local::Open) && !self.has_copy_to_run(node);
         let process = self.process(node);
         if let Some(missed) = &mut process.paused {
             return missed.push(local);
         }
         match local {
+            Local::Open if is_needless => process.has_no_copy = true,
             Local::Open => {
                 let opening = Store::open(config, process.cache.clone(), OpenMode::Salvage);
                 self.continue_opening(run, opening);
@@ -172,9 +180,13 @@ impl Cluster {
                 let gauge = process.pacer.space();
                 gauge.sample(self.disk(node));
                 self.input(node, Input::Patrol);
-                let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent);
+                if self.swarm.moves_copies {
+                    self.follow_record(node);
+                }
+                let is_absent = self.nodes[node].replica().is_none_or(Replica::is_absent)
+                    && !self.process(node).has_no_copy;
                 if is_absent && !Sabotage::ClosedSentOnce.is_on() {
-                    for peer in others(node) {
+                    for peer in self.other_machines(node) {
                         self.send_message(node, peer, Message::Closed);
                     }
                 }
@@ -220,11 +232,13 @@ impl Cluster {
                 ));
                 let pacer = self.process(node).pacer.clone();
                 let folder = self.nodes[node].device.folder;
-                let replica = Replica::new(node, folder, store, pacer, self.random.random());
+                let mut replica = Replica::new(node, folder, store, pacer, self.random.random());
+                let saved = self.nodes[node].device.placement.clone();
+                replica.handle(now, Input::PlacementSaved(saved));
                 let database = Database::new(replica).with_stride(self.swarm.stride);
                 self.process(node).copy = Copy::Open(Box::new(database));
                 self.drive(node);
-                for peer in others(node) {
+                for peer in self.other_machines(node) {
                     if self.network.is_up(node, peer) {
                         self.input(node, Input::PeerUp(peer));
                     }
@@ -300,6 +314,7 @@ impl Cluster {
             }
         }
         self.announce_role(node);
+        let copies = self.copies();
         let machine = &mut self.nodes[node];
         let process = machine.process.as_mut().expect("it is running");
         let Copy::Open(database) = &process.copy else {
@@ -311,7 +326,7 @@ impl Cluster {
         self.totals.add(Path::MailStateChecked, checks);
         let store = database.replica().store();
         self.logs.inspect(node, database.replica(), self.now);
-        self.sources.inspect(node, store);
+        self.sources.inspect(node, store, copies);
         store.check_invariants();
         machine.logged_version = store.applied().mark;
         machine.lacked_pages = store.is_seeding() || !store.pending().is_empty();
@@ -319,8 +334,10 @@ impl Cluster {
             assert!(process.tickets.is_empty(), "hang: a failed copy kept calls");
             let has_diverged = matches!(store.failure(), Some(StoreError::Diverged { .. }));
             (process.copy, process.requests) = (Copy::Closed, process.requests + 1);
-            if has_diverged {
-                self.set_copy_aside(node);
+            match process.dismissal.take() {
+                _ if has_diverged => self.set_copy_aside(node),
+                Some((record, end)) => self.remove_copy(node, &record, end),
+                None => {}
             }
             self.totals.hit(Path::CopyReopened);
             return self.tell(node, REOPEN_AFTER, Local::Open);
@@ -351,7 +368,10 @@ impl Cluster {
             Action::ChoreDone(_, report) => process.verification = Verification::Done(report),
             Action::Notice(notice) => self.notice(node, &notice),
             Action::Failed(
-                error @ (StoreError::Disk(_) | StoreError::Unread(_) | StoreError::Diverged { .. }),
+                error @ (StoreError::Disk(_)
+                | StoreError::Unread(_)
+                | StoreError::Diverged { .. }
+                | StoreError::Moved),
             ) => {
                 self.story(format_args!("{node}: stopped: {error}"));
             }
@@ -385,6 +405,8 @@ impl Cluster {
                 );
                 Path::RestoreNoticed
             }
+            Notice::MoveFinished(_) => Path::MoveFinished,
+            Notice::MoveCancelled(_) => Path::MoveCancelled,
             Notice::KeepingLog => Path::LogKept,
             Notice::KeptLog(KeptLogAlarm::OutOfRoom) => {
                 self.sources.note_out_of_room(node);

@@ -10,7 +10,7 @@ use rand::RngExt;
 use super::Path;
 use super::faults::Relief;
 use super::swarm::millis;
-use super::world::{Cluster, Event, NODES};
+use super::world::{Cluster, Event};
 use crate::chance::spread;
 
 /// By the node's own clock. Errors that go on for twice as long count as a lie of the disk.
@@ -54,7 +54,7 @@ impl Cluster {
     /// What the errors made a copy do to its disk shows only at its next start, and only if its peers
     /// have not taken the records from its memory by then.
     fn restart_all_after(&mut self, struck: NodeId) {
-        for node in NODES {
+        for &node in self.machines() {
             let longest_ms = if node == struck { 200 } else { 1 };
             let delay = millis(&mut self.random, 1, longest_ms) / 2;
             self.after(delay, Event::Relief(Relief::Restart(node)));

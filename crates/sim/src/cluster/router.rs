@@ -15,7 +15,7 @@ use super::mailbox::Deed;
 use super::process::{Local, TIMER_SLACK};
 use super::swarm::millis;
 use super::workload::Errand;
-use super::world::{Cluster, Event, NODES, Run};
+use super::world::{Cluster, Event, MACHINES, NODES, Run};
 
 /// One sending of one call. Only a call's latest attempt is listened to.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,6 +63,10 @@ pub(super) struct Router {
 }
 
 impl Router {
+    pub fn assignment(&self) -> Option<&Assignment> {
+        self.route.assignment()
+    }
+
     pub fn new(run: Run) -> Self {
         Self {
             route: Route::new(run.node, run.number, NODES.to_vec()),
@@ -160,7 +164,7 @@ impl Cluster {
         );
         let was_serving = std::mem::replace(&mut process.router.was_serving, is_serving);
         if std::mem::replace(&mut process.router.told_epoch, epoch) != epoch {
-            NODES.into_iter().for_each(|to| self.tell_epoch(node, to));
+            (self.machines().iter()).for_each(|&to| self.tell_epoch(node, to));
         }
         if is_serving && !was_serving {
             self.update_route(node, |route| route.believe(node));
@@ -226,9 +230,9 @@ impl Cluster {
 
     fn step_call(&mut self, node: NodeId, client: usize, event: CallEvent) {
         let now = self.monotonic(node);
-        let is_up = NODES.map(|peer| peer == node || self.network.is_up(node, peer));
+        let is_up = MACHINES.map(|peer| peer == node || self.network.is_up(node, peer));
         let links = Links {
-            nodes: &NODES,
+            nodes: self.machines(),
             is_up: &|peer| is_up[peer.0 as usize],
         };
         let Router { route, pending, .. } = &mut self.process(node).router;

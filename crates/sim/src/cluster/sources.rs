@@ -11,7 +11,7 @@ use candor_replica::NodeId;
 use candor_store::{LogPoint, Lsn, PAGE_BYTES, PageId, Position, Store};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::world::{PerNode, others};
+use super::world::PerNode;
 use crate::store::format::whole_page;
 
 #[derive(Clone)]
@@ -73,12 +73,22 @@ impl Sources {
         std::mem::swap(&mut ours.log, &mut ours.spare_log);
     }
 
+    /// The node has deleted its copy.
+    pub fn forget(&mut self, node: NodeId) {
+        let ours = &mut self.0[node];
+        (ours.log, ours.seen_right) = Default::default();
+    }
+
+    pub fn has_seen_right(&self, node: NodeId, page: PageId, version: Position) -> bool {
+        self.0[node].seen_right.get(&page) >= Some(&version)
+    }
+
     pub fn was_out_of_room(&self, node: NodeId) -> bool {
         self.0[node].was_out_of_room
     }
 
     /// Called whenever the store may have changed.
-    pub fn inspect(&mut self, node: NodeId, store: &Store) {
+    pub fn inspect(&mut self, node: NodeId, store: &Store, copies: [NodeId; 3]) {
         let (ours, end) = (&mut self.0[node], store.end());
         if store.is_seeding() {
             // A scenario shows what a seed must keep.
@@ -116,14 +126,20 @@ impl Sources {
         while let Some(entry) = self.0[node].log.ring.pop_front_if(is_overwritten) {
             match self.0[node].has_segment_of(entry.lsn) {
                 true => self.0[node].log.beyond_ring.push(entry),
-                false if config.reads_back => self.check_may_go(node, &entry),
+                false if config.reads_back => self.check_may_go(node, &entry, copies),
                 false => {}
             }
         }
     }
 
     /// Called with each request that the disk has carried out.
-    pub fn note_io(&mut self, node: NodeId, request: &Request, outcome: &Outcome) {
+    pub fn note_io(
+        &mut self,
+        node: NodeId,
+        request: &Request,
+        outcome: &Outcome,
+        copies: [NodeId; 3],
+    ) {
         let ours = &mut self.0[node];
         let raise = |versions: &mut FxHashMap<_, Position>, (page, version): (PageId, Lsn)| {
             let newest = versions.entry(page).or_default();
@@ -150,7 +166,7 @@ impl Sources {
                 for entry in std::mem::take(&mut ours.log.beyond_ring) {
                     match self.0[node].has_segment_of(entry.lsn) {
                         true => self.0[node].log.beyond_ring.push(entry),
-                        false => self.check_may_go(node, &entry),
+                        false => self.check_may_go(node, &entry, copies),
                     }
                 }
             }
@@ -158,7 +174,7 @@ impl Sources {
         }
     }
 
-    fn check_may_go(&self, node: NodeId, entry: &Entry) {
+    fn check_may_go(&self, node: NodeId, entry: &Entry, copies: [NodeId; 3]) {
         let (ours, record) = (&self.0[node], entry.lsn);
         for page in &entry.pages {
             let covers = |versions: &FxHashMap<_, _>| versions.get(page) >= Some(&record.position);
@@ -166,7 +182,7 @@ impl Sources {
                 covers(&ours.seen_right) || covers(&ours.saved),
                 "last source given up: node {node} dropped record {record}, and never saw page {page} right"
             );
-            for other in others(node) {
+            for other in copies.into_iter().filter(|&it| it != node) {
                 let theirs = &self.0[other];
                 assert!(
                     theirs.ever_logged.contains(&record)

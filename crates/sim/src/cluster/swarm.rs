@@ -43,6 +43,7 @@ pub(super) struct Swarm {
     pub single_faults: usize,
     /// The database may be forced to activate. So the clients log in, and can be logged out.
     pub has_operator: bool,
+    pub moves_copies: bool,
 }
 
 /// The chances that each message runs.
@@ -92,6 +93,7 @@ impl Swarm {
             has_several_liars: false,
             single_faults: 0,
             has_operator: false,
+            moves_copies: false,
         }
     }
 
@@ -153,6 +155,7 @@ impl Swarm {
             has_several_liars: random.random_bool(0.2),
             single_faults: 2,
             has_operator: false,
+            moves_copies: false,
         };
         // The identity is as random as a further draw would be.
         match swarm.config.identity.0[0] % 3 {
@@ -182,6 +185,15 @@ impl Swarm {
             has_operator: true,
             has_several_liars: false,
             fault_ms: self.fault_ms.max(8_000),
+            ..self
+        }
+    }
+
+    /// A page that every disk has lost stops a move for good, so the disks lie one at a time.
+    pub fn with_moves(self) -> Self {
+        Self {
+            moves_copies: true,
+            has_several_liars: false,
             ..self
         }
     }

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use super::Path;
 use super::faults::Relief;
 use super::swarm::millis;
-use super::world::{Cluster, Event, NODES, others};
+use super::world::{Cluster, Event};
 
 const ROTTED_PAGES: usize = 12;
 /// Finds that lie this far apart count as separate episodes, and three make a disk a liar.
@@ -54,7 +54,7 @@ impl Cluster {
 
     /// Of the two copies that hold the newest mail, one forgets it and the other dies.
     fn spring_ambush(&mut self, stale: NodeId) {
-        let mut pair = others(stale);
+        let mut pair = self.other_copies(stale);
         pair.rotate_left(self.random.random_range(0..2));
         if self.restart_on_lost_disk(pair[0]) {
             self.totals.hit(Path::Ambush);
@@ -77,7 +77,7 @@ impl Cluster {
     fn rot_ahead_of(&mut self, laggard: NodeId) {
         let delay = millis(&mut self.random, 1_000, 4_000);
         self.after(delay, Event::Relief(Relief::FreeDisk(laggard)));
-        let node = self.any_of(&others(laggard));
+        let node = self.any_of(&self.other_copies(laggard));
         let (Some(behind), Some(ahead)) =
             (self.nodes[laggard].replica(), self.nodes[node].replica())
         else {
@@ -141,14 +141,14 @@ impl Cluster {
 
     fn restore_behind(&mut self, deposed: NodeId) {
         self.lie_about_assignment();
-        for node in others(deposed) {
+        for node in self.other_copies(deposed) {
             if self.random.random() {
                 self.kill(node);
                 self.relieve_later(Relief::Start(node));
             }
         }
         if self.random.random_bool(0.4) {
-            let node = self.any_of(&NODES);
+            let node = self.any_of(&self.copies());
             self.restart_on_lost_disk(node);
         }
         self.resume(deposed);
@@ -157,7 +157,7 @@ impl Cluster {
     /// With `lost`, that node's disk does not come back, or comes back old.
     pub(super) fn cut_all_power(&mut self, lost: Option<NodeId>) {
         self.totals.hit(Path::PowerCutOfAll);
-        for node in NODES {
+        for &node in self.machines() {
             self.cut_power(node);
             self.relieve_later(Relief::Start(node));
         }

@@ -16,6 +16,7 @@ use super::identity::{self, Identities};
 use super::liars::Liars;
 use super::logs::Logs;
 use super::mail_state::MailState;
+use super::moves::{self, Moves};
 use super::network::Network;
 use super::node::Node;
 use super::operator::Operator;
@@ -27,11 +28,13 @@ use super::{Path, Totals};
 use crate::chance::Random;
 
 pub const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+/// Those, and the nodes that a copy may move to.
+pub const MACHINES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 /// More events than this within one simulated second are a livelock.
 const MAX_EVENTS_A_SECOND: u64 = 200_000;
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct PerNode<T>(pub [T; 3]);
+pub(super) struct PerNode<T>(pub [T; MACHINES.len()]);
 
 impl<T> Index<NodeId> for PerNode<T> {
     type Output = T;
@@ -71,6 +74,7 @@ pub(super) enum Event {
     Operator,
     Harm,
     Identity(identity::Step),
+    Move(moves::Step),
     Relief(Relief),
 }
 
@@ -88,6 +92,7 @@ pub struct Cluster {
     pub(super) liars: Liars,
     pub(super) operator: Operator,
     pub(super) identities: Identities,
+    pub(super) moves: Moves,
     pub(super) sources: Sources,
     pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
@@ -114,6 +119,11 @@ impl Cluster {
     /// The same, but the caller may [`Cluster::force`] it, and a copy may diverge.
     pub fn calm_with_operator(seed: u64) -> Self {
         Self::settled(seed, |random| Swarm::calm(random).with_operator())
+    }
+
+    /// The same, on all the [`MACHINES`], so that the caller may move copies.
+    pub fn calm_with_spare_nodes(seed: u64) -> Self {
+        Self::settled(seed, |random| Swarm::calm(random).with_moves())
     }
 
     fn settled(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
@@ -146,12 +156,32 @@ impl Cluster {
         cluster
     }
 
+    pub fn stormy_with_moves(seed: u64) -> Self {
+        let mut cluster = match seed % 8 {
+            7 => Self::new(seed, |random| {
+                Swarm::stormy(random).with_operator().with_moves()
+            }),
+            _ => Self::new(seed, |random| Swarm::stormy(random).with_moves()),
+        };
+        if cluster.swarm.has_operator {
+            cluster.after(Duration::ZERO, Event::Operator);
+        }
+        cluster.after(Duration::ZERO, Event::Move(moves::Step::Order));
+        cluster
+    }
+
     fn new(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let swarm = swarm(&mut random);
         let mut cluster = Self {
             now: Duration::ZERO,
-            nodes: PerNode(NODES.map(|_| Node::new(&mut random, &swarm))),
+            nodes: PerNode(MACHINES.map(|node| match NODES.contains(&node) {
+                true => Node::new(&mut random, &swarm),
+                false => Node::new(
+                    &mut Random::seed_from_u64(!seed ^ u64::from(node.0)),
+                    &swarm,
+                ),
+            })),
             random,
             swarm,
             network: Network::default(),
@@ -162,6 +192,7 @@ impl Cluster {
             liars: Liars::default(),
             operator: Operator::default(),
             identities: Identities::default(),
+            moves: Moves::new(),
             sources: Sources::default(),
             incidents: Vec::new(),
             totals: Totals::default(),
@@ -174,7 +205,7 @@ impl Cluster {
         for event in [Event::Heartbeat, Event::NoteCommits, Event::ReviewLiars] {
             cluster.after(Duration::ZERO, event);
         }
-        NODES.into_iter().for_each(|node| cluster.start(node));
+        (cluster.machines().iter()).for_each(|&node| cluster.start(node));
         cluster
     }
 
@@ -204,8 +235,9 @@ impl Cluster {
     /// The copy that serves the latest epoch, as far as it knows itself.
     pub fn active(&self) -> Option<NodeId> {
         let serving = |node| Some((self.nodes[node].replica()?.serving()?, node));
-        NODES
-            .into_iter()
+        self.machines()
+            .iter()
+            .copied()
             .filter_map(serving)
             .max()
             .map(|(_, node)| node)
@@ -265,6 +297,7 @@ impl Cluster {
             Event::Operator => self.look_as_operator(),
             Event::Harm => self.harm(),
             Event::Identity(step) => self.take_identity_step(step),
+            Event::Move(step) => self.take_move_step(step),
             Event::Relief(relief) => self.relieve(relief),
         }
     }
@@ -289,7 +322,8 @@ impl Cluster {
     }
 
     pub(super) fn describe(&self) -> String {
-        let copies = NODES.map(|node| format!("\n  node {node}: {:?}", self.status(node)));
+        let describe = |&node| format!("\n  node {node}: {:?}", self.status(node));
+        let copies = Vec::from_iter(self.machines().iter().map(describe));
         format!(
             "at {:.3?}{}\n  {:?}",
             self.now,

@@ -1,0 +1,327 @@
+//! Copies that move among five nodes: who orders it, the node's part in it, and what must hold.
+//!
+//! - A move finishes only once the new copy's disk has been seen to return every page.
+//! - No node deletes a copy that the database counts on.
+//! - Once the faults end, every move finishes, and only three nodes keep files. The copies are then
+//!   moved back to [`NODES`], for the checks that end every run.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_disk::MemoryDisk;
+use candor_replica::{Assignment, Input, Move, NodeId, Placement};
+use candor_store::{LogPoint, PageId, Position};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::Path;
+use super::faults::Relief;
+use super::process::Local;
+use super::swarm::millis;
+use super::world::{Cluster, Event, MACHINES, NODES};
+
+const ORDER_EVERY: Duration = Duration::from_millis(500);
+const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct Moves {
+    /// The one with the highest number that the coordinator has ever had.
+    latest: Placement,
+    /// The last placement of each move that has finished.
+    closed: Vec<Placement>,
+    /// For each joining node, the pages that the database had when it began with an empty disk.
+    owed: BTreeMap<NodeId, Vec<(PageId, Position)>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    Order,
+    /// A fault, aimed at the moments in which a move closes.
+    Strike,
+}
+
+impl Moves {
+    pub fn new() -> Self {
+        Self {
+            latest: first_placement(),
+            closed: Vec::new(),
+            owed: BTreeMap::new(),
+        }
+    }
+}
+
+pub(super) fn first_placement() -> Placement {
+    Assignment::new(NODES.to_vec()).placement()
+}
+
+impl Cluster {
+    pub(super) fn machines(&self) -> &'static [NodeId] {
+        match self.swarm.moves_copies {
+            true => &MACHINES,
+            false => &NODES,
+        }
+    }
+
+    /// In turn, starting after `node`.
+    pub(super) fn other_machines(&self, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        let count = self.machines().len() as u32;
+        (1..count).map(move |step| NodeId((node.0 + step) % count))
+    }
+
+    /// The nodes of the database's three copies, in rising order.
+    pub fn copies(&self) -> [NodeId; 3] {
+        let mut copies: [_; 3] = self.moves.latest.copies[..]
+            .try_into()
+            .expect("there are three");
+        copies.sort();
+        copies
+    }
+
+    /// In turn, starting after `node`. All three, if it has no copy.
+    pub(super) fn other_copies(&self, node: NodeId) -> Vec<NodeId> {
+        let copies = self.copies();
+        (self.other_machines(node).filter(|it| copies.contains(it))).collect()
+    }
+
+    pub fn has_files(&self, node: NodeId) -> bool {
+        self.disk(node).inner().used_bytes() > 0
+    }
+
+    /// Sends the active one order, which may be lost. `None` cancels.
+    pub fn order_move(&mut self, wanted: Option<Move>) {
+        let (record, delay) = (self.assignment().clone(), millis(&mut self.random, 1, 8));
+        self.story(format_args!("ordered: {wanted:?}"));
+        let order = Local::Input(Input::Move(record.order_move(wanted)));
+        self.tell(record.active, delay, order);
+    }
+
+    /// Repeats the order until the record has it.
+    pub fn begin_move(&mut self, leaving: NodeId, joining: NodeId) {
+        self.insist(Some(Move { leaving, joining }), |it| {
+            it.copies.contains(&joining)
+        });
+    }
+
+    pub fn cancel_move(&mut self) {
+        self.insist(None, |_| false);
+    }
+
+    fn insist(&mut self, wanted: Option<Move>, is_over: impl Fn(&Assignment) -> bool) {
+        let deadline = self.now + MOVE_TIMEOUT;
+        let is_done = |it: &Self| it.assignment().moving == wanted || is_over(it.assignment());
+        while !is_done(self) {
+            assert!(
+                self.now < deadline,
+                "hang: an order is not taken {}",
+                self.describe()
+            );
+            self.order_move(wanted);
+            self.run_until(ORDER_EVERY, is_done);
+        }
+    }
+
+    /// Returns false if the move waits for a page that no fault could have spared.
+    pub fn await_move(&mut self) -> bool {
+        let is_over = |it: &Self| it.assignment().moving.or(it.assignment().closing).is_none();
+        if self.run_until(MOVE_TIMEOUT, is_over) {
+            return true;
+        }
+        let joining = (self.assignment().moving).and_then(|it| self.nodes[it.joining].replica());
+        let lost = joining
+            .map(|it| it.unrepairable().0.clone())
+            .unwrap_or_default();
+        assert!(
+            !lost.is_empty() && lost.iter().all(|&page| self.is_beyond_help(page)),
+            "hang: a move does not end {}",
+            self.describe()
+        );
+        false
+    }
+
+    /// Returns false as [`Self::await_move`] does.
+    pub(super) fn move_copies_home(&mut self) -> bool {
+        self.expect("not healthy", Self::is_healthy);
+        loop {
+            if !self.await_move() {
+                return false;
+            }
+            let copies = &self.assignment().copies;
+            let leaving = copies.iter().find(|node| !NODES.contains(node));
+            match leaving.zip(NODES.iter().find(|node| !copies.contains(node))) {
+                Some((&leaving, &joining)) => self.begin_move(leaving, joining),
+                None => break,
+            }
+        }
+        let is_spare = |node: &&NodeId| !NODES.contains(node);
+        self.expect("an old copy stays", |it| {
+            MACHINES
+                .iter()
+                .filter(is_spare)
+                .all(|&node| !it.has_files(node))
+        });
+        true
+    }
+
+    pub(super) fn take_move_step(&mut self, step: Step) {
+        if self.swarm.harms.is_empty() {
+            return;
+        }
+        if let Step::Strike = step {
+            return self.strike();
+        }
+        let delay = millis(&mut self.random, 200, 6_000);
+        self.after(delay, Event::Move(Step::Order));
+        let record = self.assignment().clone();
+        if record.moving.is_some() {
+            if self.random.random_bool(0.1) {
+                self.order_move(None);
+            }
+            return;
+        }
+        let (mut free, mut copies) = (MACHINES.to_vec(), record.copies.clone());
+        free.retain(|node| !copies.contains(node));
+        // Both passives are lost, for long enough that the active rebuilds without them.
+        if self.random.random_bool(0.1) {
+            copies.retain(|&node| node != record.active);
+            for &node in &copies {
+                self.kill(node);
+                let away = millis(&mut self.random, 6_000, 24_000);
+                self.after(away, Event::Relief(Relief::Start(node)));
+            }
+        }
+        let mut any = |nodes: &[NodeId]| *nodes.choose(&mut self.random).expect("there are some");
+        let (leaving, joining) = (any(&copies), any(&free));
+        self.order_move(Some(Move { leaving, joining }));
+    }
+
+    fn strike(&mut self) {
+        match self.random.random_range(0..6) {
+            0 => self.order_move(None),
+            1 => self.lie_about_assignment(),
+            _ => self.harm_now(),
+        }
+    }
+
+    /// Called with each record that a swap stores, before it does.
+    pub(super) fn check_move(&mut self, new: &Assignment) {
+        let old = self.assignment().clone();
+        if let Some(begun) = new.moving.filter(|_| old.moving.is_none())
+            && !self.has_files(begun.joining)
+            && let Some(active) = self.nodes[new.active].replica()
+        {
+            let pages = active.store().written(0..u32::MAX).collect();
+            self.moves.owed.insert(begun.joining, pages);
+        }
+        if new.placement_number <= self.moves.latest.number {
+            return;
+        }
+        let last = std::mem::replace(&mut self.moves.latest, new.placement());
+        if let Some(&joining) = new.copies.iter().find(|it| !last.copies.contains(it)) {
+            for (page, version) in self.moves.owed.remove(&joining).unwrap_or_default() {
+                assert!(
+                    self.sources.has_seen_right(joining, page, version),
+                    "unverified copy: node {joining} replaces another, and never read page {page} right"
+                );
+            }
+            let is_alone = self.rememberers(&last) < 2;
+            self.totals
+                .add(Path::RebuiltFromActiveAlone, is_alone.into());
+            self.moves.closed.push(last);
+        } else if last.closing.is_some() {
+            self.totals.hit(Path::MoveReopened);
+        }
+        if !self.swarm.harms.is_empty() && self.random.random() {
+            if self.random.random_bool(0.3) {
+                self.back_up_coordinator();
+            }
+            let delay = millis(&mut self.random, 1, 400);
+            self.after(delay, Event::Move(Step::Strike));
+        }
+    }
+
+    fn rememberers(&self, closing: &Placement) -> usize {
+        let remembers =
+            |node: &&NodeId| self.nodes[**node].device.placement.number >= closing.number;
+        closing.copies.iter().filter(remembers).count()
+    }
+
+    /// Whether a coordinator that goes back to that placement is survived: two of the old copies
+    /// must remember each move since. `forgetful` is a node that is about to lose its disk.
+    pub(super) fn are_moves_remembered(&self, number: u64, forgetful: Option<NodeId>) -> bool {
+        let mut since = self.moves.closed.iter().filter(|it| it.number >= number);
+        since.all(|it| {
+            let forgets = forgetful.is_some_and(|node| it.copies.contains(&node));
+            self.rememberers(it) >= 2 + usize::from(forgets)
+        })
+    }
+
+    /// Whether the node is to open a copy.
+    pub(super) fn has_copy_to_run(&self, node: NodeId) -> bool {
+        let record = self.nodes[node]
+            .process
+            .as_ref()
+            .and_then(|it| it.router.assignment());
+        !self.swarm.moves_copies
+            || self.has_files(node)
+            || self.nodes[node].device.placement.runs_on(node, record)
+    }
+
+    /// The node reads the record, and saves its placement, starts its copy or dismisses it.
+    pub(super) fn follow_record(&mut self, node: NodeId) {
+        if !self.reaches_coordinator(node) || self.random.random_bool(self.swarm.noise.coordinator)
+        {
+            return;
+        }
+        self.tell_router_of_assignment(node, Duration::ZERO);
+        let (record, is_absent) = (self.assignment().clone(), self.process(node).has_no_copy);
+        if is_absent {
+            if self.has_copy_to_run(node) {
+                self.process(node).has_no_copy = false;
+                self.tell(node, Duration::ZERO, Local::Open);
+            }
+            return;
+        }
+        let (placement, saved) = (record.placement(), &self.nodes[node].device.placement);
+        if placement.number >= saved.number && placement != *saved && self.may_save(node, &record) {
+            self.nodes[node].device.placement = placement.clone();
+            self.input(node, Input::PlacementSaved(placement));
+        }
+        if record.dismisses(node, self.nodes[node].device.placement.number)
+            && let Some(end) = self.nodes[node].replica().map(|it| it.store().end())
+        {
+            self.process(node).dismissal = Some((record, end));
+            self.input(node, Input::Dismiss);
+        }
+    }
+
+    /// An active that a restore has brought back cannot tell that it was deposed, if it hears no
+    /// other copy. That it then finishes a move alone is a limit of the design.
+    fn may_save(&self, node: NodeId, record: &Assignment) -> bool {
+        let follows = |&it: &NodeId| {
+            let leader = self.nodes[it].replica().and_then(|it| it.leader());
+            it != record.active && leader == Some(record.active)
+        };
+        record.closing.is_none_or(|it| it.joining != node)
+            || !self.liars.has_restore()
+            || record.copies.iter().any(follows)
+    }
+
+    /// The copy has closed.
+    pub(super) fn remove_copy(&mut self, node: NodeId, record: &Assignment, end: LogPoint) {
+        self.story(format_args!("{node} removes its copy"));
+        let was_let_go = record.placement_number >= self.moves.latest.number;
+        assert!(
+            was_let_go || !self.copies().contains(&node),
+            "lost copy: node {node} removes its files on an old record"
+        );
+        assert!(
+            record.has_history_of(Some(end))
+                || self.swarm.has_operator
+                || self.count(Path::CoordinatorRestored) > 0,
+            "false alarm: node {node} sets aside a copy that has only moved"
+        );
+        self.totals.hit(Path::CopyRemoved);
+        self.swap_disk(node, MemoryDisk::new());
+        self.sources.forget(node);
+        self.nodes[node].lacked_pages = false;
+    }
+}
