@@ -45,7 +45,7 @@ class Moves:
 
 class UnderLoad(Moves, FaultCase):
     def prepare(self):
-        self.start(nodes=5, databases=2, cache_mib=8, faulty_disks=True).wait_healthy()
+        self.start(nodes=5, databases=1, cache_mib=8, faulty_disks=True).wait_healthy()
         return Load(self.cluster)
 
     def begin_and_hold(self, leaving, joining):
@@ -65,7 +65,7 @@ class UnderLoad(Moves, FaultCase):
             self.await_move(leaving, joining)
             self.await_removal(leaving)
             self.run_load(1)
-        self.check_history(served_by=None)
+        self.check_history()
 
     def test_a_move_outlives_each_party_and_waits_for_a_disk_that_lies(self):
         leaving, joining = self.passives()[0], self.strangers()[0]
@@ -77,7 +77,7 @@ class UnderLoad(Moves, FaultCase):
             self.assertEqual(self.cluster.databases()[0]["move"]["to"], joining.id)
             self.assertIn(leaving.id, self.holders())
             self.assertTrue(self.has_files(leaving))
-        self.assertGreater(joining.ledger()["total"] if "total" in joining.ledger() else 1, 0)
+        self.assertGreater(joining.ledger()["effective"]["drop"], 0)
         # Its disk is honest after the restart.
         self.strike(joining, joining.kill)
         joining.start()
@@ -93,8 +93,7 @@ class UnderLoad(Moves, FaultCase):
         for leaving, joining in zip(dead, new):
             self.begin(leaving, joining)
             self.await_move(leaving, joining)
-            with self.cluster.living().lmtp() as lmtp:
-                pass
+            self.run_load(0)
         for node in dead:
             self.assertTrue(self.has_files(node))
             node.start()

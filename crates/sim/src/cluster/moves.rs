@@ -211,6 +211,10 @@ impl Cluster {
             let pages = active.store().written(0..u32::MAX).collect();
             self.moves.owed.insert(begun.joining, pages);
         }
+        if new.epoch.starts_timeline(old.epoch) {
+            // A forced activation may give those versions up.
+            self.moves.owed.clear();
+        }
         if new.placement_number <= self.moves.latest.number {
             return;
         }

@@ -1,0 +1,124 @@
+//! A copy moves to another node.
+
+use candor_disk::{Fault, FaultRates, FileKind, Filter};
+use candor_sim::cluster::MACHINES;
+
+use super::*;
+
+const NEW: NodeId = MACHINES[3];
+const OTHER_NEW: NodeId = MACHINES[4];
+
+/// Like [`scenario`], with two nodes to spare.
+fn moving(script: impl Fn(&mut Cluster, [NodeId; 3])) {
+    for seed in 0..SEEDS / 2 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::calm_with_spare_nodes(seed);
+        let mut nodes = NODES;
+        nodes.rotate_left(cluster.active().unwrap().0 as usize);
+        script(&mut cluster, nodes);
+        cluster.finish();
+    }
+}
+
+fn move_copy(cluster: &mut Cluster, leaving: NodeId, joining: NodeId) {
+    cluster.begin_move(leaving, joining);
+    assert!(cluster.await_move() && cluster.copies().contains(&joining));
+}
+
+fn await_closing(cluster: &mut Cluster) {
+    assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_some()));
+}
+
+#[test]
+fn mail_flows_promptly_while_a_passive_moves() {
+    moving(|cluster, [active, leaving, _]| {
+        cluster.begin_move(leaving, NEW);
+        assert_mail_flows(cluster, active, 4 * SECOND);
+        assert!(cluster.copies().contains(&NEW) && !cluster.has_files(leaving));
+        assert_eq!(cluster.count(Path::Activation), 1);
+    });
+}
+
+#[test]
+fn the_actives_own_copy_moves_while_the_third_is_dead() {
+    moving(|cluster, [active, _, dead]| {
+        cluster.kill(dead);
+        move_copy(cluster, active, NEW);
+        assert_delivers_within(cluster, active, SECOND);
+    });
+}
+
+#[test]
+fn a_trusted_copy_whose_disk_takes_no_pages_replaces_nobody() {
+    moving(|cluster, [_, leaving, _]| {
+        let rates = FaultRates::default().with(Fault::Drop, 1.0);
+        let rates = rates.only(Filter::kinds([FileKind::Pages]));
+        cluster.disk(NEW).set_rates(rates).unwrap();
+        cluster.begin_move(leaving, NEW);
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.status(NEW).unwrap().caught_up);
+        assert_eq!(cluster.assignment().placement_number, 0);
+        cluster.cancel_move();
+        cluster.run_for(2 * SECOND);
+        assert!(!cluster.has_files(NEW) && cluster.has_files(leaving));
+    });
+}
+
+#[test]
+fn a_dead_new_copy_does_not_hold_up_a_failover() {
+    moving(|cluster, [active, leaving, staying]| {
+        cluster.kill(NEW);
+        cluster.begin_move(leaving, NEW);
+        cluster.kill(active);
+        assert_delivers_within(cluster, staying, 2 * SECOND);
+    });
+}
+
+#[test]
+fn a_closing_move_outlives_any_one_party() {
+    for victim in 0..4 {
+        moving(|cluster, [active, leaving, staying]| {
+            cluster.begin_move(leaving, NEW);
+            await_closing(cluster);
+            cluster.kill([active, leaving, staying, NEW][victim]);
+            assert_delivers_within(cluster, OTHER_NEW, 2 * SECOND);
+            cluster.run_for(10 * SECOND);
+            assert_eq!(cluster.assignment().closing, None);
+            assert_eq!(cluster.copies().contains(&NEW), victim != 3);
+        });
+    }
+}
+
+#[test]
+fn the_active_alone_replaces_both_passives_in_either_order() {
+    for first in 0..2 {
+        moving(|cluster, [active, one, other]| {
+            // The one that dies last stays the only acker.
+            cluster.kill(one);
+            cluster.run_for(3 * SECOND);
+            cluster.kill(other);
+            assert_nothing_is_answered(cluster, active);
+            move_copy(cluster, [one, other][first], NEW);
+            assert_delivers_within(cluster, active, SECOND);
+            move_copy(cluster, [other, one][first], OTHER_NEW);
+            cluster.kill(active);
+            assert_delivers_within(cluster, NEW, 2 * SECOND);
+        });
+    }
+}
+
+#[test]
+fn the_copies_recall_two_moves_that_the_coordinator_forgot_while_all_were_down() {
+    moving(|cluster, [active, one, other]| {
+        cluster.back_up_coordinator();
+        move_copy(cluster, active, NEW);
+        move_copy(cluster, one, OTHER_NEW);
+        cluster.run_for(SECOND);
+        MACHINES.into_iter().for_each(|node| cluster.kill(node));
+        cluster.restore_coordinator();
+        MACHINES.into_iter().for_each(|node| cluster.start(node));
+        assert_delivers_within(cluster, active, 5 * SECOND);
+        let kept = MACHINES.into_iter().filter(|&node| cluster.has_files(node));
+        assert_eq!(Vec::from_iter(kept), [other, NEW, OTHER_NEW]);
+    });
+}
