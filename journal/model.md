@@ -14,8 +14,9 @@ at any time, and lost messages, pauses and partitions cost nothing. In every sta
 - no read misses mail that was saved before it arrived;
 - three copies have every page;
 - if the faults stop, some copy comes to save mail and answer a read, and the others catch up. Without a
-  restore or a move, that also holds for any two trusted copies while the third stays dead. In one scenario the
+  restore, that also holds while any one node stays dead, if the other copies are trusted. In one scenario the
   third has only closed, and each kind of frame in turn loses its first on every link;
+- where two copies may be absent, the active alone can finish a move and save mail;
 - while the coordinator takes no writes, the active can save mail with any one of its ackers.
 
 **It found two bugs**, each then repeated in the cluster simulation:
@@ -52,11 +53,15 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a full coordinator and a liar (c) | 226,000 |
 | twins and a failover (c, i) | 382,000 |
 | two new folders, and one return (c, i) | 788,000 |
-| a move and a liar (c) | 624,000 |
-| a move, mail and a liar (c) | 625,000 |
-| a move and a restore (c) | 3.6 M |
+| a move and a liar (c) | 329,000 |
+| a move, mail and a liar (c) | 468,000 |
+| a move and a restore (c) | 3.2 M |
+| a move, mail and a restore (c) | 2.8 M |
+| a cancelled move and a restore (c) | 1.1 M |
+| a move or a cancel with two copies absent, mail and a liar (c) | 801,000 |
 
-`cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine):
+`cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine). Its three moves
+were searched under the first rule for moves, not the present one:
 
 | scenario | states |
 |---|---|

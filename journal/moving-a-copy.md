@@ -1,36 +1,55 @@
-# Moving a copy (not built yet)
+# Moving a copy
 
-This is the rule that the product is to follow. It exists only in the model (`crates/model/src/moving.rs`).
+**Problem.** Replace C by D in `copies`, with A and B staying, while mail flows. Without a restored coordinator that
+is one swap. With one, {A, C} under the old record and {B, D} under the new are two pairs that share no copy, and both
+could save mail. A wiped coordinator is worse: its first record names nodes that gave their copies away long ago.
 
-**Problem.** Replace C by D in `copies`, with A and B staying. Without a restored coordinator that is
-one swap. With one, {A, C} under the old record and {B, D} under the new are two pairs that share no
-copy, and both could save mail.
+**The rule** (`replica/src/active/moving.rs`). Only a published active changes the record, one move at a time.
+A *placement* is `copies` and `closing`, with a number that rises when either changes. Each node concerned saves
+the latest in `placements/db<N>`, and keeps that file when its copy is gone.
 
-**The rule.** The record gains `moving: (leaving, joining)`. Marks in the log carry it and `copies`,
-with a number that rises when either changes. Only a published active changes them, one move at a time.
+1. **Begin.** The record gets `moving: (C, D)`. D is seeded and fed, and may supply pages. It has no voice: it is not
+   fenced, and is no acker, no candidate and no reason to keep or drop log (I9). Cancelling is one swap.
+2. **D verifies.** Once it is trusted and lacks no page, it writes everything out and reads every page back. It counts as
+   verified until it restarts, is seeded again or has a page that is not confirmed. If C is the active, it then hands over.
+3. **Closing.** The record gets `closing`, and D is fenced like the others. A failover must hear two of A, B and C, and two of
+   A, B and D. Two of the latter must hold an opening record before it is published, and an acker's mark before that acker counts.
+4. **Finish** with one swap that puts D in C's place, among the ackers too, once:
+   - D is still verified, and D or a staying acker holds every commit. C stops counting first, and needs a new mark if the swap fails;
+   - D, the active and one more old copy have saved that the move is closing. That is the other staying copy, unless it is absent for 5 s.
+5. **Or reopen**, back to step 2, if the move is cancelled or D is unfit for 5 s. Two of A, B and D must have echoed a probe
+   since, and this active never finishes afterwards. The number rises by two, past a finish that some node may have seen.
+6. **A copy is deleted** only on a linearizable read of a published record that lacks it, and is no older than the saved
+   placement. If its log has a later epoch or version, or the database was forced since, it is set aside instead.
+7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
+   and D, never for C. A node runs a copy by the later of the record and its own file, so the first three stay empty.
 
-1. **Begin.** The active swaps `moving` in, and logs a mark. D is seeded, fed and fenced, and may supply
-   log and pages. It is not in `copies`, so it is no acker and no candidate.
-2. **While moving, two of the new three must hold** an opening record before it is published, and an
-   acker's mark before that acker counts. A and B together are always enough. The failover rule does
-   not change, and commits still need only the active and one acker.
-3. **Finish** with one swap that puts D in C's place, once all of these hold:
-   - C is not the active (switch over first), and no acker (drop it by the usual rule);
-   - D is trusted, and has verified every page;
-   - A, B and D have synced a mark that names the move.
+**Only the active is left.** If both others are absent for 5 s, steps 4 and 5 go on without them. The active is trusted and holds
+every commit, and the swap shows that nobody has replaced it, so nothing is lost. Mail waits until D is verified.
+Move the dead copies in either order. A forced activation gives up closing, and leaves D out.
 
-   The active logs another mark. D then joins the ackers like any passive.
-4. **C deletes its files** only after it has read a record without it from the coordinator.
-5. **After a restore.** A copy's standing says which stage it has logged. A claim takes the latest stage
-   that it has heard of, and is doubted if that is later than the coordinator's. A candidate that hears
-   of a later one gives up. A doubted claim, during or after a move, waits for A, B and D, and never for C.
+**Not survived.** A move that ended with two copies absent, together with a restore from before its end: those two and the
+coordinator have then all forgotten it. A test holds this. If a restore undoes a finish and the move is then cancelled, C may be
+gone already. It is seeded again, and until then there are two whole copies.
 
-**What the search shows.** The rule holds through a failover at any moment, together with a lying disk
-or a restored coordinator (`model.md`). Leaving out any one of these breaks a promise: the verified
-pages, C's leaving the ackers first, the synced marks, and step 2. The first draft asked instead that
-two of the new three *answer the fence*. A deposed active then put its record back, made C an acker
-again, and committed beside the new active. Step 2 leans on an unpublished active never cutting a
-better log (`bugs/forgotten-opener-cut-saved-mail.md`).
+## Choices
 
-**Not modelled:** cancelling a move, and a backup that is two or more moves old. All the copies that
-such a backup names may be gone, so it takes an operator.
+| question | chosen | rejected, and why |
+|---|---|---|
+| When D gets a voice | Only while closing: three swaps, about a second | From the start, as first modelled. For the hours of a seed, D's death and any other would stop the database, and each cancel would need a quorum |
+| Where a placement is remembered | A small file for each database | Marks in the log, as first modelled. They hold one number, so the format would change, and they go when C deletes its log |
+| What "verified" means | A full check by D, after a checkpoint | No page pending or unconfirmed. A copy that is fed from the log's start has none, and has read nothing. The price is one more read of the copy, which is not paced |
+| How C leaves the ackers | In the finishing swap | Dropping it first. The last acker is never dropped, so a lone active could not replace it |
+| Whether `moving` is numbered | No | A deposed active could begin and cancel without any peer, and so outnumber the real placement |
+
+## What the search and the simulation show
+
+The model holds through a failover at any moment, with a lying disk or a restored coordinator, and with any one node dead
+(`model.md`). Each of these, left out, breaks a promise: the verified pages, another acker with every commit, the saved
+placements, the two new copies in step 3, C's new mark, the probe in step 5, and never finishing after a reopening.
+The last is a counterexample of the model's: B and C went on under the reopened record, and after a restore A finished on B's old word.
+An earlier draft asked only that two of the new three *answer the fence*. A deposed active then put its record back, made C an acker
+again, and committed beside the new active.
+
+The model has one move. Chains of moves, seeding and deletion are in the simulation (`--example moving`: five nodes, about
+seven finished moves a run). It catches a finish before verification at seed 0, and a deletion on a restored record within 200 seeds.

@@ -8,7 +8,7 @@ use candor_replica::{HealthActions, HealthMessage, Input, NodeId, Symptom};
 
 use super::Path;
 use super::process::Local;
-use super::world::{Cluster, NODES};
+use super::world::Cluster;
 
 impl Cluster {
     /// The suspects, as `node` has heard of them.
@@ -32,7 +32,10 @@ impl Cluster {
 
     pub(super) fn start_health(&mut self, node: NodeId) {
         let now = self.nodes[node].clock.read(self.now).monotonic;
-        self.process(node).pacer.health().start(node, &NODES, now);
+        self.process(node)
+            .pacer
+            .health()
+            .start(node, self.machines(), now);
         self.tell(node, Duration::ZERO, Local::HealthTick);
     }
 
