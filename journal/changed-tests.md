@@ -78,3 +78,5 @@ These four mends were made by the one who checked. A third person has since chec
 | The rig of `host` gives each process a port key. Zero now means "no process", so a link that came after admission was refused, and the rig hung. Holding the links back 300 ms showed that: it hung with zero, and passed with a key | Not checked yet |
 | `an_active_whose_disk_hangs_hands_over`: the passives now take over before the active asks. The old assertions are kept in a second case, in which the votes are already against another node | Not checked yet |
 | The simulator's "never quiet" starts its wait again, once, if the database returns to its preferred copy meanwhile. A second return fails the run | Not checked yet |
+| The model's moves follow the rule as built: saved placements instead of marks, and the old copy leaves the ackers in the finishing swap. So "a move and a restore" has one acker change, not two, of which one was spent on that. Two mutations are renamed to fit. Service must now also resume with one node dead. Placements are saved in groups; `deep` saves them one by one | Not checked yet |
+| The simulator's faults and verdicts ask for the present copies and machines, not the first three. Without moves these are the same, and draw the same random numbers. `cluster.rs` excuses the five new paths, which `moving.rs` demands | Not checked yet |
