@@ -8,6 +8,7 @@ mod lag;
 mod moving;
 mod room;
 mod soundness;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,12 +25,12 @@ use lag::LagClock;
 use moving::Mover;
 
 use crate::context::Context;
-use crate::failover::{Heard, outranks};
+use crate::failover::outranks;
 use crate::invariant::invariant;
 use crate::message::{Ack, Witness};
 use crate::space::is_ample;
-use crate::standing::{Standing, common_end};
-use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof, WaitReason, Waiting};
+use crate::standing::common_end;
+use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof};
 
 /// An unpublished active whose passives make no progress for this long lets another copy try.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
@@ -389,37 +390,6 @@ impl Active {
         self.is_published()
             && cx.since(self.began) >= SETTLING_IN
             && self.feeds.values().all(|feed| feed.is_settled(cx, news))
-    }
-
-    pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
-        if !self.is_published() || self.ackers.counted(&self.feeds, cx).next().is_some() {
-            return None;
-        }
-        let is_in_doubt = self.is_in_doubt(cx);
-        let is_awaited = |node: &NodeId| !is_in_doubt || self.feeds[node].ack.is_none();
-        Some(Waiting {
-            reason: match is_in_doubt {
-                true => WaitReason::CoordinatorRestored,
-                false => WaitReason::NoSecondCopy,
-            },
-            nodes: self
-                .copy_feeds()
-                .map(|(&node, _)| node)
-                .filter(is_awaited)
-                .collect(),
-        })
-    }
-
-    /// The copies that answer. The passives' logs are prefixes of this one, so they add nothing.
-    pub fn standings(&self, cx: &Context) -> Heard {
-        let passives = self.copy_feeds().filter(|(_, feed)| feed.ack.is_some());
-        let trusted = Standing {
-            trusted: true,
-            ..Standing::default()
-        };
-        let passives = passives.filter(|(node, _)| cx.up.contains(node));
-        let passives = passives.map(|(&node, _)| (node, trusted.clone()));
-        passives.chain([(cx.me, cx.standing())]).collect()
     }
 
     /// How far the slowest passive that is keeping up is behind, by more than it is meant to be.

@@ -66,7 +66,7 @@ impl Cluster {
     }
 
     pub fn delay_links_from(&mut self, node: NodeId, delay: Duration) {
-        for peer in others(node) {
+        for peer in self.other_machines(node) {
             self.delay_link(node, peer, delay);
         }
     }

@@ -1,0 +1,40 @@
+//! What an active without an acker tells the operator.
+
+use super::Active;
+use crate::context::Context;
+use crate::failover::Heard;
+use crate::standing::Standing;
+use crate::{NodeId, WaitReason, Waiting};
+
+impl Active {
+    pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
+        if !self.is_published() || self.ackers.counted(&self.feeds, cx).next().is_some() {
+            return None;
+        }
+        let is_in_doubt = self.is_in_doubt(cx);
+        let is_awaited = |node: &NodeId| !is_in_doubt || self.feeds[node].ack.is_none();
+        Some(Waiting {
+            reason: match is_in_doubt {
+                true => WaitReason::CoordinatorRestored,
+                false => WaitReason::NoSecondCopy,
+            },
+            nodes: self
+                .copy_feeds()
+                .map(|(&node, _)| node)
+                .filter(is_awaited)
+                .collect(),
+        })
+    }
+
+    /// The copies that answer. The passives' logs are prefixes of this one, so they add nothing.
+    pub fn standings(&self, cx: &Context) -> Heard {
+        let passives = self.copy_feeds().filter(|(_, feed)| feed.ack.is_some());
+        let trusted = Standing {
+            trusted: true,
+            ..Standing::default()
+        };
+        let passives = passives.filter(|(node, _)| cx.up.contains(node));
+        let passives = passives.map(|(&node, _)| (node, trusted.clone()));
+        passives.chain([(cx.me, cx.standing())]).collect()
+    }
+}
