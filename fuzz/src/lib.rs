@@ -34,6 +34,7 @@ macro_rules! list {
 
 list! {
     lmtp imap mime_scan mime_structure mime_text pack unpack
-    link host_frame calls coordinator admission replica keeper
+    link host_frame calls coordinator admission replica
+    keeper sasl ldap token
     page tree_pages mail_pages log segment map root
 }

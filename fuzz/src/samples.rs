@@ -157,6 +157,7 @@ pub fn every_request() -> Vec<Request> {
     let queries = [
         Query::Nothing,
         Query::Account,
+        Query::Access,
         Query::Usage,
         Query::Quota,
         Query::Accounts { after: None },
@@ -203,6 +204,13 @@ pub fn every_request() -> Vec<Request> {
             from: "new".into(),
             to: "newer".into(),
         },
+        Change::EditAccess(AccessEdit::AddAppPassword(AppPassword {
+            name: "phone".into(),
+            digest: [7; 32],
+            created_unix_seconds: 1,
+        })),
+        Change::EditAccess(AccessEdit::Suspend),
+        Change::EditAccess(AccessEdit::Resume),
         Change::SetQuota {
             bytes: Some(1 << 30),
         },

@@ -1,4 +1,4 @@
-//! LMTP and IMAP sessions. They run on the node that holds the client's connection, and know
+//! LMTP, IMAP and SASL sessions. They run on the node that holds the client's connection, and know
 //! nothing of databases, copies or failover: a [`MailService`] hides all that.
 
 mod alarm;
@@ -6,8 +6,9 @@ pub mod imap;
 pub mod intake;
 pub mod lmtp;
 mod pace;
+pub mod sasl;
 mod service;
 mod transport;
 
-pub use service::{Caller, Denial, Login, Lookout, MailService, Push};
+pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Push};
 pub use transport::{Tls, Transport};

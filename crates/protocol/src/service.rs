@@ -1,3 +1,5 @@
+use std::net::IpAddr;
+
 use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
 
 /// The way to every user's mail.
@@ -63,12 +65,33 @@ pub trait Lookout: Send {
 
 /// The way in for one connection. It lives as long as the connection does.
 pub trait Login: Send + Sync + 'static {
-    /// The wait is bounded. After a success it is not called again.
+    /// Gives the account that the client may use. The wait is bounded.
     fn check(
         &mut self,
-        account: &Address,
-        password: &[u8],
-    ) -> impl Future<Output = Result<Incarnation, Denial>> + Send;
+        claim: Claim,
+    ) -> impl Future<Output = Result<(Address, Incarnation), Denial>> + Send;
+
+    fn takes_tokens(&self) -> bool {
+        false
+    }
+
+    /// The peer says for whom it makes the claims that follow. It need not be believed.
+    fn name_client(&mut self, _client: Option<IpAddr>) {}
+}
+
+/// Who a client says that it is, and its proof.
+pub enum Claim {
+    Password {
+        account: Address,
+        password: Vec<u8>,
+        /// Another account, which a master user wants to use.
+        acting_as: Option<Address>,
+    },
+    Token {
+        /// If present, the token must be for this account.
+        account: Option<Address>,
+        token: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,5 +102,9 @@ pub enum Denial {
     Throttled,
     /// The password was right.
     TooManySessions,
+    /// The password was right.
+    Suspended,
+    /// It may not act as that account, or there is none.
+    NotMaster,
     Unavailable,
 }

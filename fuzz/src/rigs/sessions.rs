@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use candor_mail::{
     Address, Answer, Change, Incarnation, LocalMail, Operation, Query, Refusal, Reply, Request,
 };
-use candor_protocol::{Denial, Login, Lookout, MailService, Push};
+use candor_protocol::{Claim, Denial, Login, Lookout, MailService, Push};
 use tokio::io::{DuplexStream, Join, duplex, join};
 
 use crate::samples::{ANN, request};
@@ -56,13 +56,16 @@ impl Lookout for Mail {
 }
 
 impl Login for Mail {
-    async fn check(&mut self, account: &Address, password: &[u8]) -> Result<Incarnation, Denial> {
+    async fn check(&mut self, claim: Claim) -> Result<(Address, Incarnation), Denial> {
         let Answer::Account(_, incarnation) = self.ask(ANN, Query::Account) else {
             panic!("no account");
         };
-        (account.as_str() == ANN && password == b"secret")
-            .then_some(incarnation)
-            .ok_or(Denial::Wrong)
+        match claim {
+            Claim::Password {
+                account, password, ..
+            } if account.as_str() == ANN && password == b"secret" => Ok((account, incarnation)),
+            _ => Err(Denial::Wrong),
+        }
     }
 }
 

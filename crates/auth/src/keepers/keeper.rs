@@ -9,8 +9,8 @@ use tokio::time::Instant;
 
 use super::{Fingerprint, Guess, Subject};
 
-/// 200,000 active mailboxes a node, two keepers for each, and half as much again for old hashes,
-/// app passwords and nodes that are down.
+/// 200,000 active mailboxes a node, two keepers for each, and half as much again for old hashes
+/// and nodes that are down.
 const MAX_KEPT: usize = 600_000;
 const MAX_CLAIMS: usize = 16_384;
 /// A claimant may die, or its client hang up.

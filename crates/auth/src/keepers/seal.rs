@@ -46,9 +46,7 @@ pub(super) struct Seals {
 
 impl Seals {
     pub fn new(secret: &[u8; 32]) -> Self {
-        let mut private = [0; 32];
-        getrandom::fill(&mut private).expect("the operating system supplies random numbers");
-        let private = StaticSecret::from(private);
+        let private = StaticSecret::from(crate::random::<32>());
         Self {
             cluster_key: blake3::derive_key("candor keeper seal 1", secret),
             public: PublicKey::from(&private).to_bytes(),

@@ -1,5 +1,6 @@
 //! Requests and replies. They travel between nodes, and each is bounded in size.
 
+mod access;
 mod address;
 mod batch;
 mod names;
@@ -7,6 +8,7 @@ mod reply;
 mod request;
 mod values;
 
+pub use access::*;
 pub use address::*;
 pub use batch::*;
 pub use candor_pack::{Block, Packed};

@@ -27,6 +27,7 @@ impl Reply {
 pub enum Answer {
     Done,
     Account(Account, Incarnation),
+    Access(Account, Access, Incarnation),
     Usage {
         messages: u64,
         bytes: u64,
@@ -162,6 +163,8 @@ pub enum Refusal {
     NoSuchAccount,
     #[error("the password has been changed")]
     PasswordChanged,
+    #[error("the account is suspended")]
+    Suspended,
     #[error("the database was forced to activate, and may have lost changes; log in again")]
     NewTimeline,
     #[error("no such folder")]

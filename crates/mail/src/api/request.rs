@@ -11,8 +11,8 @@ use super::*;
 pub struct Request {
     /// For requests about a whole database, any address of that database.
     pub account: Address,
-    /// If present and no longer current, the answer is `NoSuchAccount`, `PasswordChanged` or
-    /// `NewTimeline`.
+    /// If present and no longer current, the answer is `NoSuchAccount`, `PasswordChanged`,
+    /// `Suspended` or `NewTimeline`.
     pub incarnation: Option<Incarnation>,
     pub operation: Operation,
     /// Asks for the news of one folder as well, as it is just after the operation.
@@ -44,6 +44,8 @@ pub enum Query {
     Nothing,
     /// `Account`. It reads nothing of the mailbox.
     Account,
+    /// `Access`: all that a login needs. It reads nothing of the mailbox either.
+    Access,
     /// `Usage`.
     Usage,
     /// `Quota`. Of an account that has none, it reads nothing of the mailbox.
@@ -95,10 +97,12 @@ pub enum Change {
     /// `Created`, with the number that did not exist. The others are left as they are.
     /// At most [`MAX_NEW_ACCOUNTS`], all of this database.
     CreateAccounts(Vec<(Address, Account)>),
-    /// `Done`. Begins a new [`Incarnation`].
+    /// `Done`. Begins a new [`Incarnation`], and revokes the app passwords.
     SetPassword { hash: String },
     /// `Done`. Another hash of the same password. Does nothing unless `from` is still the hash.
     Rehash { from: String, to: String },
+    /// `Done`.
+    EditAccess(AccessEdit),
     /// `Done`.
     SetQuota { bytes: Option<u64> },
     /// `Done`. Its mail goes too.
@@ -157,6 +161,7 @@ impl Change {
     pub fn is_destructive(&self) -> bool {
         match self {
             Self::SetPassword { .. }
+            | Self::EditAccess(_)
             | Self::SetQuota { .. }
             | Self::DeleteAccount
             | Self::DeleteFolder { .. }

@@ -5,8 +5,8 @@ use candor_store::{Epoch, ReadPages, WritePages};
 use super::directory::{self, Listing};
 use super::mailbox::Mailbox;
 use super::misses::{Misses, unless_missed};
-use super::{Result, Stop, Time, disk_space, graveyard};
-use crate::{Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota};
+use super::{Result, Stop, Time, access, disk_space, graveyard};
+use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota};
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
 const MAX_HASH_BYTES: usize = 512;
@@ -45,6 +45,7 @@ pub(super) fn create(
                 root: None,
                 password_changes: 0,
                 timeline: now.timeline,
+                access: Access::default(),
             };
             directory::put(pages, address, &listing)?;
             created += 1;
@@ -60,7 +61,9 @@ pub(super) fn set_password(
 ) -> Result<()> {
     edit(pages, address, |listing| {
         hash.clone_into(&mut listing.account.password_hash);
-        listing.password_changes = listing.password_changes.wrapping_add(1);
+        // Whoever knew the old password may have had one made.
+        listing.access.app_passwords.clear();
+        listing.end_sessions();
     })
 }
 
@@ -85,6 +88,14 @@ pub(super) fn set_quota(
     edit(pages, address, |it| it.account.quota_bytes = bytes)
 }
 
+pub(super) fn edit_access(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: &AccessEdit,
+) -> Result<()> {
+    try_edit(pages, address, |listing| access::edit(listing, edit))
+}
+
 pub(super) fn quota(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Quota>> {
     let Some(limit_bytes) = directory::require(pages, address)?.account.quota_bytes else {
         return Ok(None);
@@ -100,10 +111,21 @@ fn edit(
     address: &Address,
     edit: impl FnOnce(&mut Listing),
 ) -> Result<()> {
+    try_edit(pages, address, |listing| {
+        edit(listing);
+        Ok(())
+    })
+}
+
+fn try_edit(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: impl FnOnce(&mut Listing) -> Result<()>,
+) -> Result<()> {
     // A long copy may still be weighing itself against the quota.
     Mailbox::open(pages, address)?;
     let mut listing = directory::require(pages, address)?;
-    edit(&mut listing);
+    edit(&mut listing)?;
     check(&listing.account)?;
     directory::put(pages, address, &listing)
 }

@@ -6,8 +6,8 @@ use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::{KeyRange, Tree};
 use serde::{Deserialize, Serialize};
 
-use super::{Result, Stop, records};
-use crate::{Account, Address, FolderId, Incarnation, Refusal, Request};
+use super::{Result, Stop, access, records};
+use crate::{Access, Account, Address, FolderId, Incarnation, Refusal, Request};
 
 pub(super) const TREE: Tree = Tree::fixed(0);
 const MAX_LISTED: usize = 1000;
@@ -21,9 +21,16 @@ pub(super) struct Listing {
     pub password_changes: u32,
     /// The one in which the account was created.
     pub timeline: Epoch,
+    /// It must stay the last field.
+    #[serde(with = "access", skip_serializing_if = "access::is_default")]
+    pub access: Access,
 }
 
 impl Listing {
+    pub fn end_sessions(&mut self) {
+        self.password_changes = self.password_changes.wrapping_add(1);
+    }
+
     pub fn incarnation(&self, timeline: Epoch) -> Incarnation {
         Incarnation {
             timeline,
@@ -52,8 +59,9 @@ pub(super) fn check_incarnation(
     let listing = require(pages, &request.account)?;
     match listing.incarnation(meant.timeline) {
         current if current == meant => Ok(Some(listing)),
-        current if current.inbox == meant.inbox => Err(Refusal::PasswordChanged.into()),
-        _ => Err(Refusal::NoSuchAccount.into()),
+        current if current.inbox != meant.inbox => Err(Refusal::NoSuchAccount.into()),
+        _ if listing.access.is_suspended => Err(Refusal::Suspended.into()),
+        _ => Err(Refusal::PasswordChanged.into()),
     }
 }
 

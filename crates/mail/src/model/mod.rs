@@ -4,6 +4,7 @@
 //! the `graveyard` of deleted accounts, and the `ledger` of lost pages. Each account's mail is in a
 //! tree of its own, which is laid out in `keys`.
 
+mod access;
 mod accounts;
 mod append;
 mod batch;
@@ -81,6 +82,11 @@ pub(crate) fn query(
             let listing = directory::require(pages, address)?;
             let incarnation = listing.incarnation(timeline);
             Answer::Account(listing.account, incarnation)
+        }
+        Query::Access => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation(timeline);
+            Answer::Access(listing.account, listing.access, incarnation)
         }
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
         Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
@@ -246,6 +252,7 @@ fn apply(
         }
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
+        Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,
         Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
         Change::DeleteAccount => accounts::delete(pages, address, now.timeline)?,
         Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,

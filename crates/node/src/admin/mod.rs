@@ -1,5 +1,6 @@
 //! The admin API, over HTTP or HTTPS. Any node answers for the whole cluster.
 
+pub mod access;
 pub mod chores;
 mod error;
 pub mod faults;
@@ -83,6 +84,7 @@ impl Admin {
             )
             .route("/v1/users/{address}/password", put(users::set_password))
             .route("/v1/users/{address}/quota", put(users::set_quota))
+            .merge(access::routes())
             .route("/v1/test-users", ensure)
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/metrics", get(metrics::scrape))

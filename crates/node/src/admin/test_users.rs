@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
-use crate::login::{Rank, Secret, Verdict, read_account, with_key_id, without_key_id};
+use crate::login::{Rank, Secret, Verdict, read_record, with_key_id, without_key_id};
 
 pub(super) const MAX_BYTES: usize = 16 << 20;
 const DATABASES_AT_ONCE: usize = 16;
@@ -105,7 +105,10 @@ impl Wanted<'_> {
         let Self {
             admin, password, ..
         } = self;
-        let stored = read_account(&admin.service, address).await?.0.password_hash;
+        let stored = read_record(&admin.service, address)
+            .await?
+            .account
+            .password_hash;
         // Accounts that were made together share this, so all but the first check is remembered.
         let shared = without_key_id(&stored);
         let check = (admin.passwords).verify(&shared, password.as_bytes(), Rank::FIRST);

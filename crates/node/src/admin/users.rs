@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
-use crate::login::{Secret, read_account};
+use crate::login::{Secret, read_record};
 
 /// Long enough for a failover.
 const SHOW_PATIENCE: Duration = Duration::from_secs(3);
@@ -53,6 +53,7 @@ pub struct User {
     pub available: bool,
     pub messages: Option<u64>,
     pub bytes: Option<u64>,
+    pub suspended: Option<bool>,
     pub quota_bytes: Option<u64>,
 }
 
@@ -144,14 +145,12 @@ pub(super) async fn show(
     let address: Address = address.parse()?;
     let details = async {
         tokio::try_join!(
-            read_account(&admin.service, &address),
+            read_record(&admin.service, &address),
             admin.service.ask(&address, Operation::Query(Query::Usage))
         )
     };
     let details = match tokio::time::timeout(SHOW_PATIENCE, details).await {
-        Ok(Ok(((account, _), Answer::Usage { messages, bytes }))) => {
-            Some((account, messages, bytes))
-        }
+        Ok(Ok((record, Answer::Usage { messages, bytes }))) => Some((record, messages, bytes)),
         Ok(Err(refusal)) if !refusal.is_temporary() => return Err(refusal.into()),
         _ => None,
     };
@@ -161,7 +160,8 @@ pub(super) async fn show(
         available: details.is_some(),
         messages: details.as_ref().map(|&(_, messages, _)| messages),
         bytes: details.as_ref().map(|&(_, _, bytes)| bytes),
-        quota_bytes: details.and_then(|(account, ..)| account.quota_bytes),
+        suspended: details.as_ref().map(|(it, ..)| it.access.is_suspended),
+        quota_bytes: details.and_then(|(it, ..)| it.account.quota_bytes),
     }))
 }
 

@@ -96,6 +96,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             security: options.security.clone(),
             limits: Limits::default(),
             logins: Logins::default(),
+            auth: Default::default(),
             delivery: Delivery::default(),
             proxies: Proxies::default(),
             repair: RepairSettings::default(),

@@ -1,5 +1,6 @@
 //! The command line.
 
+mod app_password;
 mod certify;
 pub mod client;
 mod database;

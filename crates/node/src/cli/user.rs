@@ -10,6 +10,7 @@ use reqwest::Method;
 use super::client::Client;
 use super::import::Import;
 use crate::admin::users::{Cursor, NewPassword, NewQuota, NewUser, User, UserPage};
+use crate::login::EXTERNAL;
 use crate::process::say;
 
 #[derive(clap::Subcommand)]
@@ -47,6 +48,13 @@ pub enum Command {
         #[arg(value_name = "SIZE", value_parser = parse_quota)]
         quota: Quota,
     },
+    /// Refuse an account's logins, and end its open sessions. It still takes mail
+    Suspend { address: Address },
+    /// Let a suspended account log in again
+    Resume { address: Address },
+    /// Passwords for single devices, beside the account's own
+    #[command(subcommand)]
+    AppPassword(super::app_password::Command),
     /// Delete an account and all its mail, for good
     Delete { address: Address },
 }
@@ -59,6 +67,9 @@ pub struct Password {
     /// Instead, a hash as Dovecot stores it, such as '{SHA512-CRYPT}$6$...'
     #[arg(long, conflicts_with = "password")]
     hash: Option<String>,
+    /// Instead, no password here: LDAP or an OAuth token lets the user in
+    #[arg(long, conflicts_with_all = ["password", "hash"])]
+    external: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +111,17 @@ impl Command {
                 (client.change(Method::PUT, &path, &NewQuota { quota_bytes })).await?;
                 say(format_args!("the quota of {address} is {}", size(quota.0)));
             }
+            Self::Suspend { address } => {
+                let path = ["users", address.as_str(), "suspend"];
+                client.change(Method::POST, &path, &()).await?;
+                say(format_args!("suspended {address}"));
+            }
+            Self::Resume { address } => {
+                let path = ["users", address.as_str(), "resume"];
+                client.change(Method::POST, &path, &()).await?;
+                say(format_args!("resumed {address}"));
+            }
+            Self::AppPassword(command) => command.run(client).await?,
             Self::Delete { address } => {
                 let path = ["users", address.as_str()];
                 client.change(Method::DELETE, &path, &()).await?;
@@ -133,9 +155,14 @@ async fn show(client: &Client, address: &Address, json: bool) -> anyhow::Result<
         _ if json => say(serde_json::to_string_pretty(&user)?),
         (Some(messages), Some(bytes)) => say(format_args!(
             "address   {address}\ndatabase  {database}\nmessages  {messages}\n\
-             size      {}\nquota     {}",
+             size      {}\nquota     {}{}",
             ByteSize(bytes),
-            size(user.quota_bytes)
+            size(user.quota_bytes),
+            if user.suspended == Some(true) {
+                "\nlogins    suspended"
+            } else {
+                ""
+            }
         )),
         _ => bail!("{address} belongs in database {database}, which does not answer just now"),
     }
@@ -144,13 +171,14 @@ async fn show(client: &Client, address: &Address, json: bool) -> anyhow::Result<
 
 impl Password {
     fn obtain(self) -> anyhow::Result<NewPassword> {
-        let password = match (self.password, &self.hash) {
+        let hash = self.hash.or(self.external.then(|| EXTERNAL.into()));
+        let password = match (self.password, &hash) {
             (None, None) => Some(ask_for_password()?),
             (password, _) => password,
         };
         Ok(NewPassword {
             password,
-            password_hash: self.hash,
+            password_hash: hash,
         })
     }
 }

@@ -1,6 +1,7 @@
 //! A node's configuration file.
 
 mod accounts;
+mod auth;
 mod etcd;
 mod proxies;
 mod read;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::process::random_bytes;
 
 pub use accounts::{Delivery, Logins};
+pub use auth::Auth;
 pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
 pub use proxies::Proxies;
 pub use repair::RepairTable;
@@ -44,6 +46,7 @@ pub struct Config {
     pub security: Security,
     pub limits: Limits,
     pub logins: Logins,
+    pub auth: Auth,
     pub delivery: Delivery,
     pub proxies: Proxies,
     pub repair: RepairSettings,

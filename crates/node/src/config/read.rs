@@ -51,6 +51,7 @@ struct Document {
     limits: LimitsTable,
     #[serde(default)]
     logins: Logins,
+    auth: Option<Spanned<Auth>>,
     #[serde(default)]
     delivery: Delivery,
     #[serde(default)]
@@ -174,6 +175,12 @@ impl Document {
             security,
             limits: self.limits.check()?,
             logins: self.logins,
+            auth: match &self.auth {
+                Some(table) => {
+                    (table.get_ref().clone().checked(folder)).or_else(|why| refuse(table, why))?
+                }
+                None => Auth::default(),
+            },
             delivery: self.delivery.clone(),
             proxies: self.proxies.clone(),
             repair,

@@ -36,6 +36,7 @@ fn example() -> Config {
             lmtp_connections: 8,
         },
         logins: Logins::UNLIMITED,
+        auth: Auth::default(),
         proxies: Proxies {
             imap_proxies: vec!["10.0.0.0/8".parse().unwrap()],
             lmtp_proxies: vec!["::1".parse().unwrap()],
@@ -87,6 +88,31 @@ fn what_is_written_reads_back_the_same() {
     assert!(Config::parse(&config.to_toml(), Path::new(FILE)).unwrap() == config);
     config.cluster.coordinator = CoordinatorChoice::BuiltIn("127.0.0.1:9".into());
     assert!(Config::parse(&config.to_toml(), Path::new(FILE)).unwrap() == config);
+}
+
+#[test]
+fn the_auth_table_reads_back_the_same_and_refuses_what_is_unsafe() {
+    let table = "[auth]
+master_users = ['root@a.test']
+trusted_networks = ['10.0.0.0/8']
+ldap = { urls = ['ldaps://a.test'], base = 'dc=test', ca = 'ca.pem' }
+oauth = { issuer = 'us', audience = 'mail', keys_url = 'https://a.test/keys' }
+sasl = { listen = '127.0.0.1:5' }";
+    let config = Config::parse(&edited("# An [auth]", table).0, Path::new(FILE)).unwrap();
+    assert!(Config::parse(&config.to_toml(), Path::new(FILE)).unwrap() == config);
+    assert_eq!(
+        config.auth.ldap.unwrap().ca,
+        Some("/etc/candor/ca.pem".into())
+    );
+    for (good, bad, words) in [
+        ("ldaps:", "http:", "is not ldap://"),
+        ("ca = 'ca.pem'", "filter = '(dc=%d)'", "must have %u"),
+        ("https:", "http:", "https://"),
+        ("127.0.0.1", "0.0.0.0", "no TLS"),
+    ] {
+        let (text, line) = edited("# An [auth]", &table.replace(good, bad));
+        assert_refused(&text, line, words);
+    }
 }
 
 #[test]

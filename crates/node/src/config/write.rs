@@ -44,6 +44,7 @@ imap_connections = {imap_connections}
 lmtp_connections = {lmtp_connections}
 
 {logins}
+{auth}
 {delivery}
 {proxies}
 [repair]
@@ -90,6 +91,7 @@ admin_token = {admin_token}
             imap_connections = limits.imap_connections,
             lmtp_connections = limits.lmtp_connections,
             logins = self.logins.to_toml(),
+            auth = self.auth.to_toml(),
             proxies = self.proxies.to_toml(),
             delivery = self.delivery.to_toml(),
             exact_patches = repair.exact_patches,

@@ -75,6 +75,7 @@ impl Plan {
             },
             limits: Limits::default(),
             logins: Logins::UNLIMITED,
+            auth: Default::default(),
             delivery: Delivery::default(),
             proxies: Proxies::default(),
             repair: RepairSettings::default(),

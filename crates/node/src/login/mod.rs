@@ -2,8 +2,9 @@
 //!
 //! The `gate` takes each attempt past the `throttle` to `passwords`, which remembers right ones, asks
 //! their keepers over `peers`, and has the `pool` work out the rest. `schemes` knows the kinds of
-//! hash, and `seats` counts connections.
+//! hash, and `seats` counts connections. LDAP and OAuth are among the `authorities`.
 
+mod authorities;
 mod gate;
 pub mod passwd_file;
 mod passwords;
@@ -13,24 +14,33 @@ mod schemes;
 mod seats;
 mod throttle;
 
-use candor_mail::{Account, Address, Answer, Incarnation, Operation, Query, Refusal};
+use candor_mail::{Access, Account, Address, Answer, Incarnation, Operation, Query, Refusal};
 use candor_protocol::MailService;
 
+pub use authorities::Authorities;
 pub use gate::{Gate, Visitor};
 pub use passwords::{Passwords, Undecided, Verdict};
 pub use peers::start_keepers;
 pub use pool::Rank;
-pub use schemes::{BadPassword, Secret, with_key_id, without_key_id};
+pub use schemes::{BadPassword, EXTERNAL, Secret, with_key_id, without_key_id};
 
-pub async fn read_account(
-    service: &impl MailService,
-    account: &Address,
-) -> Result<(Account, Incarnation), Refusal> {
+/// All that a database knows of who may use an account.
+pub struct Record {
+    pub account: Account,
+    pub access: Access,
+    pub incarnation: Incarnation,
+}
+
+pub async fn read_record(service: &impl MailService, account: &Address) -> Result<Record, Refusal> {
     match service
-        .ask(account, Operation::Query(Query::Account))
+        .ask(account, Operation::Query(Query::Access))
         .await?
     {
-        Answer::Account(account, incarnation) => Ok((account, incarnation)),
+        Answer::Access(account, access, incarnation) => Ok(Record {
+            account,
+            access,
+            incarnation,
+        }),
         _ => Err(Refusal::Unavailable),
     }
 }

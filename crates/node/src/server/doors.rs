@@ -6,16 +6,16 @@ use std::time::Duration;
 use candor_cluster::{Coordinator, Crowd};
 use candor_disk::FileKind;
 use candor_protocol::intake::Budget;
-use candor_protocol::{imap, lmtp};
+use candor_protocol::{imap, lmtp, sasl};
 
 use super::HostService;
-use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance};
+use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, SaslEntrance};
 use super::listener::{Connections, Door, bind};
 use super::tls::NodeTls;
 use crate::admin::faults::Injector;
 use crate::admin::{self, Admin};
 use crate::config::Config;
-use crate::login::{Gate, Passwords, start_keepers};
+use crate::login::{Authorities, Gate, Passwords, start_keepers};
 
 /// For all the messages on their way in, however many and large they are.
 const INTAKE_BYTES: usize = 128 << 20;
@@ -23,12 +23,16 @@ const INTAKE_PATIENCE: Duration = Duration::from_secs(30);
 const ADMIN_SESSIONS: usize = 256;
 /// With room for displaced sessions that have yet to close.
 const ADMIN_CONNECTIONS: u64 = ADMIN_SESSIONS as u64 + 128;
+/// Postfix has one for each `smtpd` process.
+const SASL_CONNECTIONS: u64 = 1024;
 const FILES_PER_PEER: u64 = 8;
 const SPARE_FILES: u64 = 64;
 
 const IMAP_REFUSAL: &str = "* BYE [UNAVAILABLE] Too many connections; try again later\r\n";
 /// Words in the clear would look like a broken handshake, and a handshake costs too much.
 const TLS_REFUSAL: &str = "";
+/// The protocol has no words for it.
+const SASL_REFUSAL: &str = "";
 const LMTP_REFUSAL: &str = "421 4.3.2 Too many connections; try again later\r\n";
 const HTTP_REFUSAL: &str =
     "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
@@ -38,6 +42,7 @@ pub struct Doors {
     imaps: Option<Door>,
     lmtp: Door,
     admin: Door,
+    sasl: Option<Door>,
 }
 
 impl Doors {
@@ -61,7 +66,12 @@ impl Doors {
             }),
             None => None,
         };
+        let sasl = match &config.auth.sasl {
+            Some(sasl) => Some(door(sasl.listen, "SASL", SASL_CONNECTIONS, SASL_REFUSAL).await?),
+            None => None,
+        };
         Ok(Self {
+            sasl,
             imap,
             imaps,
             lmtp: door(listen.lmtp, "LMTP", lmtp, LMTP_REFUSAL).await?,
@@ -133,6 +143,21 @@ impl Doors {
             }
         }));
 
+        let authorities = Authorities::start(&config.auth)?;
+        let gate = Gate::new(service.clone(), passwords, authorities, config.logins);
+        if let Some((door, settings)) = self.sasl.zip(config.auth.sasl.as_ref()) {
+            let (networks, gate) = (settings.networks.clone(), gate.clone());
+            let entrance = SaslEntrance { networks, gate };
+            tokio::spawn(door.serve(move |stream, peer| {
+                let login = entrance.admit(&stream, peer);
+                async move {
+                    if let Some(login) = login {
+                        sasl::dovecot::serve(stream, login).await;
+                    }
+                }
+            }));
+        }
+
         let settings = Arc::new(imap::Settings {
             max_message_bytes,
             requires_tls: !security.allow_cleartext_passwords,
@@ -140,7 +165,7 @@ impl Doors {
         });
         let entrance = Arc::new(ImapEntrance {
             proxies: config.proxies.imap_proxies.clone(),
-            gate: Gate::new(service.clone(), passwords, config.logins),
+            gate,
             tls: tls.imap,
         });
         let shared = (entrance, settings, service, budget);
@@ -171,6 +196,7 @@ fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
     let copies = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
     let files = (copies.count() * FileKind::ALL.len()) as u64;
     let kept = files + layout.nodes.len() as u64 * FILES_PER_PEER + ADMIN_CONNECTIONS + SPARE_FILES;
+    let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
     let (room, total) = (
         open_files.unwrap_or(u64::MAX).saturating_sub(kept),
         wanted.iter().sum(),

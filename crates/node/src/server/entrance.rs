@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use candor_protocol::Transport;
 use candor_tls::Acceptor;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -88,6 +89,27 @@ impl LmtpEntrance {
             tracing::warn!(%client, "refused an LMTP client that is not among lmtp_networks");
         }
         None
+    }
+}
+
+pub struct SaslEntrance {
+    pub networks: Vec<Network>,
+    pub gate: Arc<Gate<HostService>>,
+}
+
+impl SaslEntrance {
+    pub fn admit(&self, stream: &TcpStream, peer: SocketAddr) -> Option<Visitor<HostService>> {
+        // Any close is then a reset. Postfix notices that at its next write, and connects again.
+        // After a plain close it would fail one more login, which may be another user's.
+        SockRef::from(stream)
+            .set_linger(Some(Duration::ZERO))
+            .ok()?;
+        let is_listed = self.networks.iter().any(|it| it.contains(peer.ip()));
+        static WARNING: Seldom = Seldom::new();
+        if !is_listed && WARNING.is_due() {
+            tracing::warn!(%peer, "refused a SASL client that is not among auth.sasl.networks");
+        }
+        is_listed.then(|| self.gate.admit_mail_server(peer.ip()))
     }
 }
 

@@ -50,12 +50,13 @@ pub fn text(settings: &Settings) -> String {
 }
 
 /// As [`text`], with the ways to log in that this connection has now.
-pub fn before_login(connection: &Connection<impl Transport>) -> String {
+pub fn before_login(connection: &Connection<impl Transport>, takes_tokens: bool) -> String {
     let mut text = text(&connection.settings);
     if connection.tls() == Tls::Offered {
         text.push_str(" STARTTLS");
     }
     text.push_str(match connection.may_carry_passwords() {
+        true if takes_tokens => " AUTH=PLAIN AUTH=OAUTHBEARER AUTH=XOAUTH2 SASL-IR",
         true => " AUTH=PLAIN SASL-IR",
         false => " LOGINDISABLED",
     });

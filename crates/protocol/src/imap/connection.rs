@@ -159,9 +159,9 @@ impl<T: Transport> Connection<T> {
         line.await?.ok_or(Failure::Bye("The command is too long"))
     }
 
-    /// Sends an empty SASL challenge, and reads the client's answer.
-    pub async fn challenge(&mut self, limits: Limits) -> Result<Bytes, Failure> {
-        self.out.put("+ \r\n");
+    /// Sends a SASL challenge, and reads the client's answer.
+    pub async fn challenge(&mut self, base64: &str, limits: Limits) -> Result<Bytes, Failure> {
+        self.out.put("+ ").put(base64).put("\r\n");
         self.send().await?;
         let line = self.read_line(limits).await?;
         Ok(self.input.take_command(&line))

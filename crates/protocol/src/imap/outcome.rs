@@ -62,6 +62,7 @@ impl From<Refusal> for Failure {
         match refusal {
             Refusal::NoSuchAccount => Self::Bye("The account has been deleted"),
             Refusal::PasswordChanged => Self::Bye("[EXPIRED] The password has been changed"),
+            Refusal::Suspended => Self::Bye("[CONTACTADMIN] The account is suspended"),
             Refusal::NewTimeline => {
                 Self::Bye("[UNAVAILABLE] UIDVALIDITY has changed; log in again")
             }
@@ -80,6 +81,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::NewTimeline => "UNAVAILABLE",
         Refusal::NoSuchAccount | Refusal::NoSuchFolder => "NONEXISTENT",
         Refusal::PasswordChanged => "EXPIRED",
+        Refusal::Suspended => "CONTACTADMIN",
         Refusal::FolderExists => "ALREADYEXISTS",
         Refusal::OnlyParent => "HASCHILDREN",
         Refusal::NoSuchMessage => "EXPUNGEISSUED",

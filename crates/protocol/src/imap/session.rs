@@ -109,7 +109,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
 
     fn put_capabilities(&mut self) {
         let text = match self.user {
-            None => capability::before_login(&self.connection),
+            None => capability::before_login(&self.connection, self.login.takes_tokens()),
             Some(_) => capability::text(&self.connection.settings),
         };
         self.connection.out.put(text);
@@ -218,7 +218,12 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 Ok(Done::Plainly)
             }
             (Command::Noop, _) if selected.is_none() => Ok(Done::Plainly),
-            (Command::Id, _) => Ok(id::id(out)),
+            (Command::Id(client), user) => {
+                if client.is_some() && user.is_none() {
+                    self.login.name_client(client);
+                }
+                Ok(id::id(out))
+            }
             (Command::Login(credentials), None) => Box::pin(self.log_in(credentials)).await,
             (Command::Login(_), Some(_)) => Err(Failure::Bad("Already logged in")),
             (_, None) => Err(Failure::Bad("Log in first")),
@@ -275,8 +280,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
 
     async fn log_in(&mut self, credentials: Credentials) -> Outcome {
         let limits = self.limits();
-        let claim = login::read_claim(&mut self.connection, limits, credentials).await?;
-        match login::check(&mut self.login, self.peer, claim).await {
+        match login::log_in(&mut self.connection, limits, &mut self.login, credentials).await? {
             Ok((account, incarnation)) => {
                 let (service, settings) = (self.service.clone(), &self.connection.settings);
                 let outflow = settings.outflow.clone();

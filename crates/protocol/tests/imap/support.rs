@@ -6,7 +6,7 @@ use candor_mail::{
 };
 use candor_protocol::imap::{Settings, serve};
 use candor_protocol::intake::Budget;
-use candor_protocol::{Denial, Login, Lookout, MailService, Push};
+use candor_protocol::{Claim, Denial, Login, Lookout, MailService, Push};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -162,14 +162,22 @@ impl Lookout for WorldLookout {
 }
 
 impl Login for World {
-    async fn check(&mut self, account: &Address, password: &[u8]) -> Result<Incarnation, Denial> {
+    async fn check(&mut self, claim: Claim) -> Result<(Address, Incarnation), Denial> {
+        let Claim::Password {
+            account,
+            password,
+            acting_as: None,
+        } = claim
+        else {
+            return Err(Denial::NotMaster);
+        };
         let operation = Operation::Query(candor_mail::Query::Account);
         let reply = self.call(request(operation)).await;
         let Answer::Account(_, incarnation) = reply.or(Err(Denial::Unavailable))?.answer else {
             panic!("no account");
         };
         (account.as_str() == USER && password == b"secret")
-            .then_some(incarnation)
+            .then_some((account, incarnation))
             .ok_or(Denial::Wrong)
     }
 }

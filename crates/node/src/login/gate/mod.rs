@@ -1,5 +1,6 @@
-//! One connection's way in.
+//! One connection's way in: where it comes from, and the seat that it takes. `proof` judges its claims.
 
+mod proof;
 #[cfg(test)]
 mod tests;
 
@@ -8,18 +9,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_cluster::Origin;
-use candor_mail::{Address, Change, Incarnation, Operation, Refusal};
-use candor_protocol::{Denial, Login, MailService};
-use tokio::time::{Instant, sleep_until, timeout};
+use candor_mail::{Address, Incarnation};
+use candor_protocol::{Claim, Denial, Login, MailService};
+use tokio::time::{Instant, sleep_until};
 
 use super::seats::{Seat, Seats};
 use super::throttle::Throttle;
-use super::{Passwords, Undecided, Verdict, read_account};
+use super::{Authorities, Passwords};
 use crate::config::Logins;
 
 /// Longer than any hash that we take, so that a failure does not show the account's scheme.
 const FAILURE_TIME: Duration = Duration::from_secs(1);
-const REHASH_PATIENCE: Duration = Duration::from_secs(2);
 /// A site may have as many connections that have not logged in as this many addresses.
 const ADDRESSES_PER_SITE: u32 = 10;
 
@@ -29,6 +29,7 @@ type Holder = (Address, Incarnation);
 pub struct Gate<Service> {
     service: Service,
     passwords: Passwords,
+    authorities: Authorities,
     throttle: Throttle,
     delays_failures: bool,
     by_origin: Seats<Origin>,
@@ -38,21 +39,46 @@ pub struct Gate<Service> {
 
 pub struct Visitor<Service> {
     gate: Arc<Gate<Service>>,
-    client: IpAddr,
+    peer: IpAddr,
+    /// For whom a trusted peer speaks.
+    named: Option<IpAddr>,
     standing: Standing,
 }
 
 enum Standing {
-    Stranger { _seats: [Seat<Origin>; 2] },
-    LoggedIn { _seat: Seat<Holder> },
+    Stranger {
+        _seats: [Seat<Origin>; 2],
+    },
+    /// From a trusted network.
+    Webmail,
+    /// On the SASL port. It only asks, and so takes no seat.
+    MailServer,
+    LoggedIn {
+        _seat: Seat<Holder>,
+    },
+}
+
+/// Where a claim comes from.
+#[derive(Clone, Copy)]
+struct Client {
+    address: IpAddr,
+    /// The address is a trusted peer's own, with many users behind it.
+    is_shared: bool,
+    protocol: &'static str,
 }
 
 impl<Service: MailService> Gate<Service> {
-    pub fn new(service: Service, passwords: Passwords, settings: Logins) -> Arc<Self> {
+    pub fn new(
+        service: Service,
+        passwords: Passwords,
+        authorities: Authorities,
+        settings: Logins,
+    ) -> Arc<Self> {
         let per_site = (settings.connections_per_address).saturating_mul(ADDRESSES_PER_SITE);
         Arc::new(Self {
             service,
             passwords,
+            authorities,
             throttle: Throttle::new(settings.throttle),
             delays_failures: settings.throttle,
             by_origin: Seats::new(settings.connections_per_address),
@@ -62,105 +88,77 @@ impl<Service: MailService> Gate<Service> {
     }
 
     /// `None` if the address or its site has too many connections that have not logged in.
-    pub fn admit(self: &Arc<Self>, client: IpAddr) -> Option<Visitor<Service>> {
-        let origin = Origin::from(client);
+    pub fn admit(self: &Arc<Self>, peer: IpAddr) -> Option<Visitor<Service>> {
+        if self.authorities.trusts(peer) {
+            return Some(self.visitor(peer, Standing::Webmail));
+        }
+        let origin = Origin::from(peer);
         let seats = [
             self.by_origin.take(&origin)?,
             self.by_site.take(&origin.site())?,
         ];
-        Some(Visitor {
-            standing: Standing::Stranger { _seats: seats },
+        Some(self.visitor(peer, Standing::Stranger { _seats: seats }))
+    }
+
+    /// The caller has made sure that it is one of the operator's own.
+    pub fn admit_mail_server(self: &Arc<Self>, peer: IpAddr) -> Visitor<Service> {
+        self.visitor(peer, Standing::MailServer)
+    }
+
+    fn visitor(self: &Arc<Self>, peer: IpAddr, standing: Standing) -> Visitor<Service> {
+        Visitor {
             gate: self.clone(),
-            client,
-        })
-    }
-
-    /// Reads the account every time, so a changed password or a deletion holds at once, everywhere.
-    async fn check(
-        &self,
-        client: IpAddr,
-        account: &Address,
-        password: &[u8],
-    ) -> Result<Incarnation, Denial> {
-        // First, so that no credit is held while a database fails over.
-        let found = match read_account(&self.service, account).await {
-            Ok((stored, incarnation)) => Some((stored.password_hash, incarnation)),
-            Err(Refusal::NoSuchAccount) => None,
-            Err(_) => return Err(Denial::Unavailable),
-        };
-        // No other name: people type their password there, and it may have an @ in it.
-        let known = found.is_some().then(|| tracing::field::display(account));
-        let outcome = self.judge(client.into(), account, password, found).await;
-        if let Err(denial @ (Denial::Wrong | Denial::Throttled)) = outcome {
-            tracing::info!(%client, ?denial, account = known, "an IMAP login failed");
-        }
-        outcome
-    }
-
-    /// `found` is the account's hash and incarnation, if it exists.
-    async fn judge(
-        &self,
-        origin: Origin,
-        account: &Address,
-        password: &[u8],
-        found: Option<(String, Incarnation)>,
-    ) -> Result<Incarnation, Denial> {
-        let attempt = self.throttle.begin(origin, account).await?;
-        let (passwords, rank) = (&self.passwords, attempt.rank);
-        let subject = found
-            .as_ref()
-            .map_or(account.as_str(), |(stored, _)| stored);
-        let guess = passwords.fingerprint(subject, password);
-        let verdict = match &found {
-            // A repetition runs up no debt, so it must not cost a hash either.
-            _ if attempt.last_wrong == Some(guess) => Ok(Verdict::Wrong),
-            Some((stored, _)) => passwords.verify(stored, password, rank).await,
-            None => passwords.pretend_to_verify(account, password, rank).await,
-        };
-        match (verdict, found) {
-            (Ok(Verdict::Wrong), _) | (Ok(_), None) => {
-                attempt.fail(guess);
-                Err(Denial::Wrong)
-            }
-            (Ok(verdict), Some((stored, incarnation))) => {
-                attempt.succeed();
-                if let Verdict::RightButWeak(better) = verdict {
-                    self.rehash(account, stored, better).await;
-                }
-                Ok(incarnation)
-            }
-            // It is not noted as wrong, since the right one may have been remembered only just now.
-            (Err(Undecided { was_guess: true }), _) => {
-                drop(attempt);
-                Err(Denial::Unavailable)
-            }
-            (Err(_), _) => {
-                attempt.withdraw();
-                Err(Denial::Unavailable)
-            }
+            peer,
+            named: None,
+            standing,
         }
     }
+}
 
-    async fn rehash(&self, account: &Address, from: String, to: String) {
-        let change = Operation::Change(Change::Rehash { from, to });
-        // If this fails, the next login tries again.
-        let _ = timeout(REHASH_PATIENCE, self.service.ask(account, change)).await;
+impl<Service> Visitor<Service> {
+    fn is_trusted(&self) -> bool {
+        matches!(self.standing, Standing::Webmail | Standing::MailServer)
+    }
+
+    fn client(&self) -> Client {
+        Client {
+            address: self.named.unwrap_or(self.peer),
+            // Webmail submits mail too, and then the mail server names the webmail host.
+            is_shared: (self.named)
+                .map_or(self.is_trusted(), |it| self.gate.authorities.trusts(it)),
+            protocol: match self.standing {
+                Standing::MailServer => "SMTP",
+                _ => "IMAP",
+            },
+        }
     }
 }
 
 impl<Service: MailService> Login for Visitor<Service> {
-    async fn check(&mut self, account: &Address, password: &[u8]) -> Result<Incarnation, Denial> {
-        let (gate, began) = (&self.gate, Instant::now());
-        let outcome = gate.check(self.client, account, password).await;
+    async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
+        let (gate, client, began) = (&self.gate, self.client(), Instant::now());
+        let outcome = gate.check(client, claim).await;
         if outcome.is_err() && gate.delays_failures {
             sleep_until(began + FAILURE_TIME).await;
         }
-        let incarnation = outcome?;
-        let Some(seat) = gate.by_account.take(&(account.clone(), incarnation)) else {
-            tracing::info!(client = %self.client, %account, "an account has too many connections");
+        let holder = outcome?;
+        if matches!(self.standing, Standing::MailServer) {
+            return Ok(holder);
+        }
+        let Some(seat) = gate.by_account.take(&holder) else {
+            let (client, account) = (client.address, &holder.0);
+            tracing::info!(%client, %account, "an account has too many connections");
             return Err(Denial::TooManySessions);
         };
         self.standing = Standing::LoggedIn { _seat: seat };
-        Ok(incarnation)
+        Ok(holder)
+    }
+
+    fn takes_tokens(&self) -> bool {
+        self.gate.authorities.issuer.is_some()
+    }
+
+    fn name_client(&mut self, client: Option<IpAddr>) {
+        self.named = client.filter(|_| self.is_trusted());
     }
 }

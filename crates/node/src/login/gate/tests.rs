@@ -1,8 +1,9 @@
-use candor_mail::{Account, LocalMail, Reply, Request};
+use candor_mail::{Account, Change, LocalMail, Operation, Refusal, Reply, Request};
 use futures_util::future::join;
 
 use super::*;
 use crate::login::pool::Pool;
+use crate::login::read_record;
 use crate::login::schemes::new_hash;
 
 /// Of "test".
@@ -15,6 +16,17 @@ struct Mail(LocalMail);
 impl MailService for Mail {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.0.call(request)
+    }
+}
+
+impl Visitor<Mail> {
+    async fn check(&mut self, account: &Address, password: &[u8]) -> Result<Incarnation, Denial> {
+        let claim = Claim::Password {
+            account: account.clone(),
+            password: password.into(),
+            acting_as: None,
+        };
+        Ok(Login::check(self, claim).await?.1)
     }
 }
 
@@ -33,6 +45,7 @@ impl Rig {
         let gate = Gate::new(
             Mail(LocalMail::new()),
             Passwords::on(pool.clone()),
+            Authorities::default(),
             settings,
         );
         let account = Account {
@@ -54,8 +67,8 @@ impl Rig {
     }
 
     async fn stored(&self) -> (String, Incarnation) {
-        let (account, incarnation) = read_account(&self.gate.service, &ann()).await.unwrap();
-        (account.password_hash, incarnation)
+        let record = read_record(&self.gate.service, &ann()).await.unwrap();
+        (record.account.password_hash, record.incarnation)
     }
 
     fn visitor(&self) -> Visitor<Mail> {

@@ -14,6 +14,9 @@ use sha2::{Digest, Sha256, Sha512};
 
 use crypt::Crypt;
 
+/// In place of a hash: the account has no password here. LDAP or a token vouches for its user.
+pub const EXTERNAL: &str = "{EXTERNAL}";
+
 const MAX_PASSWORD_BYTES: usize = 1024;
 const MAX_HASH_BYTES: usize = 512;
 /// These keep a check to about half a second, as those in `crypt` do.
@@ -57,7 +60,9 @@ impl Secret {
             return Self::clear(encoding.map_or(Ok(text.into()), |it| decode(text, it))?);
         }
         let stored = format!("{{{scheme}}}{text}");
-        Hash::parse(&stored)?;
+        if stored != EXTERNAL {
+            Hash::parse(&stored)?;
+        }
         Ok(Self::Hashed(stored))
     }
 }

@@ -104,9 +104,27 @@ impl Throttle {
     }
 
     pub async fn begin(&self, origin: Origin, account: &Address) -> Result<Attempt<'_>, Denial> {
+        self.await_credit(origin, account, false).await
+    }
+
+    /// For a trusted origin with many users behind it. It answers for each account on its own.
+    pub async fn begin_shared(
+        &self,
+        origin: Origin,
+        account: &Address,
+    ) -> Result<Attempt<'_>, Denial> {
+        self.await_credit(origin, account, true).await
+    }
+
+    async fn await_credit(
+        &self,
+        origin: Origin,
+        account: &Address,
+        is_shared: bool,
+    ) -> Result<Attempt<'_>, Denial> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            match self.try_begin(origin, account)? {
+            match self.try_begin(origin, account, is_shared)? {
                 Some(attempt) => return Ok(attempt),
                 None if Instant::now() < deadline => sleep(RETRY).await,
                 None => return Err(Denial::Unavailable),
@@ -115,7 +133,12 @@ impl Throttle {
     }
 
     /// `None` if it depends on how other attempts end.
-    fn try_begin(&self, origin: Origin, account: &Address) -> Result<Option<Attempt<'_>>, Denial> {
+    fn try_begin(
+        &self,
+        origin: Origin,
+        account: &Address,
+        is_shared: bool,
+    ) -> Result<Option<Attempt<'_>>, Denial> {
         let key = |origin: Option<Origin>, account: Option<&Address>| {
             Key(self.keys.hash_one((origin, account)))
         };
@@ -125,7 +148,7 @@ impl Throttle {
 
         let (mut books, now) = (self.books.lock(), Instant::now());
         let is_familiar = books.familiar.get(&pair.0).is_some();
-        let liable: &[_] = if is_familiar {
+        let liable: &[_] = if is_familiar || is_shared {
             &[pair]
         } else {
             &[pair, origin]

@@ -1,7 +1,10 @@
 //! The grammar of AUTHENTICATE (RFC 4959), ID (RFC 2971) and the quota commands (RFC 9208).
 
+use std::net::IpAddr;
+
 use super::cursor::Cursor;
 use super::{Malformed, Name, Parsed};
+use crate::sasl::Mechanism;
 
 const MAX_ID_FIELDS: usize = 30;
 const MAX_ID_NAME_BYTES: usize = 30;
@@ -10,13 +13,9 @@ const MAX_ID_VALUE_BYTES: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Credentials {
     /// By LOGIN.
-    Given {
-        user: Vec<u8>,
-        password: Vec<u8>,
-    },
-    /// By AUTHENTICATE PLAIN, with its initial response, still in base64, if it has one.
-    Plain(Option<Vec<u8>>),
-    OtherMechanism,
+    Given { user: Vec<u8>, password: Vec<u8> },
+    /// By AUTHENTICATE, with the mechanism if it is known, and any initial response, in base64.
+    Sasl(Option<Mechanism>, Option<Vec<u8>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,34 +28,35 @@ pub enum QuotaCommand {
 
 pub fn authenticate(cursor: &mut Cursor) -> Parsed<Credentials> {
     cursor.space()?;
-    let is_plain = cursor.atom()?.eq_ignore_ascii_case("PLAIN");
+    let mechanism = Mechanism::named(cursor.atom()?);
     let response = cursor.eat(b' ').then(|| cursor.atom()).transpose()?;
-    Ok(match (is_plain, response) {
-        (false, _) => Credentials::OtherMechanism,
-        (true, Some("=")) => Credentials::Plain(Some(Vec::new())),
-        (true, response) => Credentials::Plain(response.map(Vec::from)),
-    })
+    let response = response.map(|it| Vec::from(if it == "=" { "" } else { it }));
+    Ok(Credentials::Sasl(mechanism, response))
 }
 
-/// What the client says of itself may change nothing, so it is checked and dropped.
-pub fn id(cursor: &mut Cursor) -> Parsed<()> {
+/// Gives the address of the peer's own client, if it names one. The rest is checked and dropped.
+pub fn id(cursor: &mut Cursor) -> Parsed<Option<IpAddr>> {
     cursor.space()?;
     if cursor.eat_text("NIL") || cursor.eat_text("()") {
-        return Ok(());
+        return Ok(None);
     }
-    let mut fields = 0;
+    let (mut fields, mut client) = (0, None);
     cursor.each_in_list(|cursor| {
         fields += 1;
         let name = cursor.string()?;
         cursor.space()?;
         let value = cursor.string()?;
+        if name.eq_ignore_ascii_case(b"x-originating-ip") {
+            client = str::from_utf8(&value).ok().and_then(|it| it.parse().ok());
+        }
         let fits = fields <= MAX_ID_FIELDS
             && name.len() <= MAX_ID_NAME_BYTES
             && value.len() <= MAX_ID_VALUE_BYTES;
         fits.then_some(()).ok_or(Malformed(
             "ID takes 30 fields, with names of 30 bytes and values of 1024",
         ))
-    })
+    })?;
+    Ok(client)
 }
 
 pub fn set_quota(cursor: &mut Cursor) -> Parsed<QuotaCommand> {

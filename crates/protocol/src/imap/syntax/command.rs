@@ -16,7 +16,8 @@ pub enum Command {
     Noop,
     Logout,
     StartTls,
-    Id,
+    /// With the client for whom the peer says that it speaks.
+    Id(Option<std::net::IpAddr>),
     Login(Credentials),
     Quota(QuotaCommand),
     List(List),
@@ -126,7 +127,7 @@ fn command(cursor: &mut Cursor) -> Parsed<Command> {
             password: string(cursor)?,
         }),
         b"AUTHENTICATE" => Command::Login(account::authenticate(cursor)?),
-        b"ID" => account::id(cursor).map(|()| Command::Id)?,
+        b"ID" => Command::Id(account::id(cursor)?),
         b"GETQUOTA" => Command::Quota(QuotaCommand::Get(string(cursor)?)),
         b"GETQUOTAROOT" => Command::Quota(QuotaCommand::GetRoot(name(cursor)?)),
         b"SETQUOTA" => Command::Quota(account::set_quota(cursor)?),

@@ -1,0 +1,55 @@
+use super::*;
+
+fn settings(filter: &str) -> Settings {
+    Settings {
+        urls: vec![
+            "ldap://[::1]".into(),
+            "ldaps://ldap.example.test:1636".into(),
+        ],
+        ca: None,
+        cleartext: false,
+        bind_dn: String::new(),
+        bind_password: String::new(),
+        base: "dc=test".into(),
+        filter: filter.into(),
+    }
+}
+
+#[test]
+fn an_address_is_only_ever_a_value_and_a_filter_must_depend_on_it() {
+    let filter = settings("(&(uid=%n)(dc=%d)(x=%%u))").filter_for("*)(a=\\%d@b");
+    let expected = wire::compile_filter(r"(&(uid=\2a\29\28a=\5c%d)(dc=b)(x=%u))");
+    assert!(filter.is_some() && filter == expected);
+    settings("(&(mail=%u)(!(flags:1.2.840.113556.1.4.803:=2)))")
+        .check()
+        .unwrap();
+    for bad in ["(dc=%d)", "(mail=%u", "(mail=%s)", ""] {
+        assert!(settings(bad).check().is_err(), "{bad}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_directorys_own_no_is_a_wrong_password() {
+    let result = |id, tag, code| vec![0x30, 12, 2, 1, id, tag, 7, 10, 1, code, 4, 0, 4, 0];
+    let entry = || {
+        vec![
+            0x30, 0x84, 0, 0, 0, 10, 2, 1, 1, 0x64, 5, 4, 1, b'a', 0x30, 0,
+        ]
+    };
+    let (searched, bound) = (|code| result(1, 0x65, code), |code| result(2, 0x61, code));
+    for (replies, expected) in [
+        (vec![entry(), searched(0), bound(0)], Some(Outcome::Right)),
+        (vec![entry(), searched(0), bound(49)], Some(Outcome::Wrong)),
+        (vec![searched(0)], Some(Outcome::Wrong)),
+        (vec![entry(), searched(0), bound(51)], None),
+        (vec![entry(), searched(0), result(1, 0x61, 0)], None),
+        (vec![entry(), searched(0), result(2, 0x65, 0)], None),
+        (vec![entry(), searched(0)], None),
+        (vec![entry(), entry(), searched(0), bound(0)], None),
+        (vec![searched(32)], None),
+        (vec![vec![0x30, 0]], None),
+        (vec![vec![0x30, 0x84, 255, 255, 255, 255]], None),
+    ] {
+        assert_eq!(replay(&replies.concat()).await, expected, "{replies:?}");
+    }
+}

@@ -1,0 +1,164 @@
+//! Checks OAuth access tokens that are signed JWTs (RFC 7519), against one issuer's keys.
+
+mod keys;
+mod signatures;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod testing;
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Header, Validation};
+use reqwest::redirect::Policy;
+use rustls::ClientConfig;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::BadSetting;
+use keys::{Key, Keys, Source};
+
+/// By so much may our clock and the issuer's differ.
+const CLOCK_LEEWAY_SECONDS: u64 = 5;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub issuer: String,
+    pub audience: String,
+    /// Either this or `keys_file`.
+    pub keys_url: Option<String>,
+    pub keys_file: Option<PathBuf>,
+    pub ca: Option<PathBuf>,
+    /// One that every token must have.
+    pub scope: Option<String>,
+    #[serde(default = "default_address_claim")]
+    pub address_claim: String,
+}
+
+fn default_address_claim() -> String {
+    "email".into()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rejection {
+    /// With the reason, for the log.
+    Invalid(&'static str),
+    /// Its key is not known, and the issuer cannot be asked.
+    Undecided,
+}
+
+pub struct Issuer {
+    settings: Settings,
+    keys: Keys,
+}
+
+impl Settings {
+    pub fn check(&self) -> Result<(), BadSetting> {
+        let is_https = |url| reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "https");
+        let problem = match (&self.keys_url, &self.keys_file) {
+            _ if self.issuer.is_empty() || self.audience.is_empty() => {
+                "issuer and audience must not be empty"
+            }
+            (Some(url), None) if !is_https(url) => "keys_url must begin with https://",
+            (Some(_), Some(_)) | (None, None) => "give either keys_url or keys_file",
+            _ => return Ok(()),
+        };
+        Err(BadSetting(problem.into()))
+    }
+
+    /// `None` if none of the `keys` has signed it.
+    fn judge(
+        &self,
+        token: &str,
+        header: &Header,
+        keys: &[Key],
+    ) -> Option<Result<String, Rejection>> {
+        let mut rules = Validation::new(header.alg);
+        rules.set_required_spec_claims(&["exp", "iss", "aud"]);
+        rules.set_issuer(&[&self.issuer]);
+        rules.set_audience(&[&self.audience]);
+        (rules.validate_nbf, rules.leeway) = (true, CLOCK_LEEWAY_SECONDS);
+        let algorithm = format!("{:?}", header.alg);
+        let fits = |key: &&Key| {
+            (header.kid.is_none() || key.id.is_none() || key.id == header.kid)
+                && key.algorithm.as_ref().is_none_or(|it| *it == algorithm)
+        };
+        keys.iter().filter(fits).find_map(|key| {
+            let error = match jsonwebtoken::decode(token, &key.decoding, &rules) {
+                Ok(token) => return Some(self.address_in(&token.claims)),
+                Err(error) => error,
+            };
+            Some(Err(Rejection::Invalid(match error.kind() {
+                ErrorKind::InvalidSignature | ErrorKind::InvalidAlgorithm => return None,
+                ErrorKind::ExpiredSignature => "it has expired",
+                ErrorKind::ImmatureSignature => "it is not valid yet",
+                ErrorKind::InvalidIssuer => "it is from another issuer",
+                ErrorKind::InvalidAudience => "it is for another audience",
+                _ => "it is malformed, or lacks exp, iss or aud",
+            })))
+        })
+    }
+
+    fn address_in(&self, claims: &Value) -> Result<String, Rejection> {
+        let has = |granted: &Value, wanted: &str| match granted {
+            Value::String(scopes) => scopes.split(' ').any(|it| it == wanted),
+            Value::Array(scopes) => scopes.iter().any(|it| it == wanted),
+            _ => false,
+        };
+        let is_granted = |scope: &str| has(&claims["scope"], scope) || has(&claims["scp"], scope);
+        if !self.scope.as_deref().is_none_or(is_granted) {
+            return Err(Rejection::Invalid("it lacks the scope"));
+        }
+        // Where users may type any address into their profile, this is all that tells.
+        let verified = &claims["email_verified"];
+        if self.address_claim == "email" && (verified == false || verified == "false") {
+            return Err(Rejection::Invalid("its address is not verified"));
+        }
+        let address = claims[&self.address_claim].as_str().map(String::from);
+        address.ok_or(Rejection::Invalid("it names no address"))
+    }
+}
+
+impl Issuer {
+    /// Call it inside the runtime that is to fetch the keys.
+    pub fn start(settings: Settings, tls: ClientConfig) -> Result<Self, BadSetting> {
+        settings.check()?;
+        let source = match &settings.keys_url {
+            Some(url) => {
+                let client = reqwest::Client::builder().redirect(Policy::none());
+                let client = client.no_proxy().tls_backend_preconfigured(tls).build();
+                let client = client.map_err(|error| BadSetting(error.to_string()))?;
+                Source::Url(client, url.clone())
+            }
+            None => Source::File(settings.keys_file.clone().unwrap_or_default()),
+        };
+        Ok(Self::with_source(settings, source))
+    }
+
+    fn with_source(settings: Settings, source: Source) -> Self {
+        signatures::install();
+        let keys = Keys::follow(source);
+        Self { settings, keys }
+    }
+
+    /// Gives the address that the token is for.
+    pub async fn check(&self, token: &str) -> Result<String, Rejection> {
+        let header = read_header(token)?;
+        if let Some(outcome) = self.settings.judge(token, &header, &self.keys.current()) {
+            return outcome;
+        }
+        // The issuer may have a new key.
+        let keys = self.keys.fresh().await.ok_or(Rejection::Undecided)?;
+        let foreign = Rejection::Invalid("none of the issuer's keys has signed it");
+        (self.settings.judge(token, &header, &keys)).unwrap_or(Err(foreign))
+    }
+}
+
+fn read_header(token: &str) -> Result<Header, Rejection> {
+    let header = jsonwebtoken::decode_header(token).ok();
+    // We know none of the extensions that a token may insist on.
+    let header = header.filter(|it| it.crit.is_none());
+    header.ok_or(Rejection::Invalid("it is no signed JWT"))
+}

@@ -1,0 +1,76 @@
+//! `[auth]`: the ways to log in, beyond an account's own password.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use candor_auth::{ldap, oauth};
+use candor_mail::Address;
+use serde::{Deserialize, Serialize};
+
+use super::{Network, Security};
+
+const HINT: &str =
+    "# An [auth] table adds master users, trusted networks, LDAP, OAuth and SASL for Postfix.
+# See docs/accounts.md.
+";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Auth {
+    pub master_users: Vec<Address>,
+    /// Webmail hosts, which may name their clients.
+    pub trusted_networks: Vec<Network>,
+    /// At the first login that LDAP or a token vouches for.
+    pub create_accounts: bool,
+    pub ldap: Option<ldap::Settings>,
+    pub oauth: Option<oauth::Settings>,
+    pub sasl: Option<Sasl>,
+}
+
+/// The port for Dovecot's authentication protocol.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sasl {
+    pub listen: SocketAddr,
+    #[serde(default = "loopback")]
+    pub networks: Vec<Network>,
+    /// The protocol has no TLS, so this must be set for any address but loopback.
+    #[serde(default)]
+    pub cleartext: bool,
+}
+
+fn loopback() -> Vec<Network> {
+    Security::default().lmtp_networks
+}
+
+impl Auth {
+    /// Relative paths start at `folder`.
+    pub(super) fn checked(mut self, folder: &Path) -> Result<Self, String> {
+        let place = |path: &mut Option<PathBuf>| *path = path.take().map(|it| folder.join(it));
+        if let Some(ldap) = &mut self.ldap {
+            ldap.check().map_err(|why| format!("[auth.ldap]: {why}"))?;
+            place(&mut ldap.ca);
+        }
+        if let Some(oauth) = &mut self.oauth {
+            (oauth.check()).map_err(|why| format!("[auth.oauth]: {why}"))?;
+            place(&mut oauth.ca);
+            place(&mut oauth.keys_file);
+        }
+        if (self.sasl.as_ref()).is_some_and(|it| !it.listen.ip().is_loopback() && !it.cleartext) {
+            return Err(
+                "[auth.sasl]: this port has no TLS. Listen on loopback, or set \
+                        cleartext = true if the network is private"
+                    .into(),
+            );
+        }
+        Ok(self)
+    }
+
+    pub(super) fn to_toml(&self) -> String {
+        if *self == Self::default() {
+            return HINT.into();
+        }
+        let table = std::collections::BTreeMap::from([("auth", self)]);
+        toml::to_string(&table).expect("settings that were read from TOML can be written")
+    }
+}
