@@ -24,7 +24,7 @@ pub(crate) async fn watch(host: Host) {
     let mut logged = BTreeMap::new();
     loop {
         let now = host.now().monotonic;
-        let (actions, wait) = host.0.health.tick(now, |node| host.is_up(node));
+        let (actions, wait) = host.0.health.tick(now, |node| host.0.links.packets(node));
         host.act_on_health(actions);
         log_changes(&mut logged, host.0.health.suspects());
         tokio::time::sleep((now + wait).saturating_sub(host.now().monotonic)).await;

@@ -186,8 +186,8 @@ impl LinkHandler for Host {
     }
 
     fn down(&self, node: NodeId) {
-        self.0.health.peer_down(node);
         self.0.copies.note_link(node, false);
+        self.0.health.peer_down(self.now().monotonic, node);
         self.tell_copies(|| Input::PeerDown(node));
         self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);

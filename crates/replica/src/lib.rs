@@ -37,7 +37,9 @@ pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};
 pub use failover::{Force, Loss, WaitReason, Waiting};
-pub use health::{Evidence, Health, HealthActions, HealthMessage, Suspicion, Symptom};
+pub use health::{
+    Evidence, Health, HealthActions, HealthMessage, PacketCounts, Suspicion, Symptom,
+};
 pub use identity::{FolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
 pub use message::{Message, Witness};

@@ -141,6 +141,7 @@ mod tests {
             node: NODE,
             address: Destination::new(address(1).to_string()),
             queues: Default::default(),
+            sockets: Default::default(),
             linked: Default::default(),
             roster: Roster::default(),
         });

@@ -8,6 +8,7 @@ pub(crate) mod credentials;
 pub(crate) mod framing;
 pub(crate) mod handshake;
 mod lane;
+mod losses;
 mod peer;
 mod queue;
 #[cfg(test)]
@@ -17,10 +18,11 @@ mod trial;
 mod wire;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use candor_replica::NodeId;
+use candor_replica::{NodeId, PacketCounts};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -80,6 +82,8 @@ struct Peer {
     address: Destination,
     /// The current link's queues, by lane. Each link has its own, so no frame outlives its link.
     queues: RwLock<Option<[FrameSender; 3]>>,
+    /// Of the current link's lanes that clients wait for. The link's task keeps them open.
+    sockets: Mutex<Weak<Vec<OwnedFd>>>,
     /// The process at the other end of the current link.
     linked: Mutex<Option<(RunId, Credential)>>,
     roster: Roster,
@@ -99,6 +103,7 @@ impl Links {
                     node,
                     address,
                     queues,
+                    sockets: Mutex::default(),
                     linked: Mutex::default(),
                     roster: settings.roster.clone(),
                 }),
@@ -150,6 +155,12 @@ impl Links {
                 .as_ref()
                 .is_some_and(|queues| queues[lane as usize].push(frame))
         })
+    }
+
+    /// `None` while the link is down. The counts stay zero if the kernel does not tell them.
+    pub fn packets(&self, node: NodeId) -> Option<PacketCounts> {
+        let sockets = self.peers.get(&node)?.sockets.lock().upgrade()?;
+        Some(losses::count_packets(&sockets).unwrap_or_default())
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

@@ -157,6 +157,9 @@ impl PeerTask {
         let [log, calls, bulk] = Lane::ALL.map(|_| frame_queue());
         *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
         *self.peer.linked.lock() = Some((streams.run, streams.terms.credential));
+        let watched = [Lane::Log, Lane::Calls].map(|lane| streams.lanes[lane as usize].socket());
+        let sockets = Arc::new(watched.into_iter().flatten().collect());
+        *self.peer.sockets.lock() = Arc::downgrade(&sockets);
         tracing::info!("the link to node {node} is up");
         self.handler.up(node);
 
@@ -183,7 +186,7 @@ impl PeerTask {
         };
 
         let queues = self.peer.queues.write().take();
-        drop(queues);
+        drop((queues, sockets));
         *self.peer.linked.lock() = None;
         // This waits for readers that are inside the handler, so no frame follows `down`.
         tasks.shutdown().await;

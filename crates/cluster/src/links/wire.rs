@@ -1,6 +1,7 @@
 //! What one connection of a link runs over: bare TCP, or mutual TLS.
 
 use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -69,6 +70,15 @@ impl Wire {
             }
             (_, tls) => tls.is_none(),
         }
+    }
+
+    /// A second handle on the connection, which stays open until that is dropped too.
+    pub fn socket(&self) -> io::Result<OwnedFd> {
+        let stream = match self {
+            Self::Bare(stream) => stream,
+            Self::Tls(stream) => stream.get_ref().0.stream.get_ref(),
+        };
+        stream.as_fd().try_clone_to_owned()
     }
 
     pub fn stream(&mut self) -> &mut dyn Duplex {

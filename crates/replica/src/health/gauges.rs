@@ -29,7 +29,7 @@ impl Vitals {
     pub fn figure(&self, symptom: Symptom) -> Option<u32> {
         match symptom {
             Symptom::Processor => Some(self.timer_lateness_ms),
-            Symptom::Link => None,
+            Symptom::PacketLoss | Symptom::Link => None,
             Symptom::Disk => self.log_write_ms,
             Symptom::BadPages => Some(self.bad_pages),
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::gauges::{Vitals, millis};
 use super::history::History;
+use super::losses::{Losses, PacketCounts};
 use super::votes::Vote;
 use super::{BUSY_TICK, Evidence, Symptom};
 use crate::NodeId;
@@ -16,6 +17,7 @@ use crate::NodeId;
 /// A node has this many partners on each side, however large the cluster is.
 const PARTNERS_EACH_WAY: usize = 3;
 const NOTICEABLE_WAIT_MS: u32 = 40;
+const NOTICEABLE_LOST_PER_THOUSAND: u32 = 20;
 const NOTICEABLE_BAD_PAGES: u32 = 1_000;
 const TIMES_WORSE_THAN_PEERS: u32 = 4;
 /// Strikes are counted as time: each is one busy tick. This much brings the vote.
@@ -24,6 +26,8 @@ const STRUCK_TIME_FOR_VOTE: Duration = Duration::from_millis(700);
 const TOLERATED_ONE_IN: u32 = 20;
 /// The vote stands until the partner has gone this long without the symptom.
 const VOTE_LASTS: Duration = Duration::from_secs(10);
+/// A node that has died looks slow until its link is given up, which takes less than this.
+const DEATH_SHOWS_WITHIN: Duration = Duration::from_millis(1_500);
 /// If by this time after a vote another node has the symptom, it has moved with the databases.
 const SYMPTOM_MOVES_WITHIN: Duration = Duration::from_secs(5);
 /// Then the load is to blame, and that much is excused in every node for this long.
@@ -50,6 +54,8 @@ struct Partner {
     /// The worst since the last tick.
     figures: PerSymptom<Option<u32>>,
     is_busy: bool,
+    /// On the way to it.
+    losses: Losses,
     histories: PerSymptom<History>,
     strikes: PerSymptom<Strikes>,
 }
@@ -64,8 +70,9 @@ struct Verdict {
     against: NodeId,
     evidence: Evidence,
     seen_at: Duration,
-    /// When to see whether the symptom has moved.
-    review_at: Option<Duration>,
+    cast_at: Duration,
+    /// Whether the symptom has moved is looked at once.
+    is_reviewed: bool,
 }
 
 impl Judge {
@@ -85,13 +92,27 @@ impl Judge {
         }
     }
 
-    pub fn forget(&mut self, node: NodeId) {
+    /// A dead node is no suspect. But one that was slow before stays one, since its link may have
+    /// broken for that reason.
+    pub fn peer_down(&mut self, now: Duration, node: NodeId) {
         self.partners.get_mut(&node).map(std::mem::take);
-        self.verdict.take_if(|verdict| verdict.against == node);
+        self.verdict
+            .take_if(|it| it.against == node && now < it.cast_at + DEATH_SHOWS_WITHIN);
+    }
+
+    pub fn lost_per_thousand(&self, to: NodeId) -> u32 {
+        (self.partners.get(&to)).map_or(0, |partner| partner.losses.per_thousand())
     }
 
     /// An answer settles the earlier pings too, whose own answers were lost.
-    pub fn answered(&mut self, now: Duration, from: NodeId, number: u64, vitals: Vitals) {
+    pub fn answered(
+        &mut self,
+        now: Duration,
+        from: NodeId,
+        number: u64,
+        vitals: Vitals,
+        lost_per_thousand: u32,
+    ) {
         let Some(partner) = self.partners.get_mut(&from) else {
             return;
         };
@@ -102,6 +123,7 @@ impl Judge {
         partner.is_busy = vitals.is_busy;
         for (symptom, worst) in Symptom::ALL.into_iter().zip(&mut partner.figures) {
             *worst = (*worst).max(match symptom {
+                Symptom::PacketLoss => Some(lost_per_thousand.max(partner.losses.per_thousand())),
                 Symptom::Link => round_trip,
                 _ => vitals.figure(symptom),
             });
@@ -127,7 +149,7 @@ impl Judge {
         &mut self,
         now: Duration,
         own: Vitals,
-        is_up: impl Fn(NodeId) -> bool,
+        link: impl Fn(NodeId) -> Option<PacketCounts>,
     ) -> Vec<(NodeId, u64)> {
         let faded = now.saturating_sub(self.ticked_at) / TOLERATED_ONE_IN;
         self.ticked_at = now;
@@ -144,7 +166,11 @@ impl Judge {
         self.review_verdict(now);
         self.last_ping += 1;
         let (number, mut pings) = (self.last_ping, Vec::new());
-        for (&node, partner) in self.partners.iter_mut().filter(|(node, _)| is_up(**node)) {
+        for (&node, partner) in &mut self.partners {
+            let Some(packets) = link(node) else {
+                continue;
+            };
+            partner.losses.add(now, packets);
             if partner.unanswered.len() < MAX_UNANSWERED_PINGS {
                 partner.unanswered.push_back((number, now));
             }
@@ -182,7 +208,7 @@ impl Judge {
                 peers,
             };
             let strikes = &mut partner.strikes[symptom as usize];
-            strikes.time = (strikes.time + BUSY_TICK).min(STRUCK_TIME_FOR_VOTE);
+            strikes.time = (strikes.time + BUSY_TICK * weight(symptom)).min(STRUCK_TIME_FOR_VOTE);
             strikes.last = Some((now, evidence));
         }
     }
@@ -198,7 +224,8 @@ impl Judge {
                     against,
                     evidence,
                     seen_at,
-                    review_at: Some(now + SYMPTOM_MOVES_WITHIN),
+                    cast_at: now,
+                    is_reviewed: false,
                 })
             });
             return;
@@ -210,7 +237,9 @@ impl Judge {
         let (against, symptom) = (verdict.against, verdict.evidence.symptom);
         if now >= verdict.seen_at + VOTE_LASTS {
             self.verdict = None;
-        } else if verdict.review_at.take_if(|at| now >= *at).is_some() {
+        } else if now >= verdict.cast_at + SYMPTOM_MOVES_WITHIN
+            && !std::mem::replace(&mut verdict.is_reviewed, true)
+        {
             self.excuse_if_moved(now, against, symptom);
         }
     }
@@ -219,7 +248,7 @@ impl Judge {
     fn excuse_if_moved(&mut self, now: Duration, from: NodeId, symptom: Symptom) {
         let symptoms = match symptom {
             Symptom::Processor | Symptom::Link => &[Symptom::Processor, Symptom::Link][..],
-            Symptom::Disk => &[Symptom::Disk],
+            Symptom::PacketLoss | Symptom::Disk => std::slice::from_ref(&symptom),
             Symptom::BadPages => &[],
         };
         let has_recovered = (self.verdict.as_ref())
@@ -260,6 +289,16 @@ impl Partner {
 fn noticeable(symptom: Symptom) -> u32 {
     match symptom {
         Symptom::BadPages => NOTICEABLE_BAD_PAGES,
-        _ => NOTICEABLE_WAIT_MS,
+        Symptom::PacketLoss => NOTICEABLE_LOST_PER_THOUSAND,
+        Symptom::Processor | Symptom::Link | Symptom::Disk => NOTICEABLE_WAIT_MS,
+    }
+}
+
+/// A count over a window is surer than one wait, so fewer strikes are needed.
+fn weight(symptom: Symptom) -> u32 {
+    match symptom {
+        Symptom::BadPages => 3,
+        Symptom::PacketLoss => 2,
+        Symptom::Processor | Symptom::Link | Symptom::Disk => 1,
     }
 }

@@ -9,6 +9,7 @@
 mod gauges;
 mod history;
 mod judge;
+mod losses;
 mod returns;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 use gauges::{Gauges, Vitals};
 use judge::Judge;
+pub use losses::PacketCounts;
 use returns::Returns;
 use votes::{Vote, Votes};
 
@@ -40,6 +42,8 @@ const REPEAT_VOTE_EVERY: Duration = Duration::from_millis(500);
 pub enum Symptom {
     /// How late its timers ring, in milliseconds.
     Processor,
+    /// How many packets in a thousand are lost, on the way to it or from it.
+    PacketLoss,
     /// How long a ping takes, in milliseconds.
     Link,
     /// How long a write of the log takes, in milliseconds.
@@ -49,7 +53,13 @@ pub enum Symptom {
 }
 
 impl Symptom {
-    pub const ALL: [Self; 4] = [Self::Processor, Self::Link, Self::Disk, Self::BadPages];
+    pub const ALL: [Self; 5] = [
+        Self::Processor,
+        Self::PacketLoss,
+        Self::Link,
+        Self::Disk,
+        Self::BadPages,
+    ];
 }
 
 /// A node's figure beside its peers', as of the last time that it stood out.
@@ -75,7 +85,12 @@ pub struct HealthMessage(Content);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Content {
     Ping(u64),
-    Pong(u64, Vitals),
+    Pong {
+        number: u64,
+        vitals: Vitals,
+        /// Of what the sender has sent to the receiver.
+        lost_per_thousand: u32,
+    },
     /// Repeated while it stands, and forgotten by those who stop hearing it.
     Vote(Option<Vote>),
 }
@@ -122,16 +137,21 @@ impl Health {
         state.judge.choose_partners(me, nodes);
     }
 
+    /// `link` tells what this node has sent on its link to another, or `None` if that is down.
     /// Also returns how soon to call again.
-    pub fn tick(&self, now: Duration, is_up: impl Fn(NodeId) -> bool) -> (HealthActions, Duration) {
+    pub fn tick(
+        &self,
+        now: Duration,
+        link: impl Fn(NodeId) -> Option<PacketCounts>,
+    ) -> (HealthActions, Duration) {
         let state = &mut *self.0.lock();
         let mut actions = HealthActions::default();
         let lateness = now.saturating_sub(state.tick_due_at.unwrap_or(now));
         let own = state.gauges.sample(now, lateness);
-        for (partner, number) in state.judge.tick(now, own, &is_up) {
+        for (partner, number) in state.judge.tick(now, own, link) {
             actions.send(partner, Content::Ping(number));
         }
-        state.tell_vote(now, &is_up, &mut actions);
+        state.tell_vote(now, &mut actions);
         state.count_votes(now, &mut actions);
         let wait = match own.is_busy || state.judge.is_alert() {
             true => BUSY_TICK,
@@ -145,8 +165,21 @@ impl Health {
         let mut state = self.0.lock();
         let mut actions = HealthActions::default();
         match message.0 {
-            Content::Ping(number) => actions.send(from, Content::Pong(number, state.gauges.last)),
-            Content::Pong(number, vitals) => state.judge.answered(now, from, number, vitals),
+            Content::Ping(number) => {
+                let pong = Content::Pong {
+                    number,
+                    vitals: state.gauges.last,
+                    lost_per_thousand: state.judge.lost_per_thousand(from),
+                };
+                actions.send(from, pong);
+            }
+            Content::Pong {
+                number,
+                vitals,
+                lost_per_thousand,
+            } => state
+                .judge
+                .answered(now, from, number, vitals, lost_per_thousand),
             Content::Vote(vote) => {
                 let vote = vote.filter(|vote| state.nodes.contains(&vote.against));
                 state.votes.hear(now, from, vote);
@@ -156,9 +189,8 @@ impl Health {
         actions
     }
 
-    /// A node that is down is not slow, and one that has restarted begins with a clean record.
-    pub fn peer_down(&self, node: NodeId) {
-        self.0.lock().judge.forget(node);
+    pub fn peer_down(&self, now: Duration, node: NodeId) {
+        self.0.lock().judge.peer_down(now, node);
     }
 
     pub fn suspects(&self) -> BTreeMap<NodeId, Suspicion> {
@@ -191,12 +223,7 @@ impl Health {
 }
 
 impl State {
-    fn tell_vote(
-        &mut self,
-        now: Duration,
-        is_up: impl Fn(NodeId) -> bool,
-        actions: &mut HealthActions,
-    ) {
+    fn tell_vote(&mut self, now: Duration, actions: &mut HealthActions) {
         let (Some(me), vote) = (self.me, self.judge.vote(now)) else {
             return;
         };
@@ -205,7 +232,7 @@ impl State {
         let is_due = |(_, at)| now >= at + REPEAT_VOTE_EVERY;
         if against != self.told.map(|(node, _)| node) || self.told.is_some_and(is_due) {
             self.told = against.map(|node| (node, now));
-            for &node in self.nodes.iter().filter(|&&it| it != me && is_up(it)) {
+            for &node in self.nodes.iter().filter(|&&it| it != me) {
                 actions.send(node, Content::Vote(vote));
             }
         }
@@ -249,6 +276,7 @@ impl fmt::Display for Evidence {
         let (own, peers) = (self.measured, self.peers);
         match self.symptom {
             Symptom::Processor => write!(f, "its work waits {own} ms for a processor"),
+            Symptom::PacketLoss => write!(f, "its links lose {own} packets in 1,000"),
             Symptom::Link => write!(f, "it takes {own} ms to answer a ping"),
             Symptom::Disk => write!(f, "its disk takes {own} ms to write the log"),
             Symptom::BadPages => write!(f, "its disk gave {own} bad pages within seconds"),

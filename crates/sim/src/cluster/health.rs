@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use candor_replica::{HealthActions, HealthMessage, Input, NodeId, Symptom};
+use candor_replica::{HealthActions, HealthMessage, Input, NodeId, PacketCounts, Symptom};
 
 use super::Path;
 use super::process::Local;
@@ -42,7 +42,8 @@ impl Cluster {
     pub(super) fn tick_health(&mut self, node: NodeId) {
         let now = self.nodes[node].clock.read(self.now).monotonic;
         let health = self.process(node).pacer.health();
-        let (actions, wait) = health.tick(now, |peer| self.network.is_up(node, peer));
+        let link = |peer| self.network.is_up(node, peer).then(PacketCounts::default);
+        let (actions, wait) = health.tick(now, link);
         self.act_on_health(node, actions);
         let wait = wait.div_f64(self.nodes[node].clock.rate);
         self.tell(node, wait, Local::HealthTick);

@@ -121,7 +121,8 @@ impl Cluster {
             if !std::mem::take(&mut end.is_closed) {
                 self.close_end(peer, node);
             }
-            self.process(node).pacer.health().peer_down(peer);
+            let now = self.nodes[node].clock.read(self.now).monotonic;
+            self.process(node).pacer.health().peer_down(now, peer);
             self.input(node, Input::PeerDown(peer));
             self.fail_calls_to(node, peer);
         } else if !end.is_up && works && !far.is_closed && self.random.random_bool(0.7) {

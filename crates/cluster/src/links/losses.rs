@@ -1,0 +1,62 @@
+//! What the kernel knows of lost packets on a link.
+//!
+//! TCP hides most losses within a round trip or two, and stalls for 200 ms on the few others.
+//! So pings take seconds to show what the count of retransmissions shows at once.
+
+use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
+
+use candor_replica::PacketCounts;
+use nix::sys::socket::getsockopt;
+use nix::{getsockopt_impl, libc, sockopt_impl};
+
+/// Linux's `struct tcp_info` as of 4.19, and the places of three of its fields.
+type Words = [u32; 56];
+const TOTAL_RETRANS: usize = 25;
+const DATA_SEGS_OUT: usize = 39;
+const DSACK_DUPS: usize = 54;
+
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, Words);
+
+/// `nix` panics if the kernel's answer is shorter than asked for.
+static HAS_ALL_FIELDS: LazyLock<bool> = LazyLock::new(|| {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    let mut numbers = release.split(['.', '-']).map(|it| it.trim().parse().ok());
+    (numbers.next().flatten(), numbers.next().flatten()) >= (Some(4_u32), Some(19))
+});
+
+/// Since the connections were made. A retransmission that proved needless is no loss.
+pub fn count_packets(sockets: &[OwnedFd]) -> Option<PacketCounts> {
+    let mut counts = HAS_ALL_FIELDS.then(PacketCounts::default)?;
+    for socket in sockets {
+        let info = getsockopt(socket, TcpInfo).ok()?;
+        counts.sent = counts.sent.wrapping_add(info[DATA_SEGS_OUT]);
+        let lost = info[TOTAL_RETRANS].wrapping_sub(info[DSACK_DUPS]);
+        counts.lost = counts.lost.wrapping_add(lost);
+    }
+    Some(counts)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn the_packets_of_a_sound_connection_are_counted_and_none_is_lost() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut far, _) = listener.accept().unwrap();
+        near.set_nodelay(true).unwrap();
+        for _ in 0..7 {
+            near.write_all(b"?").unwrap();
+            far.read_exact(&mut [0]).unwrap();
+            far.write_all(b"!").unwrap();
+            near.read_exact(&mut [0]).unwrap();
+        }
+        let counts = count_packets(&[near.into()]).unwrap();
+        assert_eq!((counts.sent, counts.lost), (7, 0));
+    }
+}
