@@ -93,7 +93,8 @@ fn a_sound_database_has_the_published_shape() {
     let mut found = serde_json::to_value(status).unwrap();
     found["copies"] = found["copies"][1].take();
     let expected = json!({
-        "id": 0, "epoch": 3, "active": 1, "state": "online", "waiting_for": [], "reason": null,
+        "id": 0, "epoch": 3, "active": 1, "preferred": null,
+        "state": "online", "waiting_for": [], "reason": null,
         "short_of_room": null,
         "copies": {"node": 2, "state": "healthy", "lag_bytes": 100, "lag_ms": 2, "problem": null,
                    "pages_detected": 0, "pages_repaired": 0, "pages_pending": 0,
