@@ -1,0 +1,83 @@
+//! Evens out the copies, and then the actives. It waits while any database is short of a copy.
+
+use std::cmp::Reverse;
+
+use candor_disk::DatabaseId;
+
+use crate::actives::even_out;
+use crate::plan::{Planner, Reason};
+use crate::{COPIES, Database};
+
+pub(crate) fn plan(planner: &mut Planner) {
+    let fleet = planner.tally.fleet;
+    let is_whole = |it: &Database| it.active.is_some() && it.healthy_copies() == COPIES;
+    if !fleet.databases.iter().all(is_whole) {
+        return;
+    }
+    let mut has_moved: Vec<_> = (fleet.databases.iter().map(|it| it.moving.is_some())).collect();
+    let mut open: Vec<_> = (0..fleet.nodes.len()).collect();
+    open.retain(|&node| fleet.nodes[node].takes_copies());
+    while !planner.is_fleet_busy()
+        && let Some(&to) = open.iter().min_by_key(|&&it| planner.tally.copies[it])
+    {
+        match best_move_to(planner, to, &has_moved) {
+            Some((number, from)) => {
+                has_moved[number] = true;
+                planner.add(number, from, to, Reason::Rebalance);
+            }
+            None => open.retain(|&node| node != to),
+        }
+    }
+    if planner.in_motion == 0 {
+        even_out_actives(planner);
+        planner.plan.is_balanced = planner.plan.prefer.is_empty();
+    }
+}
+
+/// Each such move lowers the sum of the squares of the nodes' copies, so rebalancing ends.
+fn best_move_to(planner: &Planner, to: usize, has_moved: &[bool]) -> Option<(usize, usize)> {
+    let tally = &planner.tally;
+    let is_fuller = |node: usize| tally.copies[node] >= tally.copies[to] + 2;
+    if !planner.may_receive(tally.node(to).id) || !(0..tally.copies.len()).any(is_fuller) {
+        return None;
+    }
+    let mut best = None;
+    for (number, placed) in tally.placed.iter().enumerate() {
+        let Some(placed) = placed.filter(|it| !has_moved[number] && !it.copies.contains(&to))
+        else {
+            continue;
+        };
+        for from in placed.copies.into_iter().filter(|&it| is_fuller(it)) {
+            if best.is_some_and(|(fullest, _, _, _)| Reverse(tally.copies[from]) > fullest)
+                || tally.shares_rack(&placed, from, to)
+                || !tally.has_room(number, to)
+                || tally.excess_partners(&placed, from, to) > 0
+                || !planner.may_send(&tally.fleet.databases[number])
+            {
+                continue;
+            }
+            let added = tally.added_copysets(&placed, from, to);
+            let cost = (Reverse(tally.copies[from]), added, number, from);
+            best = Some(best.map_or(cost, |best| cost.min(best)));
+        }
+    }
+    best.map(|(_, _, number, from)| (number, from))
+}
+
+fn even_out_actives(planner: &mut Planner) {
+    let tally = &planner.tally;
+    let placed = || {
+        (0..)
+            .zip(&tally.placed)
+            .filter_map(|(id, it)| Some((id, (*it)?)))
+    };
+    let copies: Vec<_> = placed().map(|(_, it)| it.copies).collect();
+    let mut actives: Vec<_> = placed().map(|(_, it)| it.preferred).collect();
+    let may_lead = tally.fleet.nodes.iter().map(|node| node.takes_copies());
+    even_out(&copies, &mut actives, &Vec::from_iter(may_lead));
+    for ((id, placed), active) in placed().zip(actives) {
+        if active != placed.preferred {
+            (planner.plan.prefer).push((DatabaseId(id), tally.node(active).id));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Whether an operator may take a node out, for good or for a moment.
+
+use std::collections::BTreeSet;
+
+use candor_disk::DatabaseId;
+use candor_replica::NodeId;
+
+use crate::tally::Tally;
+use crate::{COPIES, Fleet};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DrainRefusal {
+    #[error("there is no node {0}")]
+    UnknownNode(NodeId),
+    #[error(
+        "each database needs {COPIES} nodes for its copies, and only {0} would be left that are \
+         up, well and not draining"
+    )]
+    TooFewNodes(usize),
+    #[error(
+        "each database needs {COPIES} racks for its copies, and only {0} would be left with a \
+         node that is up, well and not draining"
+    )]
+    TooFewRacks(usize),
+    #[error("no node in a suitable rack has room for a copy of database {0}")]
+    NoRoom(DatabaseId),
+}
+
+/// Whether the copies on `node`, and on the nodes that are draining already, all have a place to go.
+pub fn check_drain(fleet: &Fleet, node: NodeId) -> Result<(), DrainRefusal> {
+    let mut fleet = fleet.clone();
+    let drained = fleet.nodes.iter_mut().find(|it| it.id == node);
+    drained.ok_or(DrainRefusal::UnknownNode(node))?.is_draining = true;
+    let left = || fleet.nodes.iter().filter(|it| it.takes_copies());
+    let racks = BTreeSet::from_iter(left().map(|it| it.rack)).len();
+    match left().count() {
+        nodes if nodes < COPIES => return Err(DrainRefusal::TooFewNodes(nodes)),
+        _ if racks < COPIES => return Err(DrainRefusal::TooFewRacks(racks)),
+        _ => {}
+    }
+    let mut tally = Tally::new(&fleet);
+    for number in 0..fleet.databases.len() {
+        let copies = tally.placed[number].into_iter().flat_map(|it| it.copies);
+        for from in copies.filter(|&it| fleet.nodes[it].is_draining) {
+            let to = tally.target(number, from, false, u32::MAX);
+            let to = to.map_err(|_| DrainRefusal::NoRoom(DatabaseId(number as u32)))?;
+            tally.shift(number, from, to);
+        }
+    }
+    Ok(())
+}
+
+/// A database that might stop with the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("database {database} would be left to rely on node {unhealthy}, whose copy is not healthy")]
+pub struct StopRisk {
+    pub database: DatabaseId,
+    pub unhealthy: NodeId,
+}
+
+/// None, if each database with a copy on `node` has two healthy copies elsewhere.
+pub fn stop_risks(fleet: &Fleet, node: NodeId) -> Vec<StopRisk> {
+    let databases = (0..).map(DatabaseId).zip(&fleet.databases);
+    (databases.filter(|(_, it)| it.copies.contains(&node)))
+        .filter_map(|(database, it)| {
+            let mut copies = it.copies.into_iter().zip(it.is_healthy);
+            let (unhealthy, _) =
+                copies.find(|&(other, is_healthy)| other != node && !is_healthy)?;
+            Some(StopRisk {
+                database,
+                unhealthy,
+            })
+        })
+        .collect()
+}
