@@ -29,6 +29,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let layout = Layout {
         cluster_id: [0; 16],
         secret_fingerprint: [2; 16],
+        racks: Default::default(),
         nodes: (1..=3).map(NodeId).collect(),
         databases: 1000,
         log_bytes: 32 << 20,

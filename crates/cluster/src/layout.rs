@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use candor_disk::DatabaseId;
+use candor_planner::COPIES;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
-const COPIES: usize = 3;
+use crate::FirstRacks;
+
 const SLOTS: u32 = 1 << 16;
 const MIB: u64 = 1 << 20;
 const MIN_LOG_BYTES: u64 = 32 * MIB;
@@ -20,8 +22,10 @@ pub struct Layout {
     pub cluster_id: [u8; 16],
     /// From [`StorageSecret::fingerprint`], so that a node with another secret has another layout.
     pub secret_fingerprint: [u8; 16],
-    /// The order matters: it decides where the copies live.
+    /// The order matters: it decides where the copies start out.
     pub nodes: Vec<NodeId>,
+    #[serde(default, skip_serializing_if = "FirstRacks::is_empty")]
+    pub racks: FirstRacks,
     pub databases: u32,
     /// The size of each copy's log.
     pub log_bytes: u64,
@@ -33,6 +37,10 @@ pub enum LayoutError {
     TooFewNodes(usize),
     #[error("node {0} is listed twice")]
     RepeatedNode(NodeId),
+    #[error("a cluster needs at least {COPIES} racks, one for each copy, but this has {0}")]
+    TooFewRacks(usize),
+    #[error("there are racks for {racks} nodes, but the cluster was made with {nodes}")]
+    RackCount { racks: usize, nodes: usize },
     #[error("the number of databases must be from 1 to {SLOTS}, not {0}")]
     DatabaseCount(u32),
     #[error("the log size must be a whole number of MiB and at least 32 MiB, not {0} bytes")]
@@ -47,6 +55,13 @@ impl Layout {
         }
         if self.nodes.len() < COPIES {
             return Err(LayoutError::TooFewNodes(self.nodes.len()));
+        }
+        let (racks, nodes) = (self.racks.numbers().len(), self.nodes.len());
+        match BTreeSet::from_iter(self.racks.numbers()).len() {
+            0 => {}
+            _ if racks != nodes => return Err(LayoutError::RackCount { racks, nodes }),
+            distinct @ ..COPIES => return Err(LayoutError::TooFewRacks(distinct)),
+            _ => {}
         }
         if !(1..=SLOTS).contains(&self.databases) {
             return Err(LayoutError::DatabaseCount(self.databases));
@@ -67,6 +82,9 @@ impl Layout {
         for node in &self.nodes {
             hasher.update(&node.0.to_le_bytes());
         }
+        for rack in self.racks.numbers() {
+            hasher.update(b"rack").update(&rack.to_le_bytes());
+        }
         hasher.finalize().into()
     }
 
@@ -75,11 +93,20 @@ impl Layout {
         DatabaseId((u64::from(slot) * u64::from(self.databases) / u64::from(SLOTS)) as u32)
     }
 
-    /// The three nodes that hold the database, in order of preference for being active.
-    ///
+    /// The three nodes that hold the database until a copy moves, in order of preference for being
+    /// active.
+    pub fn copies(&self, database: DatabaseId) -> Vec<NodeId> {
+        if self.racks.is_empty() {
+            return self.copies_without_racks(database);
+        }
+        let placement = self.racks.placement(self.databases);
+        let indices = placement[database.0 as usize % placement.len()];
+        indices.map(|index| self.nodes[index]).to_vec()
+    }
+
     /// Databases are dealt in rounds, one to each node. The other two copies lie at distances that
     /// change with each round, so that a dead node's work falls on all the others alike.
-    pub fn copies(&self, database: DatabaseId) -> Vec<NodeId> {
+    fn copies_without_racks(&self, database: DatabaseId) -> Vec<NodeId> {
         let (nodes, number) = (self.nodes.len(), database.0 as usize);
         let round = number / nodes;
         // A short last round is spaced out, or its copies would pile up on a few neighbours.

@@ -4,6 +4,7 @@ mod admission;
 mod coordinator;
 mod crowd;
 mod destination;
+mod first_racks;
 mod layout;
 mod links;
 mod storage_secret;
@@ -11,6 +12,7 @@ mod storage_secret;
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
 pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
 pub use crowd::{Crowd, Origin};
+pub use first_racks::FirstRacks;
 pub use layout::{Layout, LayoutError};
 pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,

@@ -8,6 +8,7 @@ fn layout(nodes: u32, databases: u32) -> Layout {
     Layout {
         cluster_id: [7; 16],
         secret_fingerprint: [2; 16],
+        racks: Default::default(),
         nodes: (1..=nodes).map(NodeId).collect(),
         databases,
         log_bytes: 32 << 20,

@@ -40,6 +40,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let layout = Layout {
         cluster_id: [1; 16],
         secret_fingerprint: [2; 16],
+        racks: Default::default(),
         nodes: NODES.into(),
         databases: 8,
         log_bytes: 32 << 20,

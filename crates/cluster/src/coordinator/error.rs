@@ -16,8 +16,9 @@ pub enum CoordinatorError {
     Unavailable(String),
     #[error(
         "this node's config disagrees with the layout that the cluster was created with, which \
-         has nodes {:?} in that order, {} databases and logs of {} bytes. Correct the config.",
+         has nodes {:?} in that order, first_racks = {:?}, {} databases and logs of {} bytes. Correct the config.",
         stored.nodes.iter().map(|node| node.0).collect::<Vec<_>>(),
+        stored.racks.numbers(),
         stored.databases,
         stored.log_bytes
     )]

@@ -23,6 +23,7 @@ pub fn layout() -> Layout {
     Layout {
         cluster_id: [1; 16],
         secret_fingerprint: [2; 16],
+        racks: Default::default(),
         nodes: (1..=4).map(NodeId).collect(),
         databases: 65_536,
         log_bytes: 32 << 20,

@@ -37,13 +37,14 @@ use hyper_util::service::TowerToHyperService;
 use crate::login::Passwords;
 use crate::server::{Certificates, Connections, HostService};
 use error::ApiError;
-use status::{ClusterStatus, Survey};
+use status::{ClusterStatus, NodeStatus, Survey};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Admin {
     pub service: HostService,
     pub coordinator: Coordinator,
+    pub racks: std::collections::BTreeMap<candor_replica::NodeId, String>,
     pub passwords: Passwords,
     /// Hashes compare in constant time, whatever the lengths of the tokens.
     pub token_hash: blake3::Hash,
@@ -117,7 +118,10 @@ impl Admin {
             nodes: layout
                 .nodes
                 .iter()
-                .map(|&id| survey.node(id, suspects.remove(&id)))
+                .map(|&id| NodeStatus {
+                    rack: self.racks[&id].clone(),
+                    ..survey.node(id, suspects.remove(&id))
+                })
                 .collect(),
             databases: databases.collect(),
         }

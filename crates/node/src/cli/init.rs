@@ -9,8 +9,9 @@ use reqwest::Url;
 
 use crate::certificates;
 use crate::config::{
-    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Delivery, Etcd, EtcdPaths, Keys,
-    Limits, Listen, Logins, Member, Proxies, Security, check_etcd_url,
+    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Delivery, Etcd, EtcdPaths,
+    FleetSettings, Keys, Limits, Listen, Logins, Member, Proxies, Security, check_etcd_url,
+    check_rack_name, number_racks,
 };
 use crate::files;
 use crate::process::say;
@@ -24,8 +25,9 @@ const EXAMPLE: &str = "Example:\n  \
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Options {
-    /// Three or more hosts. IMAP, LMTP, admin, peers and IMAPS get five ports, from PORT (11000) up
-    #[arg(required = true, value_name = "HOST[:PORT]")]
+    /// Three or more hosts. IMAP, LMTP, admin, peers and IMAPS get five ports, from PORT (11000) up.
+    /// Give each a rack, or none: no two copies of a database share a rack
+    #[arg(required = true, value_name = "HOST[:PORT][=RACK]")]
     #[arg(value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<Host>,
     /// The client URLs of etcd
@@ -45,12 +47,15 @@ pub struct Options {
     out: PathBuf,
     #[command(flatten)]
     security: Security,
+    #[command(flatten)]
+    fleet: FleetSettings,
 }
 
 #[derive(Clone)]
 struct Host {
     name: String,
     listen: Listen,
+    rack: Option<String>,
 }
 
 pub fn run(options: Options) -> anyhow::Result<()> {
@@ -63,11 +68,17 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             bail!("{} is listed twice, with ports that overlap", host.name);
         }
     }
+    let racks: Vec<_> = (options.hosts.iter().filter_map(|it| it.rack.as_ref())).collect();
+    if ![0, hosts.len()].contains(&racks.len()) {
+        bail!("give every host a rack, or none");
+    }
     let etcd = Etcd::new(options.etcd, &options.etcd_paths, &std::env::current_dir()?)?;
     let cluster = Cluster {
         keys: Keys::generate(),
         databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
         log_mib: LOG_MIB,
+        first_racks: number_racks(racks),
+        fleet: options.fleet,
         coordinator: CoordinatorChoice::Etcd(etcd),
         members: (hosts.iter().map(|(id, host)| (*id, host.member()))).collect(),
     };
@@ -130,6 +141,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 impl Host {
     fn member(&self) -> Member {
         Member {
+            rack: self.rack.clone(),
             peer: format!("{}:{}", self.name, self.listen.peer.port()),
             admin: format!("{}:{}", self.name, self.listen.admin.port()),
         }
@@ -141,7 +153,11 @@ impl Host {
     }
 }
 
-fn parse_host(text: &str) -> Result<Host, &'static str> {
+fn parse_host(text: &str) -> Result<Host, String> {
+    let (text, rack) = match text.split_once('=') {
+        Some((text, rack)) => (text, Some(check_rack_name(rack)?)),
+        None => (text, None),
+    };
     let parse = || {
         let url = Url::parse(&format!("candor://{text}")).ok()?;
         let name = url.host_str().filter(|_| url.path().is_empty())?;
@@ -151,11 +167,13 @@ fn parse_host(text: &str) -> Result<Host, &'static str> {
         let ip = ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
         Some(Host {
             name: name.to_owned(),
+            rack,
             listen: Listen {
                 imaps: Some(SocketAddr::new(ip, port.checked_add(Listen::PORTS)?)),
                 ..Listen::from_port(ip, port)?
             },
         })
     };
-    parse().ok_or("expected a name or an IP address, and perhaps a port: mail1, 10.0.0.1:11000")
+    parse()
+        .ok_or("expected a name or an IP address, and perhaps a port: mail1, 10.0.0.1:11000".into())
 }

@@ -3,6 +3,7 @@
 mod accounts;
 mod auth;
 mod etcd;
+mod fleet;
 mod proxies;
 mod read;
 mod repair;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use candor_cluster::{CoordinatorAddress, Layout, Secret, StorageSecret};
+use candor_cluster::{CoordinatorAddress, FirstRacks, Layout, Secret, StorageSecret};
 use candor_replica::{NodeId, RepairSettings};
 use candor_tls::Connector;
 use serde::{Deserialize, Serialize};
@@ -24,13 +25,13 @@ use crate::process::random_bytes;
 
 pub use accounts::{Delivery, Logins};
 pub use auth::Auth;
+pub use candor_planner::COPIES;
 pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
+pub use fleet::{FleetSettings, check_rack_name, number_racks};
 pub use proxies::Proxies;
 pub use repair::RepairTable;
 pub use security::{Network, NodeFiles, Security, TlsFiles};
 
-/// Every database has this many, each on a node of its own.
-pub const COPIES: usize = 3;
 pub const DEFAULT_CACHE_MIB: u64 = 1024;
 pub const MAX_CACHE_MIB: u64 = 1 << 24;
 const MIB: u64 = 1 << 20;
@@ -81,6 +82,8 @@ pub struct Cluster {
     pub keys: Keys,
     pub databases: u32,
     pub log_mib: u64,
+    pub first_racks: FirstRacks,
+    pub fleet: FleetSettings,
     pub coordinator: CoordinatorChoice,
     pub members: BTreeMap<NodeId, Member>,
 }
@@ -107,6 +110,15 @@ pub enum CoordinatorChoice {
 pub struct Member {
     pub peer: String,
     pub admin: String,
+    /// Without one, the node is a rack of its own.
+    pub rack: Option<String>,
+}
+
+impl Member {
+    /// A name that a config cannot give, if the node is its own rack.
+    pub fn rack_name(&self, id: NodeId) -> String {
+        (self.rack.clone()).unwrap_or_else(|| format!("node {id}"))
+    }
 }
 
 impl Config {
@@ -147,6 +159,7 @@ impl Cluster {
             cluster_id: self.keys.cluster_id,
             secret_fingerprint: self.storage_secret().fingerprint(),
             nodes: self.members.keys().copied().collect(),
+            racks: self.first_racks.clone(),
             databases: self.databases,
             log_bytes: self.log_mib * MIB,
         }

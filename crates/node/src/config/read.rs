@@ -58,6 +58,8 @@ struct Document {
     proxies: Proxies,
     repair: Option<Spanned<RepairTable>>,
     cluster: ClusterTable,
+    #[serde(default)]
+    fleet: FleetSettings,
     coordinator: Spanned<CoordinatorTable>,
     nodes: Spanned<Vec<NodeTable>>,
 }
@@ -86,6 +88,8 @@ struct ClusterTable {
     id: Spanned<String>,
     databases: Spanned<u32>,
     log_mib: Spanned<u64>,
+    #[serde(default)]
+    first_racks: FirstRacks,
     storage_secret: Option<Spanned<String>>,
     peer_secret: Spanned<String>,
     admin_token: Spanned<String>,
@@ -107,6 +111,7 @@ struct NodeTable {
     id: Spanned<u32>,
     peer: Spanned<String>,
     admin: Spanned<String>,
+    rack: Option<Spanned<String>>,
 }
 
 impl Config {
@@ -143,11 +148,16 @@ impl Document {
             keys: self.cluster.keys()?,
             databases: *self.cluster.databases.get_ref(),
             log_mib: within(&self.cluster.log_mib, 1..=MAX_LOG_MIB)?,
+            first_racks: self.cluster.first_racks.clone(),
+            fleet: self.fleet,
             coordinator: coordinator(&self.coordinator, folder)?,
             members: members(&self.nodes)?,
         };
         (cluster.layout().validate()).or_else(|error| match error {
             LayoutError::DatabaseCount(_) => refuse(&self.cluster.databases, error),
+            LayoutError::TooFewRacks(_) | LayoutError::RackCount { .. } => {
+                refuse(&self.cluster.id, format!("first_racks: {error}"))
+            }
             LayoutError::LogSize(_) => refuse(&self.cluster.log_mib, error),
             LayoutError::TooFewNodes(_) | LayoutError::RepeatedNode(_) => {
                 refuse(&self.nodes, error)
@@ -284,7 +294,10 @@ fn coordinator(
 fn members(tables: &Spanned<Vec<NodeTable>>) -> Result<BTreeMap<NodeId, Member>, Mistake> {
     let mut members = BTreeMap::<_, Member>::new();
     for table in tables.get_ref() {
+        let rack =
+            |it: &Spanned<String>| check_rack_name(it.get_ref()).or_else(|why| refuse(it, why));
         let member = Member {
+            rack: table.rack.as_ref().map(rack).transpose()?,
             peer: host_and_port(&table.peer)?,
             admin: host_and_port(&table.admin)?,
         };

@@ -8,6 +8,7 @@ fn example() -> Config {
     let member = |id| Member {
         peer: format!("host{id}:4"),
         admin: format!("host{id}:3"),
+        rack: Some(format!("hall-1/{id}")),
     };
     let paths = EtcdPaths {
         etcd_ca: Some("ca".into()),
@@ -56,6 +57,10 @@ fn example() -> Config {
             keys: Keys::generate(),
             databases: 6,
             log_mib: 64,
+            first_racks: FirstRacks::new(vec![1, 2, 3]),
+            fleet: FleetSettings {
+                rebuild_after_seconds: 5,
+            },
             coordinator: CoordinatorChoice::Etcd(etcd.unwrap()),
             members: (1..=3).map(|id| (NodeId(id), member(id))).collect(),
         },

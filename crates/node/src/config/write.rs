@@ -65,15 +65,16 @@ kept_log_percent = {kept_log_percent}
 # All that follows is the same on every node.
 
 [cluster]
-# These three, and the ids of the nodes, are fixed once the cluster has started.
+# These, and the ids of the nodes, are fixed once the cluster has started.
 id = "{id}"
 databases = {databases}
 log_mib = {log_mib}
-# Stored mail can be read only with this. Never change it, and keep a copy in a safe place.
+{first_racks}# Stored mail can be read only with this. Never change it, and keep a copy in a safe place.
 storage_secret = "{storage_secret}"
 peer_secret = "{peer_secret}"
 admin_token = {admin_token}
 
+{fleet}
 [coordinator]
 {coordinator}"#,
             node = self.node,
@@ -104,6 +105,11 @@ admin_token = {admin_token}
             id = hex::encode(cluster.keys.cluster_id),
             databases = cluster.databases,
             log_mib = cluster.log_mib,
+            first_racks = match cluster.first_racks.numbers() {
+                [] => String::new(),
+                numbers => format!("first_racks = {numbers:?}\n"),
+            },
+            fleet = cluster.fleet.to_toml(),
             storage_secret = hex::encode(cluster.keys.storage_secret),
             peer_secret = hex::encode(cluster.keys.peer_secret),
             admin_token = quoted(&cluster.keys.admin_token),
@@ -111,6 +117,12 @@ admin_token = {admin_token}
         for (id, member) in &cluster.members {
             let (peer, admin) = (quoted(&member.peer), quoted(&member.admin));
             text += &format!("\n[[nodes]]\nid = {id}\npeer = {peer}\nadmin = {admin}\n");
+            text.extend(
+                member
+                    .rack
+                    .iter()
+                    .map(|it| format!("rack = {}\n", quoted(it))),
+            );
         }
         text
     }

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, bail};
+use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Options;
@@ -17,6 +18,8 @@ const DEFAULT_DATABASES: u32 = 6;
 pub struct Identity {
     pub keys: Keys,
     pub nodes: u16,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    racks: Option<u16>,
     pub databases: u32,
     uses_etcd: bool,
 }
@@ -32,7 +35,7 @@ impl Identity {
         let file = dir.join(FILE);
         let unreadable = || format!("cannot read {}", file.display());
         let text = match std::fs::read_to_string(&file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::invent(options)),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Self::invent(options),
             text => text.with_context(unreadable)?,
         };
         let json: serde_json::Value = serde_json::from_str(&text).with_context(unreadable)?;
@@ -56,18 +59,32 @@ impl Identity {
             .with_context(|| format!("cannot write {}", file.display()))
     }
 
-    fn invent(options: &Options) -> Self {
-        Self {
+    pub fn rack_of(&self, node: NodeId) -> Option<String> {
+        let before = (node.0 - 1) * u32::from(self.racks?) / u32::from(self.nodes);
+        Some(format!("rack{}", before + 1))
+    }
+
+    fn invent(options: &Options) -> anyhow::Result<Self> {
+        let nodes = options.nodes.unwrap_or(COPIES as u16);
+        if (options.racks).is_some_and(|racks| !(COPIES as u16..=nodes).contains(&racks)) {
+            bail!("--racks must be at least {COPIES}, one for each copy, and at most --nodes");
+        }
+        Ok(Self {
             keys: Keys::generate(),
-            nodes: options.nodes.unwrap_or(COPIES as u16),
+            nodes,
+            racks: options.racks,
             databases: options.databases.unwrap_or(DEFAULT_DATABASES),
             uses_etcd: !options.etcd.is_empty(),
-        }
+        })
     }
 
     fn conflict(&self, options: &Options) -> Option<String> {
         if options.nodes.is_some_and(|nodes| nodes != self.nodes) {
             return Some(format!("with --nodes {}", self.nodes));
+        }
+        if options.racks.is_some() && options.racks != self.racks {
+            let with = self.racks.map(|racks| format!("with --racks {racks}"));
+            return Some(with.unwrap_or("without --racks".into()));
         }
         if (options.databases).is_some_and(|databases| databases != self.databases) {
             return Some(format!("with --databases {}", self.databases));

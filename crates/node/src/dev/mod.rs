@@ -17,7 +17,7 @@ use tokio::net::TcpListener;
 use crate::admin::status::{ClusterStatus, DatabaseStatus};
 use crate::admin::test_users::TestUsers;
 use crate::cli::client::{Client, Rejection};
-use crate::config::{EtcdPaths, MAX_CACHE_MIB, check_etcd_url};
+use crate::config::{EtcdPaths, FleetSettings, MAX_CACHE_MIB, check_etcd_url};
 use crate::files::FolderLock;
 use crate::process::{self, StopSignals, complain, say};
 use crate::{cli, server};
@@ -41,6 +41,10 @@ pub struct Options {
     /// Fixed by the first run [default: 3]
     #[arg(long)]
     pub nodes: Option<u16>,
+    /// Put neighbouring nodes in one rack, in this many racks. Fixed by the first run [default:
+    /// each node is its own rack]
+    #[arg(long)]
+    pub racks: Option<u16>,
     /// Fixed by the first run [default: 6]
     #[arg(long)]
     pub databases: Option<u32>,
@@ -70,6 +74,8 @@ pub struct Options {
     /// Put the fault injector between each node and its disk. It starts out honest
     #[arg(long)]
     pub faulty_disks: bool,
+    #[command(flatten)]
+    pub fleet: FleetSettings,
 }
 
 pub enum Ending {

@@ -1,5 +1,6 @@
 //! Folders, ports and configuration files for one run.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -12,7 +13,7 @@ use super::identity::Identity;
 use crate::certificates;
 use crate::config::{
     Cluster, Config, CoordinatorChoice, Delivery, Etcd, Limits, Listen, Logins, Member, Proxies,
-    Security, TlsFiles,
+    Security, TlsFiles, number_racks,
 };
 use crate::files::{self, FolderLock};
 
@@ -39,15 +40,19 @@ impl Plan {
         let (listens, last_port) = ports(options.base_port, identity.nodes, options.tls)
             .context("the nodes' ports must lie between 1 and 65535; change --base-port")?;
         let listens = || (1..).map(NodeId).zip(listens.iter().copied());
-        let member = |listen: Listen| Member {
+        let member = |id, listen: Listen| Member {
+            rack: identity.rack_of(id),
             peer: listen.peer.to_string(),
             admin: listen.admin.to_string(),
         };
+        let members: BTreeMap<_, _> = listens().map(|(id, it)| (id, member(id, it))).collect();
         let built_in = (options.etcd.is_empty()).then_some(SocketAddr::new(LOOPBACK, last_port));
         let cluster = Cluster {
             keys: identity.keys.clone(),
             databases: identity.databases,
             log_mib: LOG_MIB,
+            first_racks: number_racks(members.values().filter_map(|it| it.rack.as_ref())),
+            fleet: options.fleet,
             coordinator: match built_in {
                 Some(address) => CoordinatorChoice::BuiltIn(address.to_string()),
                 None => CoordinatorChoice::Etcd(Etcd::new(
@@ -56,7 +61,7 @@ impl Plan {
                     &std::env::current_dir()?,
                 )?),
             },
-            members: listens().map(|(id, listen)| (id, member(listen))).collect(),
+            members,
         };
         cluster.layout().validate()?;
         let nodes = listens().map(|(node, listen)| Config {

@@ -59,6 +59,8 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         candor_store::PAGE_BYTES >> 10,
     ));
     let cluster = dev::Options {
+        racks: None,
+        fleet: Default::default(),
         dir: folder.path().to_owned(),
         nodes: None,
         databases: Some(DATABASES),

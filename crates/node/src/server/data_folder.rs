@@ -162,8 +162,12 @@ impl DataFolder {
 /// This is stored and compared, so its wording is part of the format.
 fn describe(layout: &Layout) -> String {
     let nodes: Vec<_> = layout.nodes.iter().map(NodeId::to_string).collect();
+    let racks = match layout.racks.numbers() {
+        [] => String::new(),
+        numbers => format!(" in the racks {numbers:?}"),
+    };
     format!(
-        "{} databases, logs of {} bytes, nodes {} and the storage_secret with fingerprint {}",
+        "{} databases, logs of {} bytes, nodes {}{racks} and the storage_secret with fingerprint {}",
         layout.databases,
         layout.log_bytes,
         nodes.join(" "),
@@ -251,6 +255,7 @@ mod tests {
         Layout {
             cluster_id: [7; 16],
             secret_fingerprint: [1; 16],
+            racks: Default::default(),
             nodes: [1, 2, 3].map(NodeId).into(),
             databases: 3,
             log_bytes: 32 << 20,

@@ -94,6 +94,9 @@ impl Doors {
         let admin = Admin {
             service: service.clone(),
             coordinator,
+            racks: (config.cluster.members.iter())
+                .map(|(&id, it)| (id, it.rack_name(id)))
+                .collect(),
             injector: injector.map(Arc::new),
             passwords: passwords.clone(),
             token_hash: blake3::hash(config.cluster.keys.admin_token.as_bytes()),

@@ -51,6 +51,7 @@ impl Rig {
         let layout = Layout {
             cluster_id: [1; 16],
             secret_fingerprint: [2; 16],
+            racks: Default::default(),
             nodes: NODES.into(),
             databases: 1,
             log_bytes: 32 << 20,

@@ -32,6 +32,7 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub id: NodeId,
     pub up: bool,
+    pub rack: String,
     /// How reads, and so all checks, reach its disk. Set while it is up.
     pub read_path: Option<ReadPath>,
     /// Absent if the node is down, or its disk does not tell its size.

@@ -42,6 +42,7 @@ impl Survey {
         NodeStatus {
             id,
             up,
+            rack: String::new(),
             read_path,
             disk,
             suspected: suspect.map(Into::into),
