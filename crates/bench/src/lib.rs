@@ -1,7 +1,7 @@
 //! Benchmarks from the outside. They know only LMTP, IMAP and the admin API, and check every answer.
 //!
 //! - [`load`] and [`mixes`] work against any mail server.
-//! - [`admin`], [`cluster`], [`folders`], [`idle`], [`logins`] and [`storm`] are about Candor.
+//! - [`admin`], [`cluster`], [`folders`], [`idle`], [`logins`], [`pressure`] and [`storm`] are about Candor.
 
 pub mod admin;
 pub mod bottleneck;
@@ -11,4 +11,5 @@ pub mod idle;
 pub mod load;
 pub mod logins;
 pub mod mixes;
+pub mod pressure;
 pub mod storm;

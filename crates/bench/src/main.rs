@@ -1,6 +1,7 @@
 use std::process::ExitCode;
 
 use anyhow::bail;
+use candor_bench::pressure::{neighbours, overload};
 use candor_bench::{folders, idle, logins, mixes, storm};
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
@@ -20,6 +21,10 @@ enum Command {
     Idle(idle::Options),
     /// Time deliveries during storms of logins, and right passwords during a flood of wrong ones
     Logins(logins::Options),
+    /// Time modest users while one account of their database takes all that it can get
+    Neighbours(neighbours::Options),
+    /// Offer several times the work that a cluster can do, and count the good answers
+    Overload(overload::Options),
 }
 
 #[tokio::main(worker_threads = 8)]
@@ -32,6 +37,8 @@ async fn main() -> anyhow::Result<ExitCode> {
             Command::Folders(options) => folders::run(options).await,
             Command::Idle(options) => idle::run(options).await,
             Command::Logins(options) => logins::run(options).await,
+            Command::Neighbours(options) => neighbours::run(options).await,
+            Command::Overload(options) => overload::run(options).await,
         }
     };
     // Dropping a benchmark ends its cluster.

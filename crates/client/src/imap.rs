@@ -65,19 +65,30 @@ impl Imap {
 
     /// For a command that must succeed, and whose answer has no literal. Returns all its lines.
     pub async fn run(&mut self, command: &str) -> anyhow::Result<Vec<String>> {
-        (self.connection.send(format!("b {command}\r\n").as_bytes())).await?;
         let mut lines = Vec::new();
+        let keep = |line: &str| {
+            lines.push(line.into());
+            Ok(())
+        };
+        let last = self.scan(command, keep).await?;
+        lines.push(last);
+        Ok(lines)
+    }
+
+    /// Like [`Self::run`], for an answer that is too long to keep. Returns the tagged line.
+    pub async fn scan(
+        &mut self,
+        command: &str,
+        mut visit: impl FnMut(&str) -> anyhow::Result<()>,
+    ) -> anyhow::Result<String> {
+        (self.connection.send(format!("b {command}\r\n").as_bytes())).await?;
         loop {
             let line = self.connection.line().await?;
-            let is_last = line.starts_with("b ");
-            ensure!(
-                !is_last || line.starts_with("b OK"),
-                "IMAP answered: {line}"
-            );
-            lines.push(line);
-            if is_last {
-                return Ok(lines);
+            if line.starts_with("b ") {
+                ensure!(line.starts_with("b OK"), "IMAP answered: {line}");
+                return Ok(line);
             }
+            visit(&line)?;
         }
     }
 

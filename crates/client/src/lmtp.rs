@@ -66,6 +66,32 @@ impl Lmtp {
         Ok(())
     }
 
+    /// Whether it was saved. After a `4xx` the connection is still good. The message is written
+    /// only if the server asks for it.
+    pub async fn offer(
+        &mut self,
+        recipient: &str,
+        message: impl FnOnce() -> Vec<u8>,
+    ) -> anyhow::Result<bool> {
+        let envelope =
+            format!("RSET\r\nMAIL FROM:<bench@example.test>\r\nRCPT TO:<{recipient}>\r\nDATA\r\n");
+        self.0.send(envelope.as_bytes()).await?;
+        self.expect("250").await?;
+        self.expect("250").await?;
+        if !self.is_accepted().await? {
+            return self.expect("5").await.map(|()| false);
+        }
+        self.expect("354").await?;
+        self.0.send(&stuffed(&message())).await?;
+        self.is_accepted().await
+    }
+
+    async fn is_accepted(&mut self) -> anyhow::Result<bool> {
+        let line = self.0.line().await?;
+        ensure!(line.starts_with(['2', '4']), "LMTP answered: {line}");
+        Ok(line.starts_with('2'))
+    }
+
     async fn expect(&mut self, code: &str) -> anyhow::Result<()> {
         loop {
             let line = self.0.line().await?;

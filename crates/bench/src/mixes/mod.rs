@@ -4,7 +4,7 @@
 //! reads all the mail back. Costs count from an idle server to an idle server, so they include the
 //! work that the window left for later, and none that was left from before.
 
-mod connections;
+pub(crate) mod connections;
 mod fault;
 mod fetch;
 mod loops;

@@ -1,0 +1,74 @@
+//! The cluster under pressure, and the ways into it.
+
+use candor_client::imap::Imap;
+use candor_client::lmtp::Lmtp;
+
+use crate::admin::Admin;
+use crate::cluster::{Cluster, Site, allow_many_connections};
+use crate::mixes::connections::{Door, Doors};
+
+#[derive(clap::Args)]
+#[group(id = "target")]
+pub struct Options {
+    /// More options for `candor dev`, such as "--databases 12"
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    dev: String,
+    #[command(flatten)]
+    site: Site,
+}
+
+pub struct Target {
+    cluster: Cluster,
+    doors: Doors,
+}
+
+impl Target {
+    pub async fn start(options: &Options, users: usize) -> anyhow::Result<Self> {
+        allow_many_connections()?;
+        let dev = format!("--users {users} {}", options.dev);
+        let cluster = Cluster::start(&options.site, &dev).await?;
+        cluster.await_health().await?;
+        let doors = Doors::new(Door::all_of(&cluster)?);
+        Ok(Self { cluster, doors })
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.cluster.nodes.len()
+    }
+
+    pub fn admin(&self) -> &Admin {
+        self.cluster.admin(1)
+    }
+
+    /// Of the largest node.
+    pub async fn resident_bytes(&self) -> Option<u64> {
+        let mut most = None;
+        for node in &self.cluster.nodes {
+            let told = self.cluster.admin(node.id).metric("candor_resident_bytes");
+            most = most.max(match node.resident_bytes() {
+                Ok(bytes) => Some(bytes),
+                Err(_) => told.await.ok(),
+            });
+        }
+        most
+    }
+
+    /// Any number names a node.
+    pub async fn sender(&self, node: usize) -> anyhow::Result<Lmtp> {
+        self.doors.sender(node % self.nodes()).await
+    }
+
+    /// With INBOX selected.
+    pub async fn session(&self, node: usize, address: &str) -> anyhow::Result<Imap> {
+        self.doors.session(node % self.nodes(), address).await
+    }
+}
+
+/// `None` if the server said "try again".
+pub fn unless_refused<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    let is_refusal = |text: &str| text.contains("[UNAVAILABLE]") || text.contains("answered: 4");
+    match result {
+        Err(error) if is_refusal(&error.to_string()) => Ok(None),
+        result => result.map(Some),
+    }
+}
