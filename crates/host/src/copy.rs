@@ -23,6 +23,8 @@ use crate::{CopyReport, Host};
 
 /// A storm of faults must not flood the log, nor be slowed by it.
 const MAX_WARNINGS_A_SECOND: u32 = 20;
+/// The runtime's timers are no finer.
+const ALARM_SLACK: Duration = Duration::from_millis(1);
 
 pub(crate) struct HostedCopy {
     pub id: DatabaseId,
@@ -33,7 +35,7 @@ pub(crate) struct HostedCopy {
     requests: AtomicU64,
     /// The copy wants ticks again, or has failed.
     pub stirred: Notify,
-    /// The copy has an alarm again.
+    /// The copy has an alarm again, or an earlier one.
     pub alarm_set: Notify,
     /// The coordinator's record has changed.
     pub reassigned: Notify,
@@ -52,7 +54,8 @@ struct Open {
     askers: FxHashMap<u64, Asker>,
     next_ticket: u64,
     is_ticking: bool,
-    has_alarm: bool,
+    /// The one that is being waited for.
+    alarm: Option<Duration>,
     was_serving: bool,
     interests: Interests,
     /// The last that the other nodes were told of.
@@ -113,7 +116,7 @@ impl HostedCopy {
             askers: FxHashMap::default(),
             next_ticket: 0,
             is_ticking: false,
-            has_alarm: false,
+            alarm: None,
             was_serving: false,
             interests: Interests::default(),
             told_epoch: Epoch(0),
@@ -189,13 +192,12 @@ impl HostedCopy {
         }
     }
 
-    /// After `None`, `alarm_set` tells when to ask again.
+    /// `alarm_set` tells when there is an earlier one.
     pub fn alarm(&self) -> Option<Duration> {
         let mut state = self.state.lock();
         let open = state.open.as_mut().ok()?;
-        let alarm = open.database.replica().alarm();
-        open.has_alarm = alarm.is_some();
-        alarm
+        open.alarm = open.database.alarm();
+        open.alarm
     }
 
     /// Work that comes together shares one log write, and one message to each passive.
@@ -285,8 +287,12 @@ impl HostedCopy {
             open.is_ticking = true;
             self.stirred.notify_one();
         }
-        if !open.has_alarm && open.database.replica().alarm().is_some() {
-            open.has_alarm = true;
+        if let Some(alarm) = open.database.alarm()
+            && open
+                .alarm
+                .is_none_or(|awaited| alarm + ALARM_SLACK < awaited)
+        {
+            open.alarm = Some(alarm);
             self.alarm_set.notify_one();
         }
         let is_serving = open.database.replica().serving().is_some();

@@ -10,7 +10,8 @@ use candor_cluster::{
 };
 use candor_disk::{DatabaseId, Disk, ReadPath};
 use candor_mail::{
-    Address, Answer, Clock, Database, Operation, QuarantineReport, Query, Refusal, Reply, Request,
+    Address, Answer, Clock, Database, NodeShares, Operation, QuarantineReport, Query, Refusal,
+    Reply, Request,
 };
 use candor_replica::{
     Assignment, Chore, ChoreReport, CoordinatorReply, CoordinatorRequest, CopyStatus, FolderId,
@@ -24,6 +25,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 
 use crate::Caller;
+use crate::admission::SharedAdmission;
 use crate::copies::Copies;
 use crate::copy::Work;
 use crate::disk::DiskQueue;
@@ -96,6 +98,8 @@ pub(crate) struct Shared {
     pub cache: Arc<PageCache>,
     pub pacer: Pacer,
     pub health: Health,
+    pub shares: NodeShares,
+    pub admission: Arc<SharedAdmission>,
     pub space_is_due: Notify,
     pub recorder: Recorder,
     pub set_aside: SetAside,
@@ -140,6 +144,8 @@ impl Host {
             cache: PageCache::new(settings.cache_bytes),
             health: pacer.health(),
             pacer,
+            shares: NodeShares::default(),
+            admission: SharedAdmission::start(),
             space_is_due: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             set_aside: SetAside::new(&settings.data_folder),

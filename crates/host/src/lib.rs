@@ -1,6 +1,7 @@
 //! Gives a node's copies what they do not own: threads, a disk, links, the coordinator and a clock.
 //! It also takes each request to the active copy, wherever that is. It decides nothing about data.
 
+mod admission;
 mod background;
 mod copies;
 mod copy;
@@ -21,6 +22,8 @@ mod set_aside;
 mod space;
 mod wire;
 
+pub use admission::{LoadReport, Pass};
+pub use candor_router::Cause;
 pub use health::Suspect;
 pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};

@@ -42,7 +42,8 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
                 let pacer = host.0.pacer.clone();
                 let mut replica = Replica::new(host.me(), folder, store, pacer, crate::random());
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
-                copy.open(&host, Database::new(replica));
+                let database = Database::new(replica).with_shares(host.0.shares.clone());
+                copy.open(&host, database);
                 serve(&host, &copy, &mut saved).await;
                 retry = FIRST_RETRY;
             }
@@ -144,7 +145,7 @@ pub(crate) async fn ring_alarms(host: Host, copy: Arc<HostedCopy>) {
         {
             None => copy.alarm_set.notified().await,
             Some(Duration::ZERO) => copy.drive(&host, []),
-            Some(wait) => tokio::time::sleep(wait).await,
+            Some(wait) => _ = tokio::time::timeout(wait, copy.alarm_set.notified()).await,
         }
     }
 }

@@ -11,7 +11,7 @@ mod quarantine;
 mod testing;
 
 pub use api::*;
-pub use database::{Clock, Database, Output, Ticket};
+pub use database::{Clock, Database, NodeShares, Output, Ticket};
 pub use model::{BrokenInvariant, Leaks, Stride, check_invariants};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(any(test, feature = "testing"))]

@@ -10,5 +10,5 @@ pub mod sasl;
 mod service;
 mod transport;
 
-pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Push};
+pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Pass, Push};
 pub use transport::{Tls, Transport};

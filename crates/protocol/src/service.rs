@@ -2,8 +2,21 @@ use std::net::IpAddr;
 
 use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
 
+/// Dropping it tells the service that an operation has ended.
+pub type Pass = Box<dyn Send + Sync>;
+
 /// The way to every user's mail.
 pub trait MailService: Clone + Send + Sync + 'static {
+    /// Before the first call of a client's command or delivery, which lasts as long as its pass.
+    /// The wait is bounded. The default suits a service that is never busy.
+    fn admit(
+        &self,
+        _account: &Address,
+        _is_change: bool,
+    ) -> impl Future<Output = Result<Pass, Refusal>> + Send {
+        async { Ok(Box::new(()) as Pass) }
+    }
+
     /// Takes the request to wherever the account lives, across failovers, and applies a change at
     /// most once. After [`Refusal::is_temporary`], or if the future is dropped, the change has
     /// happened once or not at all, and will not destroy what is saved from then on. The wait is bounded.

@@ -5,13 +5,17 @@
 //! a call's first [`Step`], and [`Route::step`] the next one after each [`Event`].
 //!
 //! A wrong guess at the active costs only time: a copy answers only what it can prove.
+//!
+//! Before any of that, [`Admission`] decides whether a client's operation may begin.
 
+mod admission;
 mod call;
 mod route;
 #[cfg(test)]
 mod tests;
 mod way;
 
+pub use admission::{ADMISSION_TICK, Admission, Applicant, Cause, Pass};
 pub use call::{CALL_TIMEOUT, Event, Links, PendingCall, Step};
 pub use route::Route;
 pub use way::Way;

@@ -189,6 +189,9 @@ pub enum Refusal {
     /// changed since [`CallId::seen`]. While its client waits, it may go again with these.
     #[error("the mailbox has changed since the request was sent")]
     Overtaken(CommitPoint, HoldId),
+    /// From the client's own node, which has sent nothing.
+    #[error("the server is too busy; try again")]
+    Busy,
 }
 
 impl Refusal {
@@ -198,6 +201,7 @@ impl Refusal {
             Self::NotActive { .. }
                 | Self::Unavailable
                 | Self::NoRoom
+                | Self::Busy
                 | Self::NewEra(_)
                 | Self::NewTimeline
                 | Self::Overtaken(..)

@@ -57,7 +57,8 @@ impl Database {
         let mut waiting = (answering
             .clone()
             .chain(parked)
-            .chain(self.late_changes.waiting()))
+            .chain(self.late_changes.waiting())
+            .chain(self.shares.waiting()))
         .filter(|id| self.jobs.contains_key(id));
         let mut seen = BTreeSet::new();
         check(
@@ -72,6 +73,10 @@ impl Database {
         check(
             self.awaiting_quarantine.is_empty() || !self.quarantine.is_loaded(),
             "no job waits for a list that is loaded",
+        );
+        check(
+            self.shares.waiting().next().is_some() == self.shares.alarm().is_some(),
+            "an alarm ends each wait for a share",
         );
         let is_unanswered = |hold| {
             let mut answers = jobs().filter_map(|job| job.answer());

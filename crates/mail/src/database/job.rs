@@ -7,6 +7,7 @@ use candor_store::{Interrupt, JobId, PageId};
 use candor_tree::Progress;
 
 use super::late_changes::{Turn, is_about_messages};
+use super::shares::{Claim, cost};
 use super::sizes::reply_bytes;
 use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
 use crate::model::{self, Stop};
@@ -18,11 +19,22 @@ pub(super) struct Job {
     stage: Stage,
     /// It has begun a long change, whose answer it will find in the receipt.
     has_begun: bool,
+    share: Share,
     proof: Option<Proof>,
     pub progressed: Duration,
     pub awaited_repair: Option<PageId>,
     pub change_bytes: usize,
     pub reply_bytes: usize,
+}
+
+/// Where a job stands with its account's share.
+#[derive(Clone, Copy, PartialEq)]
+enum Share {
+    ToAsk,
+    /// It has waited for its turn, which has now come.
+    Due,
+    /// It is not held back while it holds pages, which other jobs may need the room for.
+    Granted,
 }
 
 enum Stage {
@@ -46,6 +58,7 @@ impl Job {
             call,
             stage: Stage::Run,
             has_begun: false,
+            share: Share::ToAsk,
             proof,
             progressed: now,
             awaited_repair: None,
@@ -61,9 +74,29 @@ impl Job {
             _ => None,
         }
     }
+
+    fn claim(&self) -> Claim {
+        match self.stage {
+            _ if self.has_begun || self.call.id.hold.is_some() => Claim::Continuing,
+            Stage::Run if self.change_bytes <= cost::SMALL_CHANGE_BYTES => Claim::Small,
+            _ => Claim::Large,
+        }
+    }
 }
 
 impl Database {
+    /// A job that has waited long enough for its account's share.
+    pub(super) fn next_in_turn(&mut self, now: Duration) -> Option<JobId> {
+        let database = self.replica.store().config().database;
+        loop {
+            let id = self.shares.next(database.0, now)?;
+            if let Some(job) = self.jobs.get_mut(&id) {
+                job.share = Share::Due;
+                return Some(id);
+            }
+        }
+    }
+
     pub(super) fn run(&mut self, id: JobId, now: Clock) {
         if self.upkeep.has_job(id) {
             return self.run_upkeep(id, now);
@@ -72,12 +105,21 @@ impl Database {
         let Some(job) = self.jobs.get_mut(&id) else {
             return;
         };
+        if job.answer().is_some() {
+            return self.answer(id);
+        }
+        let account = job.call.request.account.key();
+        if job.share == Share::ToAsk && !self.shares.admits(id, account, job.claim(), now.monotonic)
+        {
+            return;
+        }
+        let has_waited = std::mem::replace(&mut job.share, Share::ToAsk) == Share::Due;
         job.awaited_repair = None;
         let (call, replica) = (&job.call, &mut self.replica);
         let is_quarantined = self.quarantine.holds(&call.request.account);
         let mut awaits_commit = true;
         let next = match (&job.stage, &call.request.operation) {
-            (Stage::Answered(_), _) => return self.answer(id),
+            (Stage::Answered(_), _) => unreachable!("an answer is given at once"),
             (Stage::Run, Operation::Query(_)) if self.reply_bytes >= MAX_REPLY_BYTES => {
                 replica.abandon(id);
                 self.awaiting_memory.insert(id);
@@ -142,6 +184,19 @@ impl Database {
                 .map(|()| Stage::Run),
         };
         let must_record = awaits_commit && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
+        let is_step = matches!(next, Ok(Stage::Resume));
+        let mut cost = cost::ATTEMPT + cost::of_log(self.replica.store().end().position - end);
+        cost += match &next {
+            Ok(Stage::Answered(result)) => {
+                (**result).as_ref().map_or(Duration::ZERO, cost::of_reply)
+            }
+            Err(Stop::Interrupted(Interrupt::Wait)) if has_waited => cost::DEPOSIT,
+            _ => cost::of_step(self.stride) * u32::from(is_step),
+        };
+        self.shares.charge(account, cost, now.monotonic);
+        if matches!(next, Err(Stop::Interrupted(_))) {
+            job.share = Share::Granted;
+        }
         job.stage = match next {
             Ok(stage) => stage,
             Err(Stop::Interrupted(Interrupt::Wait)) => return,
@@ -182,7 +237,6 @@ impl Database {
             self.upkeep.note_lease(self.served.elapsed());
         }
         if new_end > end && may_make_news(operation) {
-            let account = job.call.request.account.key();
             self.changing.push_back((new_end, account));
         }
         let expunged = new_end > end

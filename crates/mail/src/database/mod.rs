@@ -5,6 +5,7 @@ mod invariants;
 mod job;
 mod late_changes;
 mod leeway;
+mod shares;
 mod sizes;
 mod stopwatch;
 #[cfg(test)]
@@ -23,6 +24,8 @@ use crate::{AccountKey, Call, CommitPoint, Operation, Owner, Refusal, Reply};
 use job::Job;
 use late_changes::LateChanges;
 use leeway::Leeway;
+pub use shares::NodeShares;
+use shares::Shares;
 use sizes::change_bytes;
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
@@ -70,6 +73,7 @@ pub struct Database {
     /// How long it has served in that epoch.
     served: Stopwatch,
     leeway: Leeway,
+    shares: Shares,
     jobs: BTreeMap<JobId, Job>,
     change_bytes: usize,
     reply_bytes: usize,
@@ -97,6 +101,7 @@ impl Database {
             timeline: Epoch(0),
             served: Stopwatch::default(),
             leeway: Leeway::default(),
+            shares: Shares::default(),
             jobs: BTreeMap::new(),
             change_bytes: 0,
             reply_bytes: 0,
@@ -118,6 +123,18 @@ impl Database {
     /// For the steps of long changes. The copies of a database need not agree on it.
     pub fn with_stride(self, stride: Stride) -> Self {
         Self { stride, ..self }
+    }
+
+    /// For a copy that has its node in common with others.
+    pub fn with_shares(self, node: NodeShares) -> Self {
+        let shares = Shares::new(node);
+        Self { shares, ..self }
+    }
+
+    /// When it wants to be polled, even if nothing comes in.
+    pub fn alarm(&self) -> Option<Duration> {
+        let alarms = [self.replica.alarm(), self.shares.alarm()];
+        alarms.into_iter().flatten().min()
     }
 
     pub fn replica(&self) -> &Replica {
@@ -181,7 +198,7 @@ impl Database {
         self.served.advance(now.monotonic);
         loop {
             // All that is ready runs first, so that it shares one write and one message.
-            while let Some(id) = self.next_ready() {
+            while let Some(id) = self.next_ready(now.monotonic) {
                 self.run(id, now);
             }
             if let Some(output) = self.outputs.pop_front() {
@@ -200,11 +217,11 @@ impl Database {
     }
 
     /// Changes that have waited for a hold go first, so that newer ones can't keep passing them.
-    fn next_ready(&mut self) -> Option<JobId> {
+    fn next_ready(&mut self, now: Duration) -> Option<JobId> {
         for id in self.late_changes.take_released().into_iter().rev() {
             self.ready.push_front(id);
         }
-        self.ready.pop_front()
+        self.ready.pop_front().or_else(|| self.next_in_turn(now))
     }
 
     fn not_active(&self) -> Refusal {
@@ -227,6 +244,7 @@ impl Database {
             self.finish(id, Err(self.not_active()));
         }
         self.ready.clear();
+        self.shares.restart();
         self.awaiting_commit.clear();
         self.changing.clear();
         self.awaiting_proof.clear();

@@ -22,6 +22,10 @@ impl Stride {
     pub const USUAL: Self = Self(4096);
     /// One message or folder at a time, which makes a long change of nearly every change.
     pub const SHORTEST: Self = Self(CHANGE_WORK);
+
+    pub(crate) fn records(self) -> usize {
+        self.0
+    }
 }
 
 pub(super) struct Meter<'p, Pages: ?Sized> {

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use candor_host::{CopyReport, NodeReport};
+use candor_host::{Cause, CopyReport, NodeReport};
 use candor_replica::{CopyStatus, Fullness, RoleName, Symptom};
 use candor_tls::Expiry;
 use prometheus_client::encoding::text::encode;
@@ -160,6 +160,7 @@ pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     add_suspects(&mut registry, &admin);
     add_certificates(&mut registry, &admin);
     add_calls(&mut registry, &admin);
+    add_load(&mut registry, &admin);
     let dropped: Counter = Counter::default();
     dropped.inc_by(admin.host().incidents_dropped());
     registry.register(
@@ -269,6 +270,31 @@ fn add_certificates(registry: &mut Registry, admin: &Admin) {
             let labels = [labels.clone(), vec![("certificate", role.to_owned())]].concat();
             expiry(&labels, unix_seconds as f64);
         }
+    }
+}
+
+fn add_load(registry: &mut Registry, admin: &Admin) {
+    let load = admin.host().load();
+    let help = "Commands and deliveries that were told to try again before they began";
+    let refused = counters(registry, "operations_refused", help);
+    for (cause, name) in [
+        (Cause::Overload, "overload"),
+        (Cause::Greed, "greed"),
+        (Cause::Timeout, "timeout"),
+    ] {
+        let count = load.refusals.get(&cause).copied().unwrap_or(0);
+        refused(&vec![("cause", name.into())], count);
+    }
+    let (waiting, delays, resident): (Gauge, Counter, Gauge) = Default::default();
+    waiting.set(load.waiting as i64);
+    let help = "Commands and deliveries that wait to begin";
+    registry.register("operations_waiting", help, waiting);
+    delays.inc_by(load.share_delays);
+    let help = "Jobs that an active held back because their account had used its share";
+    registry.register("share_delays", help, delays);
+    if let Some(bytes) = crate::process::resident_bytes() {
+        resident.set(bytes as i64);
+        registry.register("resident_bytes", "The process's memory", resident);
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use candor_host::Host;
 use candor_mail::{Address, Refusal, Reply, Request};
-use candor_protocol::{Caller, Lookout, MailService, Push};
+use candor_protocol::{Caller, Lookout, MailService, Pass, Push};
 
 use super::floor::Floor;
 
@@ -25,6 +25,10 @@ impl<C: Caller> candor_host::Caller for HostCaller<'_, C> {
 }
 
 impl MailService for HostService {
+    async fn admit(&self, account: &Address, is_change: bool) -> Result<Pass, Refusal> {
+        Ok(Box::new(self.host.admit(account, is_change).await?))
+    }
+
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         let _busy = self.floor.busy();
         self.host.call(request).await

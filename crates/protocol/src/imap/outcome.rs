@@ -76,6 +76,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         Refusal::NotActive { .. }
         | Refusal::Unavailable
         | Refusal::NoRoom
+        | Refusal::Busy
         | Refusal::NewEra(_)
         | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",

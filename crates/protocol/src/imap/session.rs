@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use candor_mail::MAX_BATCH_BYTES;
 use tokio::time::Instant;
 
 use super::commands::{
@@ -16,7 +17,7 @@ use super::user::User;
 use super::view::View;
 use super::{capability, enabled};
 use crate::intake::Budget;
-use crate::{Denial, Login, Push, Tls, Transport};
+use crate::{Denial, Login, Pass, Push, Tls, Transport};
 
 const MAX_BAD_COMMANDS_IN_A_ROW: u32 = 20;
 const MAX_FAILED_LOGINS: u32 = 5;
@@ -33,6 +34,8 @@ pub struct Session<T, S, L> {
     failed_logins: u32,
     bad_commands_in_a_row: u32,
     has_logged_out: bool,
+    /// Of those that need a database.
+    is_first_command: bool,
     /// The handshake follows the tagged OK.
     is_starting_tls: bool,
 }
@@ -57,6 +60,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             failed_logins: 0,
             bad_commands_in_a_row: 0,
             has_logged_out: false,
+            is_first_command: true,
             is_starting_tls: false,
         }
     }
@@ -153,8 +157,15 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             false => syntax::parse(&frame.text).map_err(Failure::from),
         };
         let may_renumber = command.as_ref().is_ok_and(may_renumber);
+        let mut _pass = None;
         let outcome = match command {
-            Ok(command) => self.execute(command).await,
+            Ok(command) => match self.admit(&command).await {
+                Ok(pass) => {
+                    _pass = pass;
+                    self.execute(command).await
+                }
+                Err(failure) => Err(failure),
+            },
             Err(failure) => Err(failure),
         };
         let mut outcome = match outcome {
@@ -172,6 +183,28 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         let tag = syntax::tag(&frame.text).unwrap_or(b"*");
         put_completion(&mut self.connection.out, tag, &outcome);
         Ok(())
+    }
+
+    /// Before any of the command's work, and before APPEND asks for its message.
+    async fn admit(&mut self, command: &Command) -> Result<Option<Pass>, Failure> {
+        let is_change = changes_mail(command, self.selected.is_some());
+        let Some((user, is_change)) = self.user.as_ref().zip(is_change) else {
+            return Ok(None);
+        };
+        // To refuse it would waste the handshake and the login, and the client would repeat them.
+        if std::mem::take(&mut self.is_first_command) {
+            return Ok(None);
+        }
+        let pass = self.service.admit(&user.account, is_change).await;
+        if pass.is_err() {
+            match command {
+                Command::Select(_) => select::close(&mut self.selected, &mut self.connection.out),
+                // Its messages may be on their way, and the client must get to hear the refusal.
+                Command::Append(_) => self.connection.excused_bytes = MAX_BATCH_BYTES,
+                _ => {}
+            }
+        }
+        Ok(Some(pass?))
     }
 
     async fn tell_news(&mut self, may_renumber: bool, may_ask: bool) -> Result<(), Failure> {
@@ -292,6 +325,19 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 Err(denial.into())
             }
         }
+    }
+}
+
+/// `None` if the command needs no database, or lasts as long as its client likes.
+fn changes_mail(command: &Command, has_selected: bool) -> Option<bool> {
+    use Command::*;
+    match command {
+        Capability | Logout | StartTls | Id(_) | Login(_) | Namespace | Enable(_) | Idle
+        | Unselect => None,
+        Quota(_) | List(_) | Select(_) | Status(..) => Some(false),
+        Folder(_) | Append(_) => Some(true),
+        Noop | Check | Fetch(_) | Search(_) => has_selected.then_some(false),
+        Close | Expunge(_) | Store(_) | Copy(..) | Move(..) => has_selected.then_some(true),
     }
 }
 

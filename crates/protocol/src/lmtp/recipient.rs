@@ -59,6 +59,16 @@ impl Recipient {
     }
 }
 
+/// Without asking: the address less any detail.
+pub(super) fn likely_account(settings: &Settings, address: &str) -> Option<Address> {
+    let (local, domain) = address.rsplit_once('@')?;
+    let user = local.split(|it| settings.delimiters.contains(it)).next()?;
+    (format!("{user}@{domain}")
+        .parse()
+        .or_else(|_| address.parse()))
+    .ok()
+}
+
 /// A domain that was given in Punycode stays so, since the message may not allow UTF-8 in its header.
 fn spell(account: &Address, given: &str) -> String {
     match given.is_ascii() {

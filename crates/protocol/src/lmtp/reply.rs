@@ -17,6 +17,7 @@ impl Reply {
     pub const TIMED_OUT: Self = Self("421 4.4.2 Waited too long; closing");
     pub const TOO_MANY_ERRORS: Self = Self("421 4.7.0 Too many errors; closing");
     pub const TRY_AGAIN: Self = Self("451 4.3.0 The mailbox is not available just now; try again");
+    pub const BUSY: Self = Self("451 4.3.2 The server is too busy; try again");
     /// Not the 530 of RFC 3207, with which a sender that is set up wrongly would bounce all mail.
     pub const NEED_TLS: Self = Self("451 4.7.0 Mail is taken only over TLS; send STARTTLS first");
     pub const MAILBOX_AT_LIMIT: Self = Self("452 4.2.0 The mailbox is at one of its limits");
@@ -53,6 +54,7 @@ impl From<&Refusal> for Reply {
             Refusal::NoSuchAccount => Self::NO_SUCH_USER,
             Refusal::OverQuota => Self::OVER_QUOTA,
             Refusal::OverLimit(_) => Self::MAILBOX_AT_LIMIT,
+            Refusal::Busy => Self::BUSY,
             Refusal::NoRoom => Self::NO_ROOM,
             _ if refusal.is_temporary() => Self::TRY_AGAIN,
             _ => {

@@ -12,11 +12,11 @@ use super::Settings;
 use super::command::{self, Command};
 use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
-use super::recipient::Recipient;
+use super::recipient::{Recipient, likely_account};
 use super::reply::Reply;
 use super::trace::{HostName, Trace};
 use crate::intake::{Budget, Intake, Target};
-use crate::{MailService, Tls, Transport};
+use crate::{MailService, Pass, Tls, Transport};
 
 const MAX_ERRORS_IN_A_ROW: usize = 20;
 const MAX_LOOKUPS_AT_ONCE: usize = 64;
@@ -45,6 +45,8 @@ struct Transaction {
     recipients: Vec<Recipient>,
     /// For each accepted RCPT, its place in `recipients`.
     accepted: Vec<usize>,
+    /// It is asked for at RCPT, so that a busy server is not sent the message.
+    pass: Option<Pass>,
 }
 
 impl Transaction {
@@ -194,6 +196,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
             message_bytes: size.unwrap_or(0),
             recipients: Vec::new(),
             accepted: Vec::new(),
+            pass: None,
         });
         Reply::SENDER_OK
     }
@@ -207,6 +210,15 @@ impl<T: Transport, S: MailService> Session<T, S> {
         if room == 0 {
             return self.reply(Reply::TOO_MANY_RECIPIENTS);
         }
+        let mut admitted = Ok(());
+        if transaction.pass.is_none()
+            && let Some(account) = first
+                .as_deref()
+                .and_then(|it| likely_account(&self.settings, it))
+        {
+            let pass = self.service.admit(&account, true).await;
+            admitted = pass.map(|pass| transaction.pass = Some(pass));
+        }
         let next = || {
             self.connection
                 .take_waiting_line(|line| match command::parse(line) {
@@ -217,7 +229,9 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let addresses = iter::once(first).chain(iter::from_fn(next));
         let (service, settings, bytes) =
             (&self.service, &*self.settings, transaction.message_bytes);
+        let admitted = &admitted;
         let find = |address: Option<String>| async move {
+            admitted.clone()?;
             let address = address.ok_or(Refusal::NoSuchAccount)?;
             Recipient::find(service, settings, &address, bytes).await
         };

@@ -1,5 +1,7 @@
 //! When the store says to try again.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use candor_mail::{Answer, Change, Operation, Query, Refusal, Reply};
 use candor_protocol::MailService;
 use candor_protocol::imap::Settings;
@@ -49,6 +51,29 @@ async fn no_command_is_answered_from_the_sessions_memory() {
     client
         .check("FETCH 1 UID", &["* 1 FETCH (UID 1)", "a OK"])
         .await;
+}
+
+#[tokio::test]
+async fn a_busy_server_makes_no_call_asks_for_no_message_and_keeps_the_session() {
+    let (world, mut client) = World::with_messages(1).await;
+    world.take_calls();
+    world.is_busy.store(true, Relaxed);
+    for command in [
+        "NOOP",
+        "FETCH 1 BODY[]",
+        "STORE 1 FLAGS (\\Deleted)",
+        "APPEND INBOX {1}",
+        "APPEND INBOX {8+}\r\nb NOOP\r\n",
+        "CLOSE",
+    ] {
+        client.check(command, &["a NO [UNAVAILABLE]"]).await;
+    }
+    let closed = ["* OK [CLOSED]", "a NO [UNAVAILABLE]"];
+    client.check("SELECT INBOX", &closed).await;
+    assert!(world.take_calls().is_empty());
+    world.is_busy.store(false, Relaxed);
+    client.check("FETCH 1 UID", &["a BAD"]).await;
+    client.run("SELECT INBOX").await;
 }
 
 #[tokio::test]

@@ -1,3 +1,4 @@
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub struct World {
     /// How long each call takes, in the sessions that start afterwards.
     pub delay: Duration,
     pub budget: Budget,
+    pub is_busy: Arc<AtomicBool>,
 }
 
 pub struct WorldLookout(World, watch::Receiver<()>);
@@ -38,6 +40,7 @@ impl World {
             changes: watch::Sender::new(()),
             delay: Duration::ZERO,
             budget: Budget::default(),
+            is_busy: Arc::default(),
         };
         world.create_account();
         world
@@ -128,6 +131,13 @@ impl World {
 }
 
 impl MailService for World {
+    async fn admit(&self, _: &Address, _: bool) -> Result<candor_protocol::Pass, Refusal> {
+        match self.is_busy.load(Relaxed) {
+            true => Err(Refusal::Busy),
+            false => Ok(Box::new(())),
+        }
+    }
+
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         self.calls.lock().unwrap().push(request.operation.clone());
         let is_change = matches!(request.operation, Operation::Change(_));

@@ -74,7 +74,8 @@ pub(super) struct Process {
     cache: Arc<PageCache>,
     io_in_flight: usize,
     is_tick_due: bool,
-    is_alarm_set: bool,
+    /// The earliest that has been set, and has not rung.
+    alarm: Option<Duration>,
     tickets: BTreeMap<Ticket, Attempt>,
     next_ticket: u64,
 }
@@ -97,7 +98,7 @@ impl Process {
             cache: PageCache::new(swarm.cache_bytes),
             io_in_flight: 0,
             is_tick_due: false,
-            is_alarm_set: false,
+            alarm: None,
             tickets: BTreeMap::new(),
             next_ticket: 0,
         }
@@ -169,7 +170,7 @@ impl Cluster {
                 }
             }
             Local::Alarm => {
-                process.is_alarm_set = false;
+                process.alarm = None;
                 let alarm = process.replica().and_then(Replica::alarm);
                 if alarm.is_some_and(|at| at <= self.nodes[node].clock.read(self.now).monotonic) {
                     self.totals.hit(Path::AlarmRang);
@@ -235,7 +236,9 @@ impl Cluster {
                 let mut replica = Replica::new(node, folder, store, pacer, self.random.random());
                 let saved = self.nodes[node].device.placement.clone();
                 replica.handle(now, Input::PlacementSaved(saved));
-                let database = Database::new(replica).with_stride(self.swarm.stride);
+                let shares = self.shares.get(node.0 as usize).cloned();
+                let database = (Database::new(replica).with_stride(self.swarm.stride))
+                    .with_shares(shares.unwrap_or_default());
                 self.process(node).copy = Copy::Open(Box::new(database));
                 self.drive(node);
                 for peer in self.other_machines(node) {
@@ -342,8 +345,9 @@ impl Cluster {
             self.totals.hit(Path::CopyReopened);
             return self.tell(node, REOPEN_AFTER, Local::Open);
         }
-        let (rate, alarm) = (machine.clock.rate, database.replica().alarm());
-        let alarm = alarm.filter(|_| !std::mem::replace(&mut process.is_alarm_set, true));
+        let (rate, alarm) = (machine.clock.rate, database.alarm());
+        let alarm = alarm.filter(|&at| process.alarm.is_none_or(|set| at < set));
+        process.alarm = alarm.or(process.alarm);
         if database.wants_ticks() && !std::mem::replace(&mut process.is_tick_due, true) {
             self.tell(node, TICK.div_f64(rate), Local::Tick);
         }

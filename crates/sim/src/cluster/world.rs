@@ -6,6 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use candor_disk::Request;
+use candor_mail::NodeShares;
 use candor_replica::{CoordinatorRequest, CopyStatus, Incident, NodeId, RepairSettings};
 use candor_store::IoId;
 use rand::SeedableRng;
@@ -96,6 +97,8 @@ pub struct Cluster {
     pub(super) sources: Sources,
     pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
+    /// By node. Without these, each opening of a copy has the usual ones.
+    pub(super) shares: Vec<NodeShares>,
     /// When a copy last took a tick, used its disk, or spoke.
     pub(super) stirred_at: Duration,
     agenda: BTreeMap<(Duration, u64), Event>,
@@ -170,6 +173,12 @@ impl Cluster {
         cluster
     }
 
+    /// For a cluster that has not run yet.
+    pub fn with_shares(self, shares: [NodeShares; 3]) -> Self {
+        let shares = shares.into();
+        Self { shares, ..self }
+    }
+
     fn new(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let swarm = swarm(&mut random);
@@ -196,6 +205,7 @@ impl Cluster {
             sources: Sources::default(),
             incidents: Vec::new(),
             totals: Totals::default(),
+            shares: Vec::new(),
             stirred_at: Duration::ZERO,
             agenda: BTreeMap::new(),
             scheduled: 0,

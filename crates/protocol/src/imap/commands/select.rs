@@ -6,12 +6,20 @@ use super::resync;
 use crate::imap::connection::Connection;
 use crate::imap::names::{announce, stored_name};
 use crate::imap::outcome::{Done, Failure, Outcome};
+use crate::imap::output::Output;
 use crate::imap::recent::Recent;
 use crate::imap::selection::Selection;
 use crate::imap::syntax::Select;
 use crate::imap::user::User;
 use crate::imap::view::View;
 use crate::{MailService, Transport};
+
+/// SELECT does this even if the new folder can't be opened.
+pub fn close(selected: &mut Option<View>, out: &mut Output) {
+    if selected.take().is_some() {
+        out.put("* OK [CLOSED] The previous folder is closed\r\n");
+    }
+}
 
 pub async fn select(
     connection: &mut Connection<impl Transport>,
@@ -24,10 +32,7 @@ pub async fn select(
         return Err(resync::NOT_ENABLED);
     }
     out.enabled.condstore |= command.enables_condstore;
-    // Even if the new folder can't be opened.
-    if selected.take().is_some() {
-        out.put("* OK [CLOSED] The previous folder is closed\r\n");
-    }
+    close(selected, out);
     let name = stored_name(&command.name, out.enabled)?;
     let (query, recent) = match command.is_read_only || out.enabled.rev2 {
         true => (Query::Open { name }, Recent::default()),

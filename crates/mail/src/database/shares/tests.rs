@@ -1,0 +1,44 @@
+use std::time::Duration;
+
+use crate::model::tests::support::*;
+use crate::testing::trio::Trio;
+use crate::{Call, Operation, PIECE_BYTES, Query};
+
+const FLOOD_MESSAGES: usize = 12;
+
+/// Ann is sent more than her share at one moment, and then Bob a message.
+fn flood(is_bob_around: bool) -> (Trio, Vec<Call>) {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    if is_bob_around {
+        trio.ask(BOB, Query::Account).unwrap();
+    }
+    let mut large = |_| trio.new_call(ANN, Operation::Change(append(message(PIECE_BYTES / 2))));
+    let calls = Vec::from_iter((0..FLOOD_MESSAGES).map(&mut large));
+    trio.submit_together(&Vec::from_iter(&calls));
+    (trio, calls)
+}
+
+fn take_saved(trio: &mut Trio, calls: &[Call]) -> usize {
+    let answers = calls.iter().filter_map(|call| trio.take_answer(call));
+    answers.map(Result::unwrap).count()
+}
+
+#[test]
+fn a_flood_waits_for_its_share_while_a_neighbour_is_served_at_once() {
+    let (mut trio, calls) = flood(true);
+    let at_once = take_saved(&mut trio, &calls);
+    assert!((1..FLOOD_MESSAGES / 2).contains(&at_once), "{at_once}");
+    let small = trio.new_call(BOB, Operation::Change(append(message(10))));
+    trio.submit_together(&[&small]);
+    assert!(matches!(trio.take_answer(&small), Some(Ok(_))));
+    trio.active().check_invariants();
+    trio.run_for(Duration::from_secs(1));
+    assert_eq!(at_once + take_saved(&mut trio, &calls), FLOOD_MESSAGES);
+}
+
+#[test]
+fn an_account_that_is_alone_waits_for_nothing() {
+    let (mut trio, calls) = flood(false);
+    assert_eq!(take_saved(&mut trio, &calls), FLOOD_MESSAGES);
+}

@@ -1,0 +1,294 @@
+//! Decides whether a client's operation may begin. One that is refused has sent no call, so it has
+//! not happened and never will (I11).
+//!
+//! While few operations are under way, all begin at once. On a *crowded* node, each active's node
+//! has a [`Window`] for changes and one for queries, which follow the measured delay. The rest wait
+//! here, in a [`Queue`] for each database, where they cost nothing and can still be refused.
+//!
+//! A database leaves a third of the window's room to others, and an account most of its database's.
+//!
+//! | a long queue that | means |
+//! |---|---|
+//! | shrinks | a burst, or what a pause has left |
+//! | follows a failover, or a fall in the rate of answers | a pause, or a slow peer |
+//! | has a window that is still opening, or far over its target | nothing yet |
+//! | is none of these for 200 ms | overload |
+
+mod queue;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use candor_mail::AccountKey;
+use candor_replica::NodeId;
+
+pub use queue::Cause;
+use queue::{OVERLOAD_MEMORY, Queue, Waiter};
+use window::Window;
+
+/// How often a crowded node needs [`Admission::tick`].
+pub const ADMISSION_TICK: Duration = Duration::from_millis(10);
+/// Fewer operations cannot make a long queue. If they wait, something is slow or has failed.
+const CROWD_OPERATIONS: usize = 128;
+/// An older operation waits for its client, a repair or a failover, and no longer takes up room.
+const PASS_LIFETIME: Duration = Duration::from_secs(1);
+const OVERLOAD_EVIDENCE: Duration = Duration::from_millis(200);
+/// The backlog of a failover is no overload. It gets this long to begin to shrink.
+const FAILOVER_GRACE: Duration = Duration::from_secs(5);
+
+/// An operation that wants to begin.
+#[derive(Clone, Copy, Debug)]
+pub struct Applicant {
+    pub account: AccountKey,
+    pub database: u32,
+    /// Where that is believed to be active.
+    pub active: NodeId,
+    pub is_change: bool,
+}
+
+/// An operation that has begun. It must be given back to [`Admission::leave`].
+#[derive(Clone, Copy, Debug)]
+pub struct Pass {
+    number: u64,
+    applicant: Applicant,
+    is_greedy: bool,
+    began: Duration,
+}
+
+/// `T` is how the driver finds an operation that waits.
+pub struct Admission<T> {
+    windows: BTreeMap<(NodeId, bool), Window>,
+    queues: BTreeMap<(u32, bool), Queue<T>>,
+    /// The queues that may have waiters.
+    backlogged: BTreeSet<(u32, bool)>,
+    /// Those that take up room, oldest first.
+    passes: BTreeMap<u64, Pass>,
+    last_number: u64,
+    waiting: usize,
+    is_crowded: bool,
+    /// Since when it has looked overloaded, and how many waited then.
+    evidence: Option<(Duration, usize)>,
+    overloaded_until: Duration,
+    grace_ends: Duration,
+    verdicts: Vec<(T, Result<Pass, Cause>)>,
+}
+
+impl<T> Default for Admission<T> {
+    fn default() -> Self {
+        Self {
+            windows: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            backlogged: BTreeSet::new(),
+            passes: BTreeMap::new(),
+            last_number: 0,
+            waiting: 0,
+            is_crowded: false,
+            evidence: None,
+            overloaded_until: Duration::ZERO,
+            grace_ends: Duration::ZERO,
+            verdicts: Vec::new(),
+        }
+    }
+}
+
+impl<T> Admission<T> {
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    /// For operations that have waited. Any of the other methods may leave some.
+    pub fn take_verdicts(&mut self) -> Vec<(T, Result<Pass, Cause>)> {
+        std::mem::take(&mut self.verdicts)
+    }
+
+    /// Without a pass, the operation waits for its verdict under the token that `wait` makes.
+    pub fn enter(
+        &mut self,
+        now: Duration,
+        applicant: Applicant,
+        wait: impl FnOnce() -> T,
+    ) -> Option<Pass> {
+        self.expire_passes(now);
+        if !self.is_crowded && self.passes.len() >= CROWD_OPERATIONS {
+            self.is_crowded = true;
+            self.windows.values_mut().for_each(Window::restart);
+        }
+        let (key, active) = ((applicant.database, applicant.is_change), applicant.active);
+        let window = (self.windows.entry((active, applicant.is_change)))
+            .or_insert_with(|| Window::new(applicant.is_change));
+        let queue = self.queues.entry(key).or_insert_with(|| Queue::new(active));
+        if std::mem::replace(&mut queue.active, active) != active {
+            self.grace_ends = now + FAILOVER_GRACE;
+        }
+        let is_greedy = queue.is_greedy(applicant.account);
+        if !self.is_crowded || !is_greedy && queue.room(window) > 0 {
+            return Some(self.issue(now, applicant, is_greedy));
+        }
+        queue.push(Waiter {
+            token: wait(),
+            account: applicant.account,
+            is_greedy,
+            since: now,
+        });
+        self.waiting += 1;
+        self.backlogged.insert(key);
+        self.fill(now, active, applicant.is_change);
+        None
+    }
+
+    pub fn leave(&mut self, now: Duration, pass: Pass) {
+        self.release(pass);
+        let Applicant {
+            active,
+            is_change,
+            database,
+            ..
+        } = pass.applicant;
+        let delay = now.saturating_sub(pass.began);
+        self.window(active, is_change).count_answer(now);
+        if !self.is_crowded {
+            if !pass.is_greedy {
+                self.window(active, is_change).note_calm_delay(delay);
+            }
+            return;
+        }
+        let is_wanted = self.waiters_for(active, is_change).next().is_some();
+        (self.queue((database, is_change))).note_answer(now);
+        let window = self.window(active, is_change);
+        window.note_delay(delay, pass.is_greedy, is_wanted);
+        self.fill(now, active, is_change);
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.expire_passes(now);
+        let has_queue = self.windows.values().any(Window::keeps_a_queue);
+        for window in self.windows.values_mut() {
+            window.tick(now, now < self.overloaded_until, has_queue);
+        }
+        self.weigh_evidence(now);
+        for key in self.backlogged.clone() {
+            let active = self.queue(key).active;
+            self.fill(now, active, key.1);
+            if now < self.overloaded_until && self.queue(key).stands(now) {
+                self.queue(key).declare_overload(now);
+            }
+            let is_excused = now < self.grace_ends || self.window(active, key.1).has_slumped(now);
+            for (token, cause) in self.queue(key).refuse(now, is_excused) {
+                if cause == Cause::Overload {
+                    self.overloaded_until = now + OVERLOAD_MEMORY;
+                }
+                self.waiting -= 1;
+                self.verdicts.push((token, Err(cause)));
+            }
+            if self.queue(key).is_empty() {
+                self.backlogged.remove(&key);
+            }
+        }
+        self.is_crowded &= self.waiting > 0
+            || self.passes.len() > CROWD_OPERATIONS / 2
+            || now < self.overloaded_until;
+    }
+
+    fn weigh_evidence(&mut self, now: Duration) {
+        let is_evidence = |key: &(u32, bool)| {
+            let queue = &self.queues[key];
+            let window = &self.windows[&(queue.active, key.1)];
+            queue.stands(now) && window.is_at_capacity() && !window.has_slumped(now)
+        };
+        if now < self.grace_ends || !self.backlogged.iter().any(is_evidence) {
+            self.evidence = None;
+            return;
+        }
+        let (since, waited) = *self.evidence.get_or_insert((now, self.waiting));
+        if now >= since + OVERLOAD_EVIDENCE {
+            // Clients that have run out of connections keep a queue at one length.
+            if self.waiting + self.waiting / 100 >= waited {
+                if now >= self.overloaded_until {
+                    self.windows.values_mut().for_each(Window::reset_target);
+                }
+                self.overloaded_until = now + OVERLOAD_MEMORY;
+            }
+            self.evidence = None;
+        }
+    }
+
+    fn waiters_for(
+        &self,
+        active: NodeId,
+        is_change: bool,
+    ) -> impl Iterator<Item = (u32, &Queue<T>)> {
+        let keys = self.backlogged.iter().filter(move |key| key.1 == is_change);
+        keys.map(|key| (key.0, &self.queues[key]))
+            .filter(move |(_, queue)| queue.active == active && !queue.is_empty())
+    }
+
+    /// Lets waiters in while there is room, each time from the database that has least under way.
+    fn fill(&mut self, now: Duration, active: NodeId, is_change: bool) {
+        loop {
+            let window = &self.windows[&(active, is_change)];
+            let ready = self.waiters_for(active, is_change).filter_map(|it| {
+                let (database, queue) = it;
+                let choice = queue.choose(window)?;
+                Some((queue.running(), queue.served_at, database, choice))
+            });
+            let Some((.., database, choice)) = ready.min() else {
+                return;
+            };
+            let waiter = self.queue((database, is_change)).take(choice, now);
+            let applicant = Applicant {
+                account: waiter.account,
+                database,
+                active,
+                is_change,
+            };
+            self.waiting -= 1;
+            let pass = self.issue(now, applicant, waiter.is_greedy);
+            self.verdicts.push((waiter.token, Ok(pass)));
+        }
+    }
+
+    fn issue(&mut self, now: Duration, applicant: Applicant, is_greedy: bool) -> Pass {
+        self.last_number += 1;
+        let pass = Pass {
+            number: self.last_number,
+            applicant,
+            is_greedy,
+            began: now,
+        };
+        self.passes.insert(pass.number, pass);
+        self.window(applicant.active, applicant.is_change).running += 1;
+        (self.queue((applicant.database, applicant.is_change))).begin(applicant.account);
+        pass
+    }
+
+    fn release(&mut self, pass: Pass) {
+        let applicant = pass.applicant;
+        if self.passes.remove(&pass.number).is_some() {
+            self.window(applicant.active, applicant.is_change).running -= 1;
+            (self.queue((applicant.database, applicant.is_change))).end(applicant.account);
+        }
+    }
+
+    fn expire_passes(&mut self, now: Duration) {
+        while let Some((_, &oldest)) = self.passes.first_key_value()
+            && now >= oldest.began + PASS_LIFETIME
+        {
+            self.release(oldest);
+        }
+    }
+
+    fn window(&mut self, active: NodeId, is_change: bool) -> &mut Window {
+        (self.windows.get_mut(&(active, is_change))).expect("entering made it")
+    }
+
+    fn queue(&mut self, key: (u32, bool)) -> &mut Queue<T> {
+        self.queues.get_mut(&key).expect("entering made it")
+    }
+}

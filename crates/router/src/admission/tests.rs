@@ -1,0 +1,205 @@
+//! One node's clients against a model of two others, a millisecond at a time.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+/// Of each of the other nodes, a millisecond.
+const CAPACITY: usize = 2;
+const GREEDY: AccountKey = AccountKey(u64::MAX);
+
+#[derive(Clone, Copy)]
+struct Operation {
+    account: AccountKey,
+    database: u32,
+    began_ms: u64,
+}
+
+#[derive(Default)]
+struct Server {
+    queue: VecDeque<(Pass, Operation)>,
+    answers: Vec<(u64, Pass, Operation)>,
+    is_paused: bool,
+    /// It adds to each answer's delay, and takes no capacity.
+    slowness_ms: u64,
+}
+
+#[derive(Default)]
+struct World {
+    admission: Admission<Operation>,
+    /// Databases are active on each in turn.
+    servers: [Server; 2],
+    now_ms: u64,
+    begun: u64,
+    under_way: usize,
+    /// With the milliseconds that each took.
+    served: Vec<(Operation, u64)>,
+    refused: Vec<(Operation, Cause)>,
+}
+
+impl World {
+    /// It has run at half its capacity for a while.
+    fn calm() -> Self {
+        let mut world = Self::default();
+        world.offer(10_000, CAPACITY);
+        world.served.clear();
+        world
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_millis(self.now_ms)
+    }
+
+    fn begin(&mut self, account: Option<AccountKey>, database: Option<u32>) {
+        (self.begun, self.under_way) = (self.begun + 1, self.under_way + 1);
+        let operation = Operation {
+            account: account.unwrap_or(AccountKey(self.begun)),
+            database: database.unwrap_or(self.begun as u32 % 6),
+            began_ms: self.now_ms,
+        };
+        let applicant = Applicant {
+            account: operation.account,
+            database: operation.database,
+            active: NodeId(operation.database % 2),
+            is_change: true,
+        };
+        if let Some(pass) = self.admission.enter(self.now(), applicant, || operation) {
+            self.send(pass, operation);
+        }
+    }
+
+    fn send(&mut self, pass: Pass, operation: Operation) {
+        (self.servers[operation.database as usize % 2].queue).push_back((pass, operation));
+    }
+
+    fn run(&mut self, ms: u64, mut clients: impl FnMut(&mut Self)) {
+        for _ in 0..ms {
+            clients(self);
+            self.now_ms += 1;
+            let (now, now_ms) = (self.now(), self.now_ms);
+            for server in self.servers.iter_mut().filter(|it| !it.is_paused) {
+                let done = server.queue.drain(..CAPACITY.min(server.queue.len()));
+                let due = now_ms + 5 + server.slowness_ms;
+                (server.answers).extend(done.map(|(pass, operation)| (due, pass, operation)));
+                for (_, pass, operation) in server.answers.extract_if(.., |it| it.0 <= now_ms) {
+                    self.admission.leave(now, pass);
+                    self.served.push((operation, now_ms - operation.began_ms));
+                    self.under_way -= 1;
+                }
+            }
+            if self.admission.is_crowded() && now_ms % ADMISSION_TICK.as_millis() as u64 == 0 {
+                self.admission.tick(now);
+            }
+            for (operation, verdict) in self.admission.take_verdicts() {
+                match verdict {
+                    Ok(pass) => self.send(pass, operation),
+                    Err(cause) => {
+                        self.refused.push((operation, cause));
+                        self.under_way -= 1;
+                    }
+                }
+            }
+        }
+    }
+
+    /// An open loop.
+    fn offer(&mut self, ms: u64, each_ms: usize) {
+        self.run(ms, |world| {
+            (0..each_ms).for_each(|_| world.begin(None, None))
+        });
+    }
+
+    fn p99_ms(&self, is_chosen: impl Fn(&Operation) -> bool) -> u64 {
+        let chosen = self.served.iter().filter(|it| is_chosen(&it.0));
+        let mut all = Vec::from_iter(chosen.map(|it| it.1));
+        all.sort_unstable();
+        all[all.len() * 99 / 100]
+    }
+
+    fn assert_all_get_served(&mut self) {
+        self.run(5000, |_| {});
+        let first = self.refused.first().map(|it| (it.0.began_ms, it.1));
+        assert_eq!((first, self.under_way), (None, 0));
+        assert!(!self.admission.is_crowded());
+    }
+}
+
+#[test]
+fn past_capacity_the_rate_holds_those_let_in_are_quick_and_refusals_end_with_the_load() {
+    for (times, connections) in [(2, usize::MAX), (5, usize::MAX), (5, 1500)] {
+        let mut world = World::calm();
+        world.run(10_000, |world| {
+            let room = connections - world.under_way;
+            (0..room.min(times * 2 * CAPACITY)).for_each(|_| world.begin(None, None));
+        });
+        assert!(world.served.len() > 10_000 * 2 * CAPACITY * 98 / 100);
+        assert!(world.p99_ms(|_| true) < 250, "{}", world.p99_ms(|_| true));
+        assert!(world.under_way < 1500, "{}", world.under_way);
+        world.offer(500, CAPACITY);
+        world.refused.clear();
+        world.offer(1000, CAPACITY);
+        world.assert_all_get_served();
+    }
+}
+
+#[test]
+fn a_pause_refuses_nobody_and_delays_no_other_nodes_users() {
+    for pause_ms in [300, 1000, 3000] {
+        let mut world = World::calm();
+        world.servers[0].is_paused = true;
+        world.offer(pause_ms, 3);
+        world.servers[0].is_paused = false;
+        world.offer(10_000, 3);
+        world.assert_all_get_served();
+        assert!(world.p99_ms(|it| it.database % 2 == 1) < 20);
+    }
+}
+
+#[test]
+fn slow_peers_refuse_nobody() {
+    for (slow, slowness_ms) in [(1, 200), (1, 450), (2, 450)] {
+        let mut world = World::calm();
+        (world.servers[..slow].iter_mut()).for_each(|it| it.slowness_ms = slowness_ms);
+        world.offer(30_000, CAPACITY);
+        world.assert_all_get_served();
+    }
+}
+
+#[test]
+fn a_closed_loop_is_not_refused_while_it_is_small_or_its_queue_is_short() {
+    for (clients, slowness_ms) in [(120, 3000), (300, 700), (600, 0)] {
+        let mut world = World::default();
+        (world.servers.iter_mut()).for_each(|it| it.slowness_ms = slowness_ms);
+        world.run(20_000, |world| {
+            (world.under_way..clients).for_each(|_| world.begin(None, None));
+        });
+        world.assert_all_get_served();
+    }
+}
+
+#[test]
+fn a_burst_is_served() {
+    let mut world = World::calm();
+    world.offer(1, 5000);
+    world.offer(5000, CAPACITY);
+    world.assert_all_get_served();
+}
+
+#[test]
+fn a_greedy_account_or_database_is_refused_and_its_neighbours_are_not() {
+    for account in [Some(GREEDY), None] {
+        let mut world = World::calm();
+        world.run(10_000, |world| {
+            (0..10).for_each(|_| world.begin(account, Some(0)));
+            world.begin(None, Some(if account.is_some() { 0 } else { 2 }));
+        });
+        let is_greedy =
+            |it: &Operation| it.database == 0 && account.is_none_or(|_| it.account == GREEDY);
+        assert!(world.refused.len() > 50_000);
+        assert_eq!(
+            world.refused.iter().filter(|it| !is_greedy(&it.0)).count(),
+            0
+        );
+        assert!(world.p99_ms(|it| !is_greedy(it)) < 250);
+    }
+}

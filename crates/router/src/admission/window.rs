@@ -1,0 +1,149 @@
+//! How many operations one node may have under way with another: enough to keep it busy, and so few
+//! that they take about the target delay.
+//!
+//! A smaller window does not shorten the delay of a slow disk or link. So the target is at least
+//! twice any delay that is not this node's own queue:
+//!
+//! - the delay before the node was crowded;
+//! - the delay while there are far fewer answers than usual, which overload alone does not cause;
+//! - the delay that is left when all windows are small.
+
+use std::time::Duration;
+
+/// A change crosses between the nodes about three times as often as a query, and waits for a disk.
+const CHANGE_TARGET: Duration = Duration::from_millis(80);
+const QUERY_TARGET: Duration = Duration::from_millis(30);
+const MIN_OPERATIONS: f64 = 8.0;
+/// The share of an error that is corrected in one round of the window. More would make it swing.
+const GAIN: f64 = 0.5;
+/// The present delay and the calm one are means of about this many operations.
+const PRESENT_OPERATIONS: f64 = 16.0;
+const CALM_OPERATIONS: f64 = 256.0;
+/// In targets. One long command says little about the queue.
+const MAX_COUNTED_DELAY: f64 = 4.0;
+/// In targets. Below it, the window is still opening. Above it, something has stalled.
+const SETTLED_DELAY: std::ops::Range<f64> = 0.7..3.0;
+/// The time constants of the two rates of answers that are compared.
+const RECENT_SECONDS: f64 = 0.15;
+const USUAL_SECONDS: f64 = 5.0;
+const SLUMP_SHARE: f64 = 0.5;
+/// The backlog of a slump gets this long to begin to shrink.
+const SLUMP_GRACE: Duration = Duration::from_secs(3);
+
+/// Delays are in seconds, and rates in answers a second.
+#[derive(Default)]
+pub(super) struct Window {
+    pub running: usize,
+    size: f64,
+    least_target: f64,
+    target: f64,
+    delay: f64,
+    calm_delay: Option<f64>,
+    /// Operations in a row that left the delay over the target, at the smallest size.
+    late_at_smallest: f64,
+    recent_rate: f64,
+    usual_rate: f64,
+    rates_at: Duration,
+    grace_ends: Duration,
+}
+
+impl Window {
+    pub fn new(is_change: bool) -> Self {
+        let target = [QUERY_TARGET, CHANGE_TARGET][usize::from(is_change)].as_secs_f64();
+        Self {
+            size: MIN_OPERATIONS,
+            least_target: target,
+            target,
+            ..Self::default()
+        }
+    }
+
+    /// For a node that has just become crowded.
+    pub fn restart(&mut self) {
+        self.size = MIN_OPERATIONS + self.running as f64;
+        (self.delay, self.late_at_smallest) = (self.calm_delay.unwrap_or(0.0), 0.0);
+        self.reset_target();
+    }
+
+    /// For a node that has just become overloaded. A slump may have raised it for a queue.
+    pub fn reset_target(&mut self) {
+        self.target = (2.0 * self.calm_delay.unwrap_or(0.0)).max(self.least_target);
+    }
+
+    pub fn free(&self) -> usize {
+        (self.size as usize).saturating_sub(self.running)
+    }
+
+    /// Whether more operations would only wait longer.
+    pub fn is_at_capacity(&self) -> bool {
+        SETTLED_DELAY.contains(&(self.delay / self.target))
+    }
+
+    /// Whether it keeps a queue, which may be what delays the other windows' operations.
+    pub fn keeps_a_queue(&self) -> bool {
+        self.running as f64 > 1.5 * MIN_OPERATIONS
+            && self.delay >= SETTLED_DELAY.start * self.target
+    }
+
+    pub fn has_slumped(&self, now: Duration) -> bool {
+        now < self.grace_ends
+    }
+
+    pub fn tick(&mut self, now: Duration, is_overloaded: bool, any_keeps_a_queue: bool) {
+        self.age_rates(now);
+        let is_slump = self.free() <= self.running / 2
+            && self.recent_rate < SLUMP_SHARE * self.usual_rate
+            && !is_overloaded;
+        if is_slump {
+            self.grace_ends = now + SLUMP_GRACE;
+        }
+        if is_slump || self.late_at_smallest >= PRESENT_OPERATIONS && !any_keeps_a_queue {
+            (self.target, self.late_at_smallest) = (self.target.max(2.0 * self.delay), 0.0);
+        }
+    }
+
+    /// For any operation that ends.
+    pub fn count_answer(&mut self, now: Duration) {
+        self.age_rates(now);
+        self.recent_rate += 1.0 / RECENT_SECONDS;
+        self.usual_rate += 1.0 / USUAL_SECONDS;
+    }
+
+    /// For a modest operation on a node that is not crowded.
+    pub fn note_calm_delay(&mut self, delay: Duration) {
+        let delay = delay.as_secs_f64();
+        let calm = self.calm_delay.get_or_insert(delay);
+        let longest = MAX_COUNTED_DELAY * calm.max(self.least_target);
+        *calm += (delay.min(longest) - *calm) / CALM_OPERATIONS;
+    }
+
+    /// A greedy account may be slow because the active holds it back, so it never shrinks the window.
+    pub fn note_delay(&mut self, delay: Duration, is_greedy: bool, is_wanted: bool) {
+        if self.calm_delay.is_none() {
+            // The very first answer has waited behind no other.
+            self.note_calm_delay(delay);
+            self.reset_target();
+            self.delay = delay.as_secs_f64();
+        }
+        let targets = (delay.as_secs_f64() / self.target).min(MAX_COUNTED_DELAY);
+        if targets < 1.0 && is_wanted {
+            self.size += GAIN * (1.0 - targets);
+        }
+        if is_greedy {
+            return;
+        }
+        if targets > 1.0 {
+            self.size = (self.size - GAIN * (1.0 - 1.0 / targets)).max(MIN_OPERATIONS);
+        }
+        self.delay += (targets * self.target - self.delay) / PRESENT_OPERATIONS;
+        let is_late = self.size < MIN_OPERATIONS + 1.0 && self.delay > self.target;
+        self.late_at_smallest = f64::from(is_late) * (self.late_at_smallest + 1.0);
+        self.target = self.target.min((3.0 * self.delay).max(self.least_target));
+    }
+
+    fn age_rates(&mut self, now: Duration) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.rates_at, now));
+        self.recent_rate *= (-passed.as_secs_f64() / RECENT_SECONDS).exp();
+        self.usual_rate *= (-passed.as_secs_f64() / USUAL_SECONDS).exp();
+    }
+}
