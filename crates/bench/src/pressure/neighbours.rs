@@ -13,7 +13,7 @@ use super::target::{self, Target};
 use crate::cluster::user_address;
 use crate::load::Latencies;
 
-const P99_LIMIT_MS: f64 = 25.0;
+const P99_LIMIT: Duration = Duration::from_millis(25);
 const NEIGHBOURS: usize = 20;
 const GREEDS: usize = 4;
 
@@ -38,6 +38,9 @@ pub struct Options {
     /// The first of them. On a cluster that stays, the greedy ones must have had no other mail
     #[arg(long, default_value_t = 0)]
     first_user: usize,
+    /// Also print each operation that was over the limit
+    #[arg(long)]
+    timeline: bool,
     #[command(flatten)]
     target: target::Options,
 }
@@ -67,8 +70,13 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
             let all = Latencies::new(chosen.map(|it| it.ended - it.intended));
             (all.quantile(0.5), all.quantile(0.99))
         });
+        let late = (samples.iter()).filter(|it| it.ended - it.intended > P99_LIMIT);
+        for sample in late.filter(|_| options.timeline) {
+            let (at, took) = (sample.intended - began, sample.ended - sample.intended);
+            println!("  at {at:.2?}: {:?} took {took:.0?}", sample.kind);
+        }
         let refused = (samples.iter().filter(|it| it.outcome != Outcome::Good)).count();
-        let is_met = refused == 0 && saving.1.max(rest.1) <= P99_LIMIT_MS;
+        let is_met = refused == 0 && saving.1.max(rest.1) <= P99_LIMIT.as_secs_f64() * 1e3;
         is_within_limits &= is_met;
         println!(
             "{:9} {:6.1} / {:6.1}, {:6.1} / {:6.1}; {refused} | {} in {:.0} s, {}  {}",

@@ -38,7 +38,7 @@ pub struct Options {
     /// Each has four sessions to begin with
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     users: u32,
-    /// Also print each second's figures
+    /// Also print each second's figures, and each protocol's on kept and on new connections
     #[arg(long)]
     timeline: bool,
     #[command(flatten)]
@@ -109,6 +109,18 @@ async fn measure(
         print_line(&format!("  {second} s"), &then, end, 1.0, "");
     }
     let (all, seconds) = (Vec::from_iter(&samples), length.as_secs_f64());
+    let parts = [
+        ("  LMTP", true, false),
+        ("   new", true, true),
+        ("  IMAP", false, false),
+        ("   new", false, true),
+    ];
+    for (label, is_delivery, has_connected) in parts.into_iter().filter(|_| options.timeline) {
+        let part = samples.iter().filter(|it| {
+            (it.kind == Kind::Deliver, it.has_connected) == (is_delivery, has_connected)
+        });
+        print_line(label, &Vec::from_iter(part), began + length, seconds, "");
+    }
     Ok(print_line(label, &all, began + length, seconds, &memory))
 }
 

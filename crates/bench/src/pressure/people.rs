@@ -45,6 +45,8 @@ pub enum Outcome {
 pub struct Sample {
     pub kind: Kind,
     pub outcome: Outcome,
+    /// No connection was idle, so it made one.
+    pub has_connected: bool,
     /// Latency counts from here, however late the operation really began.
     pub intended: Instant,
     pub ended: Instant,
@@ -178,6 +180,7 @@ impl People {
                     Err(_) => Ok(Sample {
                         kind: people.mix.choose(&mut random),
                         outcome: Outcome::NotSent,
+                        has_connected: false,
                         intended,
                         ended: intended,
                     }),
@@ -199,6 +202,10 @@ impl People {
             self.mix.choose(random),
             random.random_range(0..self.senders.len()),
         );
+        let has_connected = match kind {
+            Kind::Deliver => self.senders[node].lock().is_empty(),
+            _ => person.sessions.lock().is_empty(),
+        };
         let work = async {
             match kind {
                 Kind::Deliver => self.deliver(person, node).await,
@@ -208,6 +215,7 @@ impl People {
         let outcome = timeout(ANSWER_TIMEOUT, work).await.context("no answer");
         Ok(Sample {
             kind,
+            has_connected,
             outcome: (outcome.flatten()).with_context(|| format!("{kind:?} {}", person.address))?,
             intended,
             ended: Instant::now(),
