@@ -20,7 +20,7 @@ use crate::CALL_TIMEOUT;
 
 /// An account's operations beyond this many are greedy.
 const MODEST_OPERATIONS: usize = 4;
-/// A queue is long with this many more waiting than running: they would wait over one round.
+/// A queue is long if it has this many more than two rounds of the window would serve.
 const SHORT_QUEUE_OPERATIONS: usize = 8;
 /// A long backlog drains slowly, and its oldest must not run out of time.
 const MAX_PASSED_OVER: Duration = Duration::from_secs(3);
@@ -206,7 +206,7 @@ impl<T> Queue<T> {
     }
 
     fn is_long(&self) -> bool {
-        self.modest.len() > self.running + SHORT_QUEUE_OPERATIONS
+        self.modest.len() > 2 * self.running + SHORT_QUEUE_OPERATIONS
     }
 
     fn count(&mut self, account: AccountKey, change: impl FnOnce(&mut Usage)) {
