@@ -152,6 +152,52 @@ pub fn upload() -> Change {
 }
 
 /// Short requests of every kind, for Ann's mailbox.
+/// Every step, for the folder that the first makes.
+fn transfer() -> impl Iterator<Item = Change> {
+    let (name, folder) = (|| "moved".to_owned(), FolderId(UNIX_SECONDS + 1000));
+    let steps = [
+        Step::Begin {
+            name: name(),
+            seen: None,
+            uid_validity: UidValidity(folder.0 - 1),
+            is_validity_shared: true,
+        },
+        Step::Add {
+            folder,
+            messages: [7, 9000]
+                .map(|uid| (Uid(uid), ModSeq(5), new_message(b"old", 0)))
+                .into(),
+        },
+        Step::Update {
+            folder,
+            messages: vec![Update {
+                uid: Uid(7),
+                modseq: ModSeq(9),
+                flags: flags(Flags::SEEN),
+                date: new_message(b"", 0).date,
+            }],
+        },
+        Step::Remove {
+            folder,
+            uids: vec![Uid(9000)],
+        },
+        Step::Finish {
+            folder,
+            uid_next: Uid(9002),
+            highest_modseq: ModSeq(12),
+        },
+        Step::Discard {
+            folder,
+            seen: TransferId(0),
+        },
+        Step::Delete { name: name() },
+    ];
+    (steps.into_iter().zip(0..)).map(|(step, index)| Change::Transfer {
+        transfer: TransferId(index / 5),
+        step,
+    })
+}
+
 pub fn every_request() -> Vec<Request> {
     let (folder, uids) = (INBOX_ID, || UidSet::from_iter(1..400));
     let queries = [
@@ -179,6 +225,13 @@ pub fn every_request() -> Vec<Request> {
             length: 50_000,
         },
         Query::Quarantined,
+        Query::Origins {
+            names: vec!["a".into(), INBOX.into()],
+        },
+        Query::Inventory {
+            folder,
+            from: Uid(2),
+        },
         Query::Expunges {
             folder,
             after: ModSeq(1),
@@ -266,8 +319,12 @@ pub fn every_request() -> Vec<Request> {
             from: INBOX.into(),
             to: "g".into(),
         },
-        Change::DeleteAccount,
+        Change::SetUses {
+            name: "a".into(),
+            uses: Uses::JUNK,
+        },
     ];
+    let changes = (changes.into_iter().chain(transfer())).chain([Change::DeleteAccount]);
     let watch = Some(Watch {
         claims_recent: true,
         folder,

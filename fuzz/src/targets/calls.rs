@@ -29,6 +29,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         .collect();
     let double = |number| call(number, request(ANN, Operation::Change(double_inbox())));
     let long = script((1000..1005).map(double));
-    let short = calls.chunks(1).chain(calls.chunks(4)).map(script);
+    let short = calls
+        .chunks(1)
+        .chain(calls.chunks(4))
+        .chain(calls.rchunks(8).take(1))
+        .map(script);
     short.chain([long]).collect()
 }

@@ -6,6 +6,7 @@ mod batch;
 mod names;
 mod reply;
 mod request;
+mod transfer;
 mod values;
 
 pub use access::*;
@@ -15,4 +16,5 @@ pub use candor_pack::{Block, Packed};
 pub use names::*;
 pub use reply::*;
 pub use request::*;
+pub use transfer::*;
 pub use values::*;

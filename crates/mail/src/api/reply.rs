@@ -71,6 +71,7 @@ pub enum Answer {
     Quarantined(bool),
     /// `None` if the record of expunges does not go back that far.
     Expunges(Option<UidSet>),
+    Origins(Vec<FolderOrigin>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

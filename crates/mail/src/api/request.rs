@@ -90,6 +90,10 @@ pub enum Query {
     Quarantined,
     /// `Expunges`: the UIDs that went after that change.
     Expunges { folder: FolderId, after: ModSeq },
+    /// `Origins`: those that exist, closed or not, in the same order. At most [`MAX_DESCRIBED`].
+    Origins { names: Vec<String> },
+    /// `Messages`, from that UID on and without structure or content, even of a closed folder.
+    Inventory { folder: FolderId, from: Uid },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +158,10 @@ pub enum Change {
         folder: FolderId,
         uids: Option<UidSet>,
     },
+    /// `Done`. Replaces the folder's special uses.
+    SetUses { name: String, uses: Uses },
+    /// Each step names its answer.
+    Transfer { transfer: TransferId, step: Step },
 }
 
 impl Change {
@@ -169,7 +177,12 @@ impl Change {
             | Self::Subscribe { .. }
             | Self::Unsubscribe { .. }
             | Self::Store { .. }
+            | Self::SetUses { .. }
             | Self::Expunge { .. } => true,
+            // The other steps touch only a closed folder, in which nobody else can save anything.
+            Self::Transfer { step, .. } => {
+                matches!(step, Step::Begin { .. } | Step::Discard { .. })
+            }
             Self::Copy { remove, .. } => *remove,
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
             Self::Rehash { .. }

@@ -11,7 +11,7 @@ use super::shares::{Claim, cost};
 use super::sizes::reply_bytes;
 use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
 use crate::model::{self, Stop};
-use crate::{Call, Change, CommitPoint, Operation, Refusal, Reply};
+use crate::{Call, Change, CommitPoint, Operation, Refusal, Reply, Step};
 
 pub(super) struct Job {
     pub ticket: Ticket,
@@ -247,6 +247,10 @@ impl Database {
                         | Change::DeleteFolder { .. }
                         | Change::DeleteAccount
                         | Change::AbandonUpload { .. }
+                        | Change::Transfer {
+                            step: Step::Remove { .. } | Step::Delete { .. },
+                            ..
+                        }
                 )
             );
         if let Stage::Answered(result) = &mut job.stage {

@@ -11,6 +11,7 @@ pub(super) fn change_bytes(change: &Change) -> usize {
             batch.end_of_spool.len() + size_of_val(&batch.messages[..]) + keyword_bytes
         }
         Change::Append { message, .. } => message.last_piece.len() + message.structure.len(),
+        Change::Transfer { step, .. } => step.size().1,
         _ => 0,
     }
 }
@@ -21,6 +22,9 @@ pub(super) fn reply_bytes(reply: &Reply) -> usize {
         Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
         Answer::Folders(folders) => (folders.iter())
             .map(|it| size_of_val(it) + it.name.len())
+            .sum(),
+        Answer::Origins(origins) => (origins.iter())
+            .map(|it| size_of_val(it) + it.folder.name.len())
             .sum(),
         Answer::Messages { messages, .. } => (messages.iter())
             .map(|message| {

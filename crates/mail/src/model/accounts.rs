@@ -6,12 +6,12 @@ use super::directory::{self, Listing};
 use super::mailbox::Mailbox;
 use super::misses::{Misses, unless_missed};
 use super::{Result, Stop, Time, access, disk_space, graveyard};
-use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota};
+use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota, UidValidity};
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
 const MAX_HASH_BYTES: usize = 512;
 /// A clock that is far ahead must not use up the UIDVALIDITYs.
-const MAX_SEED: u64 = 3 << 30;
+pub(super) const MAX_SEED: u64 = 3 << 30;
 
 /// Returns how many did not exist.
 pub(super) fn create(
@@ -134,7 +134,7 @@ pub(super) fn delete(pages: &mut dyn WritePages, address: &Address, timeline: Ep
     let mailbox = Mailbox::open(pages, address)?;
     let last = mailbox.header.last_folder;
     // The next account of this name starts above this one's ids and its UIDVALIDITYs.
-    let validity = directory::require(pages, address)?.validity(last, timeline);
+    let validity = directory::require(pages, address)?.validity(UidValidity(last.0), timeline);
     graveyard::bury(pages, mailbox.tree, FolderId(last.0.max(validity.0)))?;
     directory::delete(pages, address)
 }

@@ -35,7 +35,7 @@ impl Mailbox<'_> {
         let uid = edit.add(pages, entry)?;
         edit.finish(pages, &mut self.header)?;
         self.save(pages)?;
-        let uid_validity = validity::original(folder.id);
+        let uid_validity = validity::original(&folder);
         Ok(Answer::Appended { uid_validity, uid })
     }
 
@@ -60,7 +60,7 @@ impl Mailbox<'_> {
     }
 }
 
-fn checked_bytes(message: &NewMessage) -> Result<u64> {
+pub(super) fn checked_bytes(message: &NewMessage) -> Result<u64> {
     for (part, bytes, limit) in [
         ("prefix", &message.prefix, MAX_PREFIX_BYTES),
         ("structure", &message.structure, MAX_STRUCTURE_BYTES),

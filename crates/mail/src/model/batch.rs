@@ -5,7 +5,7 @@
 //! writes short messages twice, but leaves each with pages of its own, which go when it does.
 
 use bytes::Bytes;
-use candor_store::WritePages;
+use candor_store::{ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{Progress, Tree};
 use serde::{Deserialize, Serialize};
@@ -105,11 +105,11 @@ impl Batch {
         Ok(progress)
     }
 
-    pub fn answer(&self) -> Answer {
-        Answer::Appended {
-            uid_validity: validity::original(self.folder),
+    pub fn answer(&self, pages: &mut dyn ReadPages, mailbox: &Mailbox) -> Result<Answer> {
+        Ok(Answer::Appended {
+            uid_validity: validity::original(&mailbox.folder(pages, self.folder)?),
             uid: self.first,
-        }
+        })
     }
 
     fn unspool(

@@ -202,7 +202,7 @@ impl Plan {
                 conflicts: advance.conflicts,
             },
             Action::Copy { to, first, .. } => Answer::Copied {
-                uid_validity: super::validity::original(to),
+                uid_validity: super::validity::original(&mailbox.folder(pages, to)?),
                 source: self.uids,
                 first,
             },

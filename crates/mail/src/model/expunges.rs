@@ -64,6 +64,22 @@ pub(super) fn record(
     Ok(())
 }
 
+/// After this, a client that is behind at all is told which UIDs are left.
+pub(super) fn forget_all(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    folder: &mut FolderState,
+) -> Result<()> {
+    let all = History::Expunges.after(folder.id, Default::default());
+    for key in records::keys(pages, tree, all, MAX_RUNS as usize)? {
+        records::delete(pages, tree, &key)?;
+    }
+    folder.expunged_runs = 0;
+    folder.last_expunge = folder.highest_modseq;
+    folder.forgotten_expunge = folder.highest_modseq;
+    Ok(())
+}
+
 impl Mailbox<'_> {
     pub fn expunged_after(
         &self,

@@ -18,7 +18,7 @@ use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Packed, Refusal, Uid
 const MAX_INDEXED_CHANGES: u64 = 8192;
 const LIKELY_MOST_MESSAGES: u64 = 256;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Wanted {
     pub changed_since: ModSeq,
     pub with_structure: bool,

@@ -53,6 +53,26 @@ impl FolderEdit {
         Ok(uid)
     }
 
+    /// Gives the changes that follow another MODSEQ. Only for a closed folder.
+    pub fn at(&mut self, modseq: ModSeq) -> &mut Self {
+        self.modseq = modseq;
+        self
+    }
+
+    /// Adds a message to a closed folder, under a UID that is free and not the highest possible.
+    pub fn place(&mut self, pages: &mut dyn WritePages, uid: Uid, entry: Entry) -> Result<()> {
+        self.folder.uid_next = self.folder.uid_next.max(Uid(uid.0 + 1));
+        (self.folder.first_recent, self.folder.recent) = (self.folder.uid_next, 0);
+        self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
+        self.note(uid, None, Some(&entry.flags))?;
+        self.put(pages, uid, entry)
+    }
+
+    /// For a closed folder, which keeps no record of expunges.
+    pub fn forget_expunges(&mut self) {
+        self.expunged.clear();
+    }
+
     pub fn set_flags(
         &mut self,
         pages: &mut dyn WritePages,
@@ -79,7 +99,8 @@ impl FolderEdit {
     }
 
     pub fn finish(mut self, pages: &mut dyn WritePages, header: &mut Header) -> Result<()> {
-        if self.folder == self.before && self.keywords.is_empty() {
+        let has_flips = self.flipped.iter().any(|uids| !uids.is_empty());
+        if self.folder == self.before && self.keywords.is_empty() && !has_flips {
             return Ok(());
         }
         for (mark, uids) in Mark::EACH.into_iter().zip(&mut self.flipped) {
@@ -104,7 +125,7 @@ impl FolderEdit {
     }
 
     fn note(&mut self, uid: Uid, old: Option<&Flags>, new: Option<&Flags>) -> Result<()> {
-        self.folder.highest_modseq = self.modseq;
+        self.folder.highest_modseq = self.folder.highest_modseq.max(self.modseq);
         for (mark, flipped) in Mark::EACH.into_iter().zip(&mut self.flipped) {
             let [had, has] = [old, new].map(|flags| flags.is_some_and(|it| mark.applies_to(it)));
             if had != has {

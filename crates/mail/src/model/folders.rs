@@ -1,8 +1,8 @@
 //! Folders: their ids, their counters, and opening one.
 //!
 //! Ids rise within an account, and a new account starts above all that deleted accounts had. The
-//! `validity` of a folder follows from its id. So neither a client's cache nor an open session can
-//! take a new folder for an old one.
+//! `validity` of a folder follows from its id, unless a transfer brought one along. So neither a
+//! client's cache nor an open session can take a new folder for an old one.
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
+use super::origin::Origin;
 use super::stop::increase;
 use super::{Result, Stop, expunges, keys, records};
 use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
@@ -36,6 +37,8 @@ pub(super) struct FolderState {
     pub first_recent: Uid,
     /// The messages from `first_recent` on.
     pub recent: u64,
+    #[serde(with = "super::origin::trailing")]
+    pub origin: Option<Origin>,
 }
 
 impl FolderState {
@@ -55,6 +58,7 @@ impl FolderState {
             expunged_runs: 0,
             first_recent: Uid(1),
             recent: 0,
+            origin: None,
         }
     }
 
@@ -93,11 +97,11 @@ impl FolderState {
         Ok(())
     }
 
-    fn describe(&self, name: String) -> Folder {
+    pub fn describe(&self, name: String) -> Folder {
         Folder {
             id: self.id,
             name,
-            uid_validity: super::validity::original(self.id),
+            uid_validity: super::validity::original(self),
             uid_next: self.uid_next,
             highest_modseq: self.highest_modseq,
             messages: self.messages as u32,
@@ -120,7 +124,12 @@ impl Mailbox<'_> {
             Some(tree) => records::get(pages, tree, &keys::folder(id))?,
             None => (id == self.inbox).then(|| FolderState::new(id)),
         };
-        Ok(folder.ok_or(Refusal::NoSuchFolder)?)
+        match folder.ok_or(Refusal::NoSuchFolder)? {
+            folder if folder.is_closed() && !self.shows_closed_folders => {
+                Err(Refusal::Unavailable.into())
+            }
+            folder => Ok(folder),
+        }
     }
 
     pub fn folder_named(&self, pages: &mut dyn ReadPages, name: &str) -> Result<FolderState> {

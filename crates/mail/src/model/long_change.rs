@@ -52,7 +52,7 @@ impl Task {
             Self::Messages(plan) => plan.answer(pages, mailbox, advance),
             Self::EmptyInbox(_) | Self::Rename(_) => Ok(Answer::Done),
             Self::Remove(folder) => Ok(Answer::FolderDeleted(folder)),
-            Self::Append(batch) => Ok(batch.answer()),
+            Self::Append(batch) => batch.answer(pages, mailbox),
         }
     }
 }

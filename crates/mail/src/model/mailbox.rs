@@ -21,6 +21,8 @@ pub(super) struct Mailbox<'a> {
     pub tree: Option<Tree>,
     /// Whoever changes it calls [`Mailbox::save`].
     pub header: Header,
+    /// Otherwise a folder that a transfer has closed answers "try again".
+    pub shows_closed_folders: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -131,6 +133,7 @@ impl<'a> Mailbox<'a> {
             inbox: listing.inbox,
             tree,
             header,
+            shows_closed_folders: false,
         })
     }
 

@@ -29,6 +29,7 @@ mod meter;
 mod misses;
 mod names;
 mod news;
+mod origin;
 mod owners;
 mod receipts;
 mod recent;
@@ -42,13 +43,14 @@ mod subscriptions;
 #[cfg(test)]
 pub(crate) mod tests;
 mod time;
+mod transfer;
 mod uploads;
 mod validity;
 
 use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
-use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request};
+use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request, UidSet};
 use bulk::{Advance, Plan};
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 use long_change::Task;
@@ -114,6 +116,14 @@ pub(crate) fn query(
             let mailbox = open(pages)?;
             let folder = mailbox.folder(pages, folder)?;
             Answer::Expunges(mailbox.recorded_expunges(pages, &folder, after)?)
+        }
+        Query::Origins { names } => {
+            Answer::Origins(open(pages)?.with_closed_folders().origins(pages, names)?)
+        }
+        &Query::Inventory { folder, from } => {
+            let (mailbox, mut uids) = (open(pages)?.with_closed_folders(), UidSet::new());
+            uids.insert_range(from.0..mailbox.folder(pages, folder)?.uid_next.0);
+            mailbox.messages(pages, folder, &uids, fetch::Wanted::default())?
         }
         Query::Marked { folder } => {
             let mailbox = open(pages)?;
@@ -317,6 +327,20 @@ fn apply(
             let mailbox = open(pages)?;
             let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
             return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::SetUses { name, uses } => open(pages)?.set_uses(pages, name, *uses)?,
+        Change::Transfer { transfer, step } => {
+            let mut mailbox = open(pages)?.with_closed_folders();
+            let transfer = transfer::Transfer {
+                mailbox: &mut mailbox,
+                address,
+                id: *transfer,
+                timeline: now.timeline,
+            };
+            return match transfer.take(pages, step)? {
+                transfer::Outcome::Answered(answer) => Ok(Some(*answer)),
+                transfer::Outcome::Begun(task) => begin(pages, mailbox, *task),
+            };
         }
     }
     Ok(Some(Answer::Done))

@@ -26,7 +26,7 @@ const RECORD_BYTES: u64 = 128;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Named {
     pub id: FolderId,
-    /// Those that it was created with.
+    /// Those that it was created with, or was given since.
     pub uses: Uses,
 }
 
@@ -116,6 +116,13 @@ impl Mailbox<'_> {
         self.save(pages)
     }
 
+    pub fn set_uses(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
+        let name = canonical_name(name);
+        let Named { id, .. } = self.named(pages, &name)?.ok_or(Refusal::NoSuchFolder)?;
+        let (tree, key) = (self.ensure_tree(pages)?, NameList::Folders.key(&name));
+        records::put(pages, tree, &key, &Named { id, uses })
+    }
+
     /// A parent that was deleted stays so.
     pub fn create_parents(&mut self, pages: &mut dyn WritePages, name: &str) -> Result<()> {
         for (end, _) in name.match_indices(SEPARATOR) {
@@ -126,7 +133,7 @@ impl Mailbox<'_> {
         Ok(())
     }
 
-    fn add_folder(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
+    pub fn add_folder(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
         let tree = self.ensure_tree(pages)?;
         let before = self.header.folders;
         self.header.folders.add(NameList::Folders, name)?;

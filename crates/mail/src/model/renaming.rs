@@ -14,7 +14,7 @@ use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::names::{self, MAX_NAMES, Named};
-use super::{Result, Stop, disk_space, records};
+use super::{Result, Stop, disk_space, origin, records};
 use crate::{INBOX, Refusal, SEPARATOR, Uses, canonical_name};
 
 /// Neither name lies under the other, so what is left to do is what is left under `from`.
@@ -79,6 +79,7 @@ impl Renaming {
             pages.charge(CHANGE_WORK);
             let named: Named = records::require(pages, tree, &key)?;
             tree.delete(pages, &key)?;
+            origin::note_rename(pages, tree, named.id)?;
             let (_, new) = self.names(&key)?;
             records::put(pages, tree, &NameList::Folders.key(&new), &named)?;
         }

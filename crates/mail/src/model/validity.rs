@@ -5,6 +5,9 @@
 //! account's folders count up from the timeline's first epoch instead. That is above the time of
 //! the activation, and above the last timeline's, by `Epoch::TIMELINE_GAP` at least.
 //!
+//! A folder that a transfer filled has its source's UIDVALIDITY in place of its id. A later timeline
+//! shifts that by as much as it does the ids.
+//!
 //! Nothing is written for this. The log says which timeline it is in, on every copy alike.
 
 use candor_store::sabotage::Sabotage;
@@ -12,20 +15,30 @@ use candor_store::{Epoch, ReadPages};
 
 use super::Result;
 use super::directory::{self, Listing};
-use crate::{Address, Answer, FolderId, UidValidity};
+use super::folders::FolderState;
+use crate::{Address, Answer, UidValidity};
 
 impl Listing {
-    pub fn validity(&self, folder: FolderId, timeline: Epoch) -> UidValidity {
-        if self.timeline == timeline || Sabotage::KeepUidValidity.is_on() {
-            return original(folder);
+    pub fn validity(&self, original: UidValidity, timeline: Epoch) -> UidValidity {
+        UidValidity(original.0.wrapping_add(self.shift(timeline)).max(1))
+    }
+
+    /// The inverse of [`Self::validity`].
+    pub fn original_validity(&self, shown: UidValidity, timeline: Epoch) -> UidValidity {
+        UidValidity(shown.0.wrapping_sub(self.shift(timeline)))
+    }
+
+    fn shift(&self, timeline: Epoch) -> u32 {
+        match self.timeline == timeline || Sabotage::KeepUidValidity.is_on() {
+            true => 0,
+            false => timeline.0.wrapping_sub(self.inbox.0),
         }
-        UidValidity((timeline.0).saturating_add(folder.0.saturating_sub(self.inbox.0)))
     }
 }
 
 /// What answers and receipts hold until [`update`] has seen them.
-pub(super) fn original(folder: FolderId) -> UidValidity {
-    UidValidity(folder.0)
+pub(super) fn original(folder: &FolderState) -> UidValidity {
+    (folder.origin).map_or(UidValidity(folder.id.0), |origin| origin.validity)
 }
 
 /// Gives an answer the UIDVALIDITYs of this timeline.
@@ -41,6 +54,9 @@ pub(super) fn update(
     let originals = match answer {
         Answer::Folder(folder) => vec![&mut folder.uid_validity],
         Answer::Folders(folders) => folders.iter_mut().map(|it| &mut it.uid_validity).collect(),
+        Answer::Origins(origins) => (origins.iter_mut())
+            .map(|it| &mut it.folder.uid_validity)
+            .collect(),
         Answer::Opened(opened) => vec![&mut opened.folder.uid_validity],
         Answer::Appended { uid_validity, .. } | Answer::Copied { uid_validity, .. } => {
             vec![uid_validity]
@@ -50,7 +66,7 @@ pub(super) fn update(
     // A receipt may outlive its account.
     if let Some(listing) = directory::find(pages, address)? {
         for validity in originals {
-            *validity = listing.validity(FolderId(validity.0), timeline);
+            *validity = listing.validity(*validity, timeline);
         }
     }
     Ok(())

@@ -137,6 +137,7 @@ fn check_mailbox(
 ) -> Result<()> {
     let mailbox = Mailbox::find(pages, address)?;
     let mailbox = mailbox.ok_or_else(|| Stop::broken("a listed account is not found"))?;
+    let mailbox = mailbox.with_closed_folders();
     let (tree, is_closed) = (mailbox.tree()?, mailbox.header.has_long_change);
     let task = records::get::<(CallId, Task)>(pages, tree, keys::INTENT)?.map(|(_, task)| task);
     let saved = [task.is_some(), tree.get(pages, keys::ADVANCE)?.is_some()];

@@ -15,3 +15,4 @@ mod packed;
 mod plain;
 mod space;
 pub(crate) mod support;
+mod transfers;

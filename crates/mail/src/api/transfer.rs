@@ -1,0 +1,122 @@
+//! Filling a folder with mail that already has UIDs, as a transfer from elsewhere does.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Flags, Folder, FolderId, InternalDate, ModSeq, NewMessage, PIECE_BYTES, Uid, UidValidity,
+};
+
+/// The most messages that one [`Step`] names.
+pub const MAX_STEP_MESSAGES: usize = 64;
+/// The most that the messages of one step weigh together, unless there is only one.
+pub const MAX_STEP_BYTES: usize = PIECE_BYTES;
+/// Leaves room for every later change within IMAP's 63 bits.
+pub const MAX_KEPT_MODSEQ: ModSeq = ModSeq((1 << 63) - (1 << 48));
+
+/// Random, and chosen for each pass over an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferId(pub u64);
+
+/// Each step may be repeated. It is refused once another transfer has taken the folder, so one
+/// that arrives late destroys nothing (I11).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// `Origins`, of this folder. Creates it if need be, without its parents, and closes it to
+    /// sessions. The folder must be empty, or as a transfer with this UIDVALIDITY left it.
+    Begin {
+        name: String,
+        /// The transfer that had the folder when the sender looked.
+        seen: Option<TransferId>,
+        uid_validity: UidValidity,
+        /// Another of the account's folders has the same UIDVALIDITY.
+        is_validity_shared: bool,
+    },
+    /// `Done`. Closes a folder that a transfer filled, so that it can be emptied and begun afresh.
+    /// Refused while it holds mail of its own.
+    Discard { folder: FolderId, seen: TransferId },
+    /// `Done`. UIDs that exist are passed over. None may be below the UIDNEXT that sessions saw.
+    Add {
+        folder: FolderId,
+        messages: Vec<(Uid, ModSeq, NewMessage)>,
+    },
+    /// `Done`. UIDs that do not exist are passed over.
+    Update {
+        folder: FolderId,
+        messages: Vec<Update>,
+    },
+    /// `Done`. UIDs that do not exist are passed over.
+    Remove { folder: FolderId, uids: Vec<Uid> },
+    /// `Done`. Opens the folder to sessions, with at least these counters.
+    Finish {
+        folder: FolderId,
+        uid_next: Uid,
+        highest_modseq: ModSeq,
+    },
+    /// `FolderDeleted`, or `Done` if there is no such folder. It must have been discarded.
+    Delete { name: String },
+}
+
+/// All of a message that can change. Servers do correct their dates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub uid: Uid,
+    pub modseq: ModSeq,
+    pub flags: Flags,
+    pub date: InternalDate,
+}
+
+/// A folder, even a closed one, and what transfers have done to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderOrigin {
+    pub folder: Folder,
+    /// Absent if no transfer has had the folder.
+    pub transfer: Option<Transferred>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transferred {
+    pub id: TransferId,
+    pub phase: Phase,
+    pub is_validity_shared: bool,
+    /// The folder's UIDNEXT when a transfer last opened it to sessions.
+    pub uid_next: Uid,
+    /// Since then, a session has changed or renamed it, or mail was delivered to it.
+    pub is_changed: bool,
+    /// It holds messages that no transfer brought.
+    pub has_own_mail: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Closed, and to be emptied.
+    Discarded,
+    /// Closed.
+    Filling,
+    Whole,
+}
+
+impl NewMessage {
+    /// What it counts for against [`MAX_STEP_BYTES`].
+    pub fn step_bytes(&self) -> usize {
+        let bodies = self.prefix.len() + self.last_piece.len() + self.structure.len();
+        bodies + size_of_val(&self.blocks[..]) + self.flags.keyword_bytes()
+    }
+}
+
+impl Step {
+    /// How many messages it names, and what they weigh.
+    pub(crate) fn size(&self) -> (usize, usize) {
+        match self {
+            Self::Add { messages, .. } => {
+                let bytes = messages.iter().map(|(.., it)| it.step_bytes());
+                (messages.len(), bytes.sum())
+            }
+            Self::Update { messages, .. } => {
+                let bytes = messages.iter().map(|it| it.flags.keyword_bytes());
+                (messages.len(), bytes.sum())
+            }
+            Self::Remove { uids, .. } => (uids.len(), 0),
+            _ => (0, 0),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What a folder remembers of the transfer that filled it.
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use super::folders::FolderState;
+use super::mailbox::Mailbox;
+use super::marks::Mark;
+use super::{Result, Stop, keys, records};
+use crate::{FolderId, FolderOrigin, MAX_DESCRIBED, ModSeq, Phase, Refusal, TransferId};
+use crate::{Transferred, Uid, UidValidity, canonical_name};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Origin {
+    /// As `validity::original` gives it.
+    pub validity: UidValidity,
+    pub is_validity_shared: bool,
+    /// The only one whose steps are taken.
+    pub transfer: TransferId,
+    pub phase: Phase,
+    /// These two are what sessions last saw. A transfer adds and changes only above them.
+    pub uid_next: Uid,
+    pub modseq: ModSeq,
+    pub is_renamed: bool,
+}
+
+impl FolderState {
+    /// A transfer is at work on it, or stopped half way.
+    pub fn is_closed(&self) -> bool {
+        self.origin.is_some_and(|it| it.phase != Phase::Whole)
+    }
+}
+
+impl Mailbox<'_> {
+    /// The view of a transfer, to which closed folders are open.
+    pub fn with_closed_folders(self) -> Self {
+        let mut mailbox = self;
+        mailbox.shows_closed_folders = true;
+        mailbox
+    }
+
+    /// Of those that exist, in the same order.
+    pub fn origins(
+        &self,
+        pages: &mut dyn ReadPages,
+        names: &[String],
+    ) -> Result<Vec<FolderOrigin>> {
+        if names.len() > MAX_DESCRIBED {
+            return Err(Stop::over_limit("too many folders are named at once"));
+        }
+        let mut origins = Vec::new();
+        for name in names {
+            let folder = match self.folder_named(pages, name) {
+                Err(Stop::Refused(Refusal::NoSuchFolder)) => continue,
+                folder => folder?,
+            };
+            origins.push(FolderOrigin {
+                transfer: self.transferred(pages, &folder)?,
+                folder: folder.describe(canonical_name(name)),
+            });
+        }
+        Ok(origins)
+    }
+
+    pub fn transferred(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+    ) -> Result<Option<Transferred>> {
+        let Some(origin) = folder.origin else {
+            return Ok(None);
+        };
+        let (is_whole, later) = (origin.phase == Phase::Whole, origin.uid_next.0..=u32::MAX);
+        Ok(Some(Transferred {
+            id: origin.transfer,
+            phase: origin.phase,
+            is_validity_shared: origin.is_validity_shared,
+            uid_next: origin.uid_next,
+            is_changed: is_whole && (origin.is_renamed || folder.highest_modseq != origin.modseq),
+            has_own_mail: is_whole && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),
+        }))
+    }
+}
+
+/// A folder whose UIDVALIDITY is not its own alone could take the name of the other that has it, and
+/// pass for that one. So under a new name it goes by its id.
+pub(super) fn note_rename(pages: &mut dyn WritePages, tree: Tree, id: FolderId) -> Result<()> {
+    let mut folder: FolderState = records::require(pages, tree, &keys::folder(id))?;
+    let Some(origin) = &mut folder.origin else {
+        return Ok(());
+    };
+    origin.is_renamed = true;
+    if origin.is_validity_shared {
+        (origin.validity, origin.is_validity_shared) = (UidValidity(id.0), false);
+    }
+    folder.save(pages, tree)
+}
+
+/// The last field of a record, which takes no bytes if it is absent. So a folder that no transfer
+/// has had is stored as it was before there were transfers.
+pub(super) mod trailing {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Origin;
+
+    pub fn serialize<S: Serializer>(origin: &Option<Origin>, to: S) -> Result<S::Ok, S::Error> {
+        match origin {
+            Some(origin) => origin.serialize(to),
+            None => to.serialize_unit(),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Origin>, D::Error> {
+        Ok(Origin::deserialize(from).ok())
+    }
+}
