@@ -37,4 +37,5 @@ list! {
     link host_frame calls coordinator admission replica
     keeper sasl ldap token
     page tree_pages mail_pages log segment map root
+    source maildir
 }

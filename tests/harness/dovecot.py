@@ -18,15 +18,20 @@ state_dir = {home}/state
 log_path = /dev/stderr
 protocols = imap
 listen = 127.0.0.1
-ssl = no
+{tls}
 disable_plaintext_auth = no
 default_login_user = {login_user}
 default_internal_user = {user}
 default_internal_group = {group}
 first_valid_uid = 1
-mail_location = sdbox:~/mail
+mail_location = {location}
 mail_fsync = never
 mail_max_userip_connections = 0
+passdb {{
+  driver = passwd-file
+  master = yes
+  args = {home}/masters
+}}
 passdb {{
   driver = static
   args = password={password}
@@ -37,7 +42,8 @@ userdb {{
 }}
 namespace inbox {{
   inbox = yes
-  separator = /
+  separator = {separator}
+{namespace}
 }}
 service anvil {{
   chroot =
@@ -48,16 +54,21 @@ service imap-login {{
     port = {port}
   }}
   inet_listener imaps {{
-    port = 0
+    port = {tls_port}
   }}
 }}
+{more}
 """
+MASTER, MASTER_PASSWORD = "mover", "the master's key"
 
 
 class Dovecot:
     """Every user name exists, with the cluster's password. Its log goes to `folder`."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, location="sdbox:~/mail", separator="/", namespace="", more="", pair=None):
+        """With `pair`, a certificate and its key, it offers STARTTLS, and TLS on the next port."""
+        self.settings = {"location": location, "separator": separator, "namespace": namespace, "more": more}
+        self.pair = pair
         self.log = folder / "dovecot.log"
         self.port = claim_ports()
         self.address = f"127.0.0.1:{self.port}"
@@ -72,11 +83,16 @@ class Dovecot:
         self.home.chmod(0o755)
         (self.home / "users").mkdir()
         os.chown(self.home / "users", user.pw_uid, user.pw_gid)
+        self.user = user
+        (self.home / "masters").write_text(f"{MASTER}:{{PLAIN}}{MASTER_PASSWORD}\n")
         config = self.home / "dovecot.conf"
         config.write_text(
             CONFIG.format(
                 home=self.home,
                 port=self.port,
+                tls="ssl_cert = <{}\nssl_key = <{}".format(*self.pair) if self.pair else "ssl = no",
+                tls_port=self.port + 1 if self.pair else 0,
+                **self.settings,
                 password=PASSWORD,
                 user=user.pw_name,
                 group=grp.getgrgid(user.pw_gid).gr_name,
@@ -102,6 +118,12 @@ class Dovecot:
         if user:
             session.ok(f'LOGIN "{user}" "{PASSWORD}"')
         return session
+
+    def adopt(self, user):
+        """Makes Dovecot the owner of what has been put in the user's home."""
+        home = self.home / "users" / user
+        for path in [home, *home.rglob("*")]:
+            os.chown(path, self.user.pw_uid, self.user.pw_gid)
 
     def destroy(self):
         if self.process:

@@ -16,6 +16,7 @@ mod repair;
 pub mod status;
 pub mod switchover;
 pub mod test_users;
+pub mod transfer;
 pub mod users;
 
 use std::sync::Arc;
@@ -86,6 +87,8 @@ impl Admin {
             .route("/v1/users/{address}/password", put(users::set_password))
             .route("/v1/users/{address}/quota", put(users::set_quota))
             .merge(access::routes())
+            .route("/v1/users/{address}/special-use", put(transfer::set_uses))
+            .route("/v1/users/{address}/transfer", post(transfer::call))
             .route("/v1/test-users", ensure)
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/metrics", get(metrics::scrape))

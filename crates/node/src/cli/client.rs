@@ -178,6 +178,27 @@ impl Client {
         accept(answer.context("no answer, so the change may or may not have been made")?).await
     }
 
+    /// For a request in another format than JSON, which its caller may repeat.
+    pub async fn exchange(
+        &self,
+        path: &[&str],
+        media_type: &str,
+        body: Vec<u8>,
+    ) -> anyhow::Result<Vec<u8>> {
+        let request = self.request(Method::POST, path).await?.body(body);
+        let request = request.header(reqwest::header::CONTENT_TYPE, media_type);
+        let answer = accept(request.timeout(READ_TIMEOUT).send().await?).await?;
+        Ok(answer.bytes().await?.into())
+    }
+
+    /// The same cluster, with the node at that place in the list preferred.
+    pub fn starting_at(&self, place: usize) -> Self {
+        let mut nodes = self.nodes.clone();
+        nodes.rotate_left(place % self.nodes.len());
+        let (http, token) = (self.http.clone(), self.token.clone());
+        Self { http, nodes, token }
+    }
+
     pub async fn run_chore<T: DeserializeOwned>(&self, path: &[&str]) -> anyhow::Result<T> {
         self.run_chore_with(path, &serde_json::Map::new()).await
     }

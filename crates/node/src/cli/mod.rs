@@ -9,6 +9,7 @@ mod fault;
 mod import;
 mod incidents;
 mod init;
+mod migrate;
 mod moves;
 mod node;
 mod quarantine;
@@ -114,6 +115,8 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Copy accounts in from an IMAP server or a Maildir, keeping their UIDs
+    Migrate(migrate::Options),
     /// Make another copy of a database the active one. Clients see only a pause
     Switchover {
         /// The database's number
@@ -133,7 +136,7 @@ impl Arguments {
                 config: Some(config),
                 command: None,
             } => return server::run(&config),
-            Command::Drill(_) => tokio::runtime::Builder::new_multi_thread(),
+            Command::Drill(_) | Command::Migrate(_) => tokio::runtime::Builder::new_multi_thread(),
             _ => tokio::runtime::Builder::new_current_thread(),
         };
         let runtime = builder.enable_all().build()?;
@@ -170,6 +173,7 @@ impl Command {
             Self::Fault(options) => fault::run(options).await,
             Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,
+            Self::Migrate(options) => migrate::run(options).await,
             Self::Switchover {
                 database,
                 to,

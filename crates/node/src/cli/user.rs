@@ -9,6 +9,8 @@ use reqwest::Method;
 
 use super::client::Client;
 use super::import::Import;
+use super::migrate::Export;
+use crate::admin::transfer::SpecialUses;
 use crate::admin::users::{Cursor, NewPassword, NewQuota, NewUser, User, UserPage};
 use crate::login::EXTERNAL;
 use crate::process::say;
@@ -26,6 +28,16 @@ pub enum Command {
     },
     /// Create the accounts of a Dovecot passwd-file, with their password hashes and quotas
     Import(Import),
+    /// Write an account's mail as a Maildir, which Dovecot serves with the same UIDs
+    Export(Export),
+    /// Say what a folder is for, in place of what it was for so far
+    SpecialUse {
+        address: Address,
+        folder: String,
+        #[arg(value_name = "USE", required = true)]
+        #[arg(value_parser = ["archive", "drafts", "junk", "sent", "trash", "none"])]
+        uses: Vec<String>,
+    },
     /// Print every address, one a line
     List,
     /// Show an account's database, usage and quota
@@ -97,6 +109,18 @@ impl Command {
                 say(format_args!("added {}", user.address));
             }
             Self::Import(import) => import.run(client).await?,
+            Self::Export(export) => export.run(client).await?,
+            Self::SpecialUse {
+                address,
+                folder,
+                mut uses,
+            } => {
+                let path = ["users", address.as_str(), "special-use"];
+                let done = format!("{folder} of {address} is for: {}", uses.join(", "));
+                uses.retain(|it| it != "none");
+                (client.change(Method::PUT, &path, &SpecialUses { folder, uses })).await?;
+                say(done);
+            }
             Self::List => list(client).await?,
             Self::Show { address, json } => show(client, &address, json).await?,
             Self::Passwd { address, password } => {

@@ -42,6 +42,13 @@ pub use outflow::Outflow;
 pub use search_budget::SearchBudget;
 use session::Session;
 
+/// How IMAP spells things, for those who speak it as a client.
+pub mod spelling {
+    pub use super::syntax::date::parse as parse_date;
+    pub use super::syntax::flags::SYSTEM as SYSTEM_FLAGS;
+    pub use super::syntax::{USES, is_atom_byte, utf7};
+}
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub max_message_bytes: u64,

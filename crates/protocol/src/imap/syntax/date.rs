@@ -46,7 +46,12 @@ pub(super) fn day(cursor: &mut Cursor) -> Parsed<Day> {
 
 pub(super) fn date_time(cursor: &mut Cursor) -> Parsed<InternalDate> {
     let text = cursor.quoted()?;
-    date_time_inside(&mut Cursor::new(text.trim_ascii_start())).ok_or(BAD_DATE_TIME)
+    parse(&text).ok_or(BAD_DATE_TIME)
+}
+
+/// The inverse of [`spell`].
+pub fn parse(text: &[u8]) -> Option<InternalDate> {
+    date_time_inside(&mut Cursor::new(text.trim_ascii_start()))
 }
 
 fn date_time_inside(cursor: &mut Cursor) -> Option<InternalDate> {

@@ -1,0 +1,76 @@
+//! What `candor migrate` and `candor user export` ask of an account, and special uses.
+
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
+use candor_mail::{Change, Operation, Query, Uses};
+use candor_protocol::MailService;
+use candor_protocol::imap::spelling::USES;
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::{ApiError, Shared};
+
+/// The bodies are the nodes' own calls and answers, so the command must be of the node's release.
+pub const MEDIA_TYPE: &str = concat!("application/vnd.candor.call.", env!("CARGO_PKG_VERSION"));
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SpecialUses {
+    pub folder: String,
+    /// Such as `sent`. None takes all away.
+    pub uses: Vec<String>,
+}
+
+pub(super) async fn call(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Vec<u8>, ApiError> {
+    if headers.get(CONTENT_TYPE).is_none_or(|it| it != MEDIA_TYPE) {
+        let rule = format!("use the `candor` command of this node's release ({MEDIA_TYPE})");
+        return Err(ApiError::BadRequest(rule));
+    }
+    let operation = postcard::from_bytes(&body).ok().filter(is_for_transfers);
+    let operation =
+        operation.ok_or(ApiError::BadRequest("that is no call of a transfer".into()))?;
+    let answer = admin.service.ask(&address.parse()?, operation).await;
+    Ok(postcard::to_stdvec(&answer).expect("an answer can be encoded"))
+}
+
+fn is_for_transfers(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Query(
+            Query::Names { .. }
+                | Query::Origins { .. }
+                | Query::Inventory { .. }
+                | Query::Messages { .. }
+                | Query::Content { .. }
+        ) | Operation::Change(
+            Change::Transfer { .. }
+                | Change::Upload { .. }
+                | Change::Subscribe { .. }
+                | Change::Unsubscribe { .. }
+                | Change::SetUses { .. }
+        )
+    )
+}
+
+pub(super) async fn set_uses(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    body: Bytes,
+) -> Result<StatusCode, ApiError> {
+    let SpecialUses { folder: name, uses } = parse_body(&body)?;
+    let uses = uses.iter().try_fold(Uses::NONE, |all, word| {
+        let word = word.trim_start_matches('\\');
+        let known = USES.iter().find(|it| it.1[1..].eq_ignore_ascii_case(word));
+        let rule = || format!("{word:?} is not one of archive, drafts, junk, sent and trash");
+        (known.map(|it| all.with(it.0))).ok_or_else(|| ApiError::BadRequest(rule()))
+    })?;
+    (admin.change(&address.parse()?, Change::SetUses { name, uses })).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,38 @@
+//! The cluster's mail, through the admin API.
+
+use std::sync::Arc;
+
+use candor_mail::{Address, Answer, Refusal, Reply, Request};
+use candor_protocol::MailService;
+use candor_transfer::Account;
+use tokio::sync::Semaphore;
+
+use crate::admin::transfer::MEDIA_TYPE;
+use crate::cli::client::{Client, Rejection};
+
+/// A quarter of the connections that one node's admin port takes, so that others still get in.
+static REQUESTS: Semaphore = Semaphore::const_new(64);
+
+#[derive(Clone)]
+pub struct Remote(Arc<Client>);
+
+/// Accounts with different `turn`s prefer different nodes.
+pub fn account(client: &Client, turn: usize, address: Address) -> Account<Remote> {
+    Account::new(Remote(Arc::new(client.starting_at(turn))), address)
+}
+
+impl MailService for Remote {
+    async fn call(&self, request: Request) -> Result<Reply, Refusal> {
+        let body = postcard::to_stdvec(&request.operation).expect("a call can be encoded");
+        let path = ["users", request.account.as_str(), "transfer"];
+        let _permit = REQUESTS.acquire().await;
+        let answer = self.0.exchange(&path, MEDIA_TYPE, body).await;
+        let answer = answer.map_err(|error| match error.downcast::<Rejection>() {
+            Ok(it) if it.code.is_client_error() => Refusal::Invalid(it.to_string()),
+            _ => Refusal::Unavailable,
+        })?;
+        let answer: Result<Answer, Refusal> = postcard::from_bytes(&answer)
+            .map_err(|_| Refusal::Invalid("the node's answer can't be decoded".into()))?;
+        Ok(Reply::new(answer?, None))
+    }
+}

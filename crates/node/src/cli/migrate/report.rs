@@ -1,0 +1,125 @@
+//! What the operator sees of a transfer.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use candor_transfer::{Comparison, Outcome, Progress};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Identical,
+    /// All was copied, but the original has changed since.
+    Behind,
+    #[default]
+    Failed,
+}
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    pub address: String,
+    pub state: State,
+    pub copied: u64,
+    pub copied_bytes: u64,
+    pub updated: u64,
+    pub expunged: u64,
+    pub deleted_folders: u64,
+    /// These two are what was compared.
+    pub folders: u64,
+    pub messages: u64,
+    pub left_out: Vec<String>,
+    pub problems: Vec<String>,
+}
+
+impl Report {
+    pub fn new(address: String, result: candor_transfer::Result<(Outcome, Comparison)>) -> Self {
+        let (outcome, comparison) = match result {
+            Ok(both) => both,
+            Err(error) => {
+                return Self {
+                    address,
+                    problems: vec![error.to_string()],
+                    ..Self::default()
+                };
+            }
+        };
+        Self {
+            address,
+            state: match &comparison.differences[..] {
+                [] => State::Identical,
+                all if all.iter().all(|it| it.is_newer) => State::Behind,
+                _ => State::Failed,
+            },
+            copied: outcome.copied,
+            copied_bytes: outcome.copied_bytes,
+            updated: outcome.updated,
+            expunged: outcome.expunged,
+            deleted_folders: outcome.deleted_folders,
+            folders: comparison.folders,
+            messages: comparison.messages,
+            left_out: outcome.left_out.into_iter().collect(),
+            problems: (comparison.differences.iter().map(ToString::to_string)).collect(),
+        }
+    }
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self {
+            address,
+            folders,
+            messages,
+            copied,
+            updated,
+            expunged,
+            deleted_folders,
+            ..
+        } = self;
+        let done = format!(
+            "{messages} messages in {folders} folders; copied {copied} ({}), \
+             updated {updated}, expunged {expunged}, folders deleted {deleted_folders}",
+            ByteSize(self.copied_bytes).display().si()
+        );
+        match self.state {
+            State::Identical => write!(out, "{address}: identical, {done}")?,
+            State::Behind => write!(out, "{address}: behind, as it changed meanwhile; {done}")?,
+            State::Failed => write!(out, "{address}: FAILED")?,
+        }
+        (self.problems.iter()).try_for_each(|it| write!(out, "\n  {it}"))?;
+        (self.left_out.iter()).try_for_each(|it| write!(out, "\n  left out: {it}"))
+    }
+}
+
+/// It shows only on a terminal.
+pub fn progress_bar() -> ProgressBar {
+    let template = "{bar:30} {decimal_bytes} of {decimal_total_bytes} found, \
+                    {decimal_bytes_per_sec} {msg}";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::new(0).with_style(style)
+}
+
+/// Keeps the bar up to date while the work goes on.
+pub async fn showing<T>(
+    bar: &ProgressBar,
+    progress: &Progress,
+    work: impl Future<Output = T>,
+) -> T {
+    let redraw = async {
+        loop {
+            bar.set_length(progress.wanted_bytes.load(Relaxed));
+            bar.set_position(progress.done_bytes.load(Relaxed));
+            tokio::time::sleep(REDRAW_INTERVAL).await;
+        }
+    };
+    let result = tokio::select! {
+        result = work => result,
+        never = redraw => never,
+    };
+    bar.finish_and_clear();
+    result
+}

@@ -1,0 +1,211 @@
+//! An account of Candor, wherever its [`MailService`] reaches: a source, and what a pass fills.
+
+use std::time::Duration;
+
+use candor_mail::{Address, Answer, Change, FolderId, FolderOrigin, ListedName, MAX_DESCRIBED};
+use candor_mail::{Message, ModSeq, Operation, PIECE_BYTES, Packed, Query, Refusal, Uid, UidSet};
+use candor_protocol::MailService;
+use tokio::time::{Instant, sleep};
+
+use crate::source::find;
+use crate::{
+    Error, Listing, MAX_MESSAGE_BYTES, Mail, Result, Source, SourceFolder, Summary, Survey,
+};
+
+/// Long enough for a node to restart.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct Account<S> {
+    service: S,
+    address: Address,
+    listed: Option<FolderId>,
+}
+
+impl<S: MailService> Account<S> {
+    pub fn new(service: S, address: Address) -> Self {
+        Self {
+            service,
+            address,
+            listed: None,
+        }
+    }
+
+    pub(crate) async fn query(&self, query: Query) -> Result<Answer> {
+        self.ask(Operation::Query(query)).await
+    }
+
+    /// The change must be one that can be made twice.
+    pub(crate) async fn change(&self, change: Change) -> Result<Answer> {
+        self.ask(Operation::Change(change)).await
+    }
+
+    async fn ask(&self, operation: Operation) -> Result<Answer> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            match self.service.ask(&self.address, operation.clone()).await {
+                Err(refusal) if refusal.is_temporary() && Instant::now() < deadline => {
+                    sleep(RETRY_PAUSE).await;
+                }
+                answer => return Ok(answer?),
+            }
+        }
+    }
+
+    pub(crate) async fn names(&self) -> Result<Vec<ListedName>> {
+        let query = Query::Names {
+            with_subscriptions: true,
+            even_if_many: true,
+        };
+        match self.query(query).await? {
+            Answer::Names(names) => Ok(names),
+            _ => Err(Error::BadAnswer("no names")),
+        }
+    }
+
+    /// Of those that exist.
+    pub(crate) async fn origins(&self, names: &[String]) -> Result<Vec<FolderOrigin>> {
+        let mut all = Vec::new();
+        for names in names.chunks(MAX_DESCRIBED) {
+            let names = names.to_vec();
+            match self.query(Query::Origins { names }).await? {
+                Answer::Origins(origins) => all.extend(origins),
+                _ => return Err(Error::BadAnswer("no folders")),
+            }
+        }
+        Ok(all)
+    }
+
+    /// Even of a closed folder.
+    pub(crate) async fn inventory(&self, folder: FolderId) -> Result<Vec<Summary>> {
+        let (mut all, mut next) = (Vec::new(), Some(Uid(1)));
+        while let Some(from) = next {
+            let messages;
+            (messages, next) = self.messages(Query::Inventory { folder, from }).await?;
+            all.extend(messages.into_iter().map(|message| Summary {
+                uid: message.uid,
+                modseq: message.modseq,
+                flags: message.flags,
+                date: message.date,
+                bytes: message.bytes,
+            }));
+        }
+        Ok(all)
+    }
+
+    async fn messages(&self, query: Query) -> Result<(Vec<Message>, Option<Uid>)> {
+        match self.query(query).await? {
+            Answer::Messages { messages, next } => Ok((messages, next)),
+            _ => Err(Error::BadAnswer("no messages")),
+        }
+    }
+
+    /// Even from a closed folder. `None` if it has been expunged.
+    pub(crate) async fn content(
+        &self,
+        folder: FolderId,
+        message: &Summary,
+        start: &Packed,
+    ) -> Result<Option<Vec<u8>>> {
+        let unpack = |packed: &Packed, offset| {
+            (packed.unpack_from(offset))
+                .map_err(|_| Error::BadAnswer("a message can't be unpacked"))
+        };
+        let mut content = unpack(start, 0)?;
+        while (content.len() as u64) < message.bytes.min(MAX_MESSAGE_BYTES) {
+            let offset = content.len() as u64;
+            let query = Query::Content {
+                folder,
+                uid: message.uid,
+                offset,
+                length: PIECE_BYTES as u64,
+            };
+            match self.query(query).await {
+                Ok(Answer::Content(packed)) => content.extend(unpack(&packed, offset)?),
+                Err(Error::Refused(Refusal::NoSuchMessage)) => return Ok(None),
+                other => _ = other?,
+            }
+            if content.len() as u64 == offset {
+                break;
+            }
+        }
+        match content.len() as u64 == message.bytes {
+            true => Ok(Some(content)),
+            false => Err(Error::BadAnswer("a message has not its listed size")),
+        }
+    }
+}
+
+pub(crate) fn folder_names(names: &[ListedName]) -> Vec<String> {
+    let folders = names.iter().filter(|it| it.is_folder);
+    folders.map(|it| it.name.clone()).collect()
+}
+
+impl<S: MailService> Source for Account<S> {
+    async fn survey(&mut self) -> Result<Survey> {
+        let (names, mut survey) = (self.names().await?, Survey::default());
+        // The origins keep the order of the names.
+        let mut listed = names.iter();
+        for FolderOrigin { folder, .. } in self.origins(&folder_names(&names)).await? {
+            let listed = listed.find(|it| it.name == folder.name);
+            survey.folders.push(SourceFolder {
+                source_name: folder.name.clone(),
+                name: folder.name,
+                uses: listed.map(|it| it.uses).unwrap_or_default(),
+                uid_validity: folder.uid_validity,
+            });
+        }
+        let subscribed = names.into_iter().filter(|it| it.is_subscribed);
+        survey.subscriptions = subscribed.map(|it| it.name).collect();
+        Ok(survey)
+    }
+
+    async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
+        let origin = self
+            .origins(std::slice::from_ref(&folder.name))
+            .await?
+            .pop();
+        let FolderOrigin { folder, transfer } = origin.ok_or(Refusal::NoSuchFolder)?;
+        if transfer.is_some_and(|it| it.phase != candor_mail::Phase::Whole) {
+            let why = "it is closed, because a migration into it has not finished";
+            return Err(Error::Unsupported(why.into()));
+        }
+        self.listed = Some(folder.id);
+        let mut messages = self.inventory(folder.id).await?;
+        messages.retain(|it| it.uid < folder.uid_next);
+        Ok(Listing {
+            uid_validity: folder.uid_validity,
+            uid_next: folder.uid_next,
+            highest_modseq: Some(folder.highest_modseq),
+            messages,
+            left_out: Default::default(),
+        })
+    }
+
+    async fn read(&mut self, wanted: &[Summary]) -> Result<Vec<Mail>> {
+        let folder = self.listed.expect("a folder is listed before it is read");
+        let (mut uids, mut mails) = (UidSet::from_iter(wanted.iter().map(|it| it.uid.0)), vec![]);
+        while !uids.is_empty() {
+            let query = Query::Messages {
+                folder,
+                uids: uids.clone(),
+                changed_since: ModSeq(0),
+                with_structure: false,
+                content_bytes: PIECE_BYTES as u64,
+            };
+            let (messages, next) = self.messages(query).await?;
+            for message in messages {
+                let summary = find(wanted, message.uid).cloned();
+                let mut summary = summary.ok_or(Error::BadAnswer("a message was not asked for"))?;
+                // The caller may have it from another source's listing.
+                summary.bytes = message.bytes;
+                let content = self.content(folder, &summary, &message.content).await?;
+                let content = content.map(Into::into);
+                mails.extend(content.map(|content| Mail { summary, content }));
+            }
+            uids.remove_range(..next.map_or(u32::MAX, |next| next.0));
+        }
+        Ok(mails)
+    }
+}

@@ -1,0 +1,23 @@
+//! Copies an account with its UIDs, so that no mail app notices: journal/mailbox-transfer.md.
+//!
+//! A [`Source`] lists folders and reads messages: an IMAP server, a Maildir, or an [`Account`] of
+//! Candor. A [`Sink`] takes the messages of one folder, and [`pump`] joins the two. A [`Pass`] makes
+//! an account equal to a source. It keeps no state of its own, so it resumes by being run again.
+
+mod account;
+mod compare;
+mod error;
+pub mod imap;
+pub mod maildir;
+mod pass;
+mod plan;
+mod pump;
+mod source;
+mod steps;
+
+pub use account::Account;
+pub use compare::{Comparison, Difference, Strictness, compare};
+pub use error::{Error, Result};
+pub use pass::{Outcome, Pass};
+pub use pump::{Progress, Sink, pump};
+pub use source::{Listing, MAX_MESSAGE_BYTES, Mail, Source, SourceFolder, Summary, Survey};

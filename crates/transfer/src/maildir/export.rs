@@ -1,0 +1,181 @@
+//! Writes an account as a Maildir++ that Dovecot serves with the same UIDs.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::fmt::Write as _;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use candor_mail::INBOX;
+
+use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
+use crate::compare::{digest, digest_names};
+use crate::pass::check_expunged;
+use crate::pump::{listed_bytes, off_thread};
+use crate::{Error, Listing, Mail, Outcome, Progress, Result, Sink, Source, SourceFolder, pump};
+
+/// `target` must be missing or empty. The Maildir takes that name only once it is whole and synced.
+pub async fn export(
+    source: &mut impl Source,
+    target: &Path,
+    progress: &Progress,
+) -> Result<Outcome> {
+    if fs::read_dir(target).map_or(target.exists(), |mut entries| entries.next().is_some()) {
+        return Err(Error::file(target)("it exists, and is not an empty folder"));
+    }
+    let target = std::path::absolute(target).map_err(Error::file(target))?;
+    let name = target.file_name().unwrap_or_default().to_string_lossy();
+    let draft = target.with_file_name(format!("{name}.unfinished-{}", std::process::id()));
+    let parent = draft.parent().unwrap_or(&draft).to_owned();
+    fs::create_dir_all(&parent).map_err(Error::file(&parent))?;
+    (DirBuilder::new().mode(0o700).create(&draft)).map_err(Error::file(&draft))?;
+    let written = async {
+        let outcome = write(source, &draft, progress).await?;
+        let root = draft.clone();
+        let publish = move || {
+            let directory = File::open(&root)?;
+            rustix::fs::syncfs(&directory)?;
+            fs::rename(&root, &target)?;
+            File::open(&parent)?.sync_all()
+        };
+        off_thread(publish)
+            .await
+            .map_err(Error::file::<io::Error>(&draft))?;
+        Ok(outcome)
+    };
+    written
+        .await
+        .inspect_err(|_| _ = fs::remove_dir_all(&draft))
+}
+
+async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Result<Outcome> {
+    let survey = source.survey().await?;
+    let mut outcome = Outcome {
+        names_digest: digest_names(&survey),
+        ..Outcome::default()
+    };
+    for folder in &survey.folders {
+        let written = write_folder(source, folder, root, progress, &mut outcome).await;
+        written.map_err(Error::in_folder(&folder.name))?;
+    }
+    put(
+        root,
+        SUBSCRIPTIONS,
+        &format::spell_subscriptions(&survey.subscriptions),
+    )?;
+    // Dovecot gives new folders a higher UIDVALIDITY than this.
+    let highest = survey.folders.iter().map(|it| it.uid_validity.0).max();
+    let highest = format!("{:08x}", highest.unwrap_or(1));
+    put(root, &format!("dovecot-uidvalidity.{highest}"), "")?;
+    put(root, "dovecot-uidvalidity", &highest)?;
+    Ok(outcome)
+}
+
+async fn write_folder(
+    source: &mut impl Source,
+    folder: &SourceFolder,
+    root: &Path,
+    progress: &Progress,
+    outcome: &mut Outcome,
+) -> Result<()> {
+    let listing = source.list(folder).await?;
+    (outcome.digests).insert(folder.name.clone(), digest(&listing));
+    let mut path = root.to_owned();
+    if folder.name != INBOX {
+        path.push(format!(".{}", format::stored_name(&folder.name, ".")));
+        fs::create_dir(&path).map_err(Error::file(&path))?;
+        put(&path, "maildirfolder", "")?;
+    }
+    for part in ["cur", "new", "tmp"].map(|part| path.join(part)) {
+        fs::create_dir(&part).map_err(Error::file(part))?;
+    }
+    let mut sink = Files {
+        cur: path.join("cur"),
+        keywords: Arc::new(commonest_keywords(&listing, folder, outcome)),
+        validity: listing.uid_validity.0,
+        uid_list: format!("3 V{} N{}\n", listing.uid_validity.0, listing.uid_next.0),
+    };
+    let missing = pump(source, &listing.messages, &mut sink, progress).await?;
+    if !missing.is_empty() {
+        check_expunged(&source.list(folder).await?, &missing)?;
+    }
+    outcome.copied += (listing.messages.len() - missing.len()) as u64;
+    outcome.copied_bytes += listed_bytes(&listing.messages) - listed_bytes(&missing);
+    put(&path, KEYWORDS, &sink.keywords.spell())?;
+    put(&path, UID_LIST, &sink.uid_list)
+}
+
+fn commonest_keywords(listing: &Listing, folder: &SourceFolder, outcome: &mut Outcome) -> Keywords {
+    let mut counts = BTreeMap::new();
+    for keyword in listing.messages.iter().flat_map(|it| &it.flags.keywords) {
+        (counts
+            .entry(keyword.to_ascii_lowercase())
+            .or_insert((0u64, keyword)))
+        .0 += 1;
+    }
+    let mut counts = Vec::from_iter(counts.into_values());
+    counts.sort_by_key(|&(count, _)| Reverse(count));
+    if let Some(rare @ [_, ..]) = counts.get(MAX_KEYWORDS..) {
+        let (name, rare) = (
+            &folder.name,
+            Vec::from_iter(rare.iter().map(|it| &it.1[..])),
+        );
+        outcome.left_out.insert(format!(
+            "in folder {name:?} the keywords {}, since a Maildir holds {MAX_KEYWORDS}",
+            rare.join(" ")
+        ));
+    }
+    Keywords(std::array::from_fn(|index| {
+        counts.get(index).map(|it| it.1.clone())
+    }))
+}
+
+struct Files {
+    cur: PathBuf,
+    keywords: Arc<Keywords>,
+    validity: u32,
+    uid_list: String,
+}
+
+impl Sink for Files {
+    async fn write(&mut self, batch: Vec<Mail>) -> Result<()> {
+        let (cur, keywords, validity) = (self.cur.clone(), self.keywords.clone(), self.validity);
+        let write = move || {
+            let mut lines = String::new();
+            for Mail { summary, content } in batch {
+                let (uid, seconds) = (summary.uid.0, summary.date.unix_seconds);
+                let [stored, served] = [content.len(), with_crlf(content.clone()).len()];
+                let base = format!(
+                    "{}.V{validity}U{uid}.candor,S={stored},W={served}",
+                    seconds.max(0)
+                );
+                let path = cur.join(format!("{base}:2,{}", keywords.letters_of(&summary.flags)));
+                write_message(&path, &content, seconds).map_err(Error::file(path))?;
+                _ = writeln!(lines, "{uid} :{base}");
+            }
+            Result::Ok(lines)
+        };
+        self.uid_list += &off_thread(write).await?;
+        Ok(())
+    }
+}
+
+fn write_message(path: &Path, content: &[u8], unix_seconds: i64) -> io::Result<()> {
+    let mut file = File::create_new(path)?;
+    file.write_all(content)?;
+    let distance = Duration::from_secs(unix_seconds.unsigned_abs());
+    let date = match unix_seconds < 0 {
+        true => SystemTime::UNIX_EPOCH.checked_sub(distance),
+        false => SystemTime::UNIX_EPOCH.checked_add(distance),
+    };
+    file.set_modified(date.unwrap_or(SystemTime::UNIX_EPOCH))
+}
+
+fn put(directory: &Path, name: &str, text: &str) -> Result<()> {
+    let path = directory.join(name);
+    fs::write(&path, text).map_err(Error::file(path))
+}

@@ -1,0 +1,192 @@
+//! Dovecot's files in a Maildir, and the names of folders and messages.
+//!
+//! ```text
+//! .A.B/                       the folder A/B, in modified UTF-7; INBOX is the Maildir itself
+//! cur/<base>,W=<size>:2,FSab  a message, with its size in CRLF, its flags and its keywords
+//! dovecot-uidlist             "3 V<validity> N<next>", then "<uid> [fields] :<base>" a line
+//! dovecot-keywords            "<index> <keyword>" a line; index 0 is the letter a
+//! subscriptions               "V\t2", an empty line, then names with a tab between levels
+//! ```
+
+use std::collections::{BTreeSet, HashMap};
+
+use bytes::Bytes;
+use candor_mail::{Flags, SEPARATOR, Uid, UidValidity, canonical_name};
+use candor_protocol::imap::spelling::utf7;
+
+use crate::source::is_keyword;
+
+pub(super) const UID_LIST: &str = "dovecot-uidlist";
+pub(super) const KEYWORDS: &str = "dovecot-keywords";
+pub(super) const SUBSCRIPTIONS: &str = "subscriptions";
+pub(super) const MAX_KEYWORDS: usize = 26;
+/// In the order in which a name has them.
+const LETTERS: [(char, u8); 5] = [
+    ('D', Flags::DRAFT),
+    ('F', Flags::FLAGGED),
+    ('R', Flags::ANSWERED),
+    ('S', Flags::SEEN),
+    ('T', Flags::DELETED),
+];
+/// As Dovecot's listescape plugin writes them. The backslash is last, so that it starts no other.
+const ESCAPES: [(&str, &str); 4] = [(".", "\\2e"), ("/", "\\2f"), ("~", "\\7e"), ("\\", "\\5c")];
+
+pub struct UidList {
+    pub validity: UidValidity,
+    /// Above every UID in the list.
+    pub uid_next: Uid,
+    /// By a file's name up to its colon. No two have the same UID.
+    pub uids: HashMap<String, Uid>,
+}
+
+impl UidList {
+    pub fn parse(text: &str) -> Result<Self, String> {
+        // A last line without its end is still being written.
+        let mut lines = text
+            .split_inclusive('\n')
+            .filter_map(|it| it.strip_suffix('\n'));
+        let header = Vec::from_iter(lines.next().unwrap_or_default().split(' '));
+        let field = |letter| header.iter().find_map(|it| it.strip_prefix(letter));
+        let (validity, uid_next) = match header[..] {
+            ["1", validity, uid_next] => (Some(validity), Some(uid_next)),
+            ["3", ..] => (field('V'), field('N')),
+            _ => (None, None),
+        };
+        let number = |text: Option<&str>| text?.parse::<u32>().ok().filter(|&it| it > 0);
+        let (validity, uid_next) = (number(validity).zip(number(uid_next)))
+            .ok_or("its first line is not that of version 1 or 3")?;
+        let (mut uids, mut last) = (HashMap::new(), 0);
+        for (line, place) in lines.zip(2u64..) {
+            let (uid, name) = match header[0] {
+                "1" => line.split_once(' ').unzip(),
+                _ => (line.split(' ').next(), line.split_once(" :").map(|it| it.1)),
+            };
+            let uid = number(uid).filter(|&uid| uid > last && uid < u32::MAX);
+            let (uid, name) = uid.zip(name).ok_or_else(|| {
+                format!("line {place} is not a UID, higher than the last, and a name")
+            })?;
+            last = uid;
+            uids.insert(base_name(name).to_owned(), Uid(uid));
+        }
+        Ok(Self {
+            validity: UidValidity(validity),
+            uid_next: Uid(uid_next.max(last + 1)),
+            uids,
+        })
+    }
+}
+
+/// The keyword of each letter.
+#[derive(Default)]
+pub struct Keywords(pub(super) [Option<String>; MAX_KEYWORDS]);
+
+impl Keywords {
+    /// Lines that make no sense are passed over, as Dovecot does.
+    pub fn parse(text: &str) -> Self {
+        let mut keywords = Self::default();
+        for (index, keyword) in text.lines().filter_map(|line| line.split_once(' ')) {
+            let slot = index
+                .parse()
+                .ok()
+                .and_then(|it: usize| keywords.0.get_mut(it));
+            if let Some(slot) = slot.filter(|_| is_keyword(keyword.as_bytes())) {
+                *slot = Some(keyword.into());
+            }
+        }
+        keywords
+    }
+
+    pub fn spell(&self) -> String {
+        let line =
+            |(index, it): (usize, &Option<String>)| Some(format!("{index} {}\n", it.as_ref()?));
+        self.0.iter().enumerate().filter_map(line).collect()
+    }
+
+    pub fn flags_of(&self, file_name: &str) -> Flags {
+        let letters = file_name.split_once(":2,").map_or("", |it| it.1);
+        let letters = letters.split(',').next().unwrap_or_default();
+        let bits = LETTERS.iter().filter(|(it, _)| letters.contains(*it));
+        let keywords = ('a'..='z')
+            .zip(&self.0)
+            .filter(|(it, _)| letters.contains(*it));
+        Flags {
+            system: bits.map(|(_, bit)| bit).sum(),
+            keywords: keywords.filter_map(|(_, it)| it.clone()).collect(),
+        }
+    }
+
+    /// Leaves out keywords that have no letter.
+    pub fn letters_of(&self, flags: &Flags) -> String {
+        let has = |keyword: &String| {
+            flags
+                .keywords
+                .iter()
+                .any(|it| it.eq_ignore_ascii_case(keyword))
+        };
+        let system = LETTERS.iter().filter(|(_, bit)| flags.has(*bit));
+        let keywords = ('a'..='z')
+            .zip(&self.0)
+            .filter(|(_, it)| it.as_ref().is_some_and(has));
+        (system.map(|it| it.0).chain(keywords.map(|it| it.0))).collect()
+    }
+}
+
+pub(super) fn base_name(file_name: &str) -> &str {
+    file_name.split(':').next().unwrap_or_default()
+}
+
+/// The size with CRLF, if the name has it.
+pub(super) fn served_bytes(file_name: &str) -> Option<u64> {
+    let mut fields = base_name(file_name).split(',');
+    fields.find_map(|it| it.strip_prefix("W=")?.parse().ok())
+}
+
+pub fn parse_subscriptions(text: &str) -> BTreeSet<String> {
+    let (names, separator) = text
+        .strip_prefix("V\t2\n")
+        .map_or((text, '.'), |it| (it, '\t'));
+    let names = names.lines().filter(|line| !line.is_empty());
+    names.map(|it| folder_name(it.split(separator))).collect()
+}
+
+pub(super) fn spell_subscriptions(names: &BTreeSet<String>) -> String {
+    let lines = names.iter().map(|name| stored_name(name, "\t") + "\n");
+    ["V\t2\n\n".to_owned()].into_iter().chain(lines).collect()
+}
+
+pub(super) fn folder_name<'l>(levels: impl Iterator<Item = &'l str>) -> String {
+    let levels = levels.map(|level| {
+        let level = (ESCAPES.iter()).fold(level.to_owned(), |it, (plain, code)| {
+            it.replace(code, plain)
+        });
+        utf7::decode(level.as_bytes()).unwrap_or(level)
+    });
+    canonical_name(&Vec::from_iter(levels).join(SEPARATOR.encode_utf8(&mut [0; 4])))
+}
+
+pub(super) fn stored_name(name: &str, separator: &str) -> String {
+    // No more is escaped than must be, so that other names are right without the plugin.
+    let escape = |level: &str| {
+        let level = (ESCAPES.iter().rev()).fold(utf7::encode(level), |it, (_, code)| {
+            it.replace(code, &code.replace('\\', "\\5c"))
+        });
+        level.replace('.', "\\2e")
+    };
+    Vec::from_iter(name.split(SEPARATOR).map(escape)).join(separator)
+}
+
+/// A message as IMAP serves it from a Maildir, where lines may end in a bare LF.
+pub fn with_crlf(content: Bytes) -> Bytes {
+    let is_bare = |&at: &usize| at == 0 || content[at - 1] != b'\r';
+    let (mut served, mut start) = (Vec::new(), 0);
+    for at in memchr::memchr_iter(b'\n', &content).filter(is_bare) {
+        served.extend_from_slice(&content[start..at]);
+        served.push(b'\r');
+        start = at;
+    }
+    if served.is_empty() {
+        return content;
+    }
+    served.extend_from_slice(&content[start..]);
+    served.into()
+}

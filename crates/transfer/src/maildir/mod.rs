@@ -1,0 +1,9 @@
+//! Dovecot's Maildir, as a source and as the way out.
+
+mod export;
+mod format;
+mod source;
+
+pub use export::export;
+pub use format::{Keywords, UidList, parse_subscriptions, with_crlf};
+pub use source::MaildirSource;

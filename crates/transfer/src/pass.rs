@@ -1,0 +1,306 @@
+//! One pass over an account. The first, a resumed one and a catch-up are the same: list both sides
+//! of each folder, and send what differs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_mail::{
+    Answer, Change, FolderOrigin, ListedName, ModSeq, Phase, Step, TransferId, Uses,
+};
+use candor_mail::{FolderId, Packed, Uid, Update};
+use candor_protocol::MailService;
+
+use crate::account::folder_names;
+use crate::plan::{Planned, plan};
+use crate::pump::{listed_bytes, take_batch};
+use crate::source::{find, same_flags};
+use crate::steps::{ClosedFolder, Steps};
+use crate::{Account, Error, Listing, Progress, Result, Source, Summary, Survey, compare, pump};
+
+pub struct Pass<'p> {
+    /// Folders that can't catch up are emptied and copied afresh, unless they hold mail of their own.
+    pub may_replace: bool,
+    /// For a source without MODSEQs. Clients may remember some from that server all the same, so this
+    /// should be above any that it can have given: the time in milliseconds is.
+    pub first_modseq: ModSeq,
+    pub progress: &'p Progress,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    pub copied: u64,
+    pub copied_bytes: u64,
+    pub updated: u64,
+    pub expunged: u64,
+    pub deleted_folders: u64,
+    pub left_out: BTreeSet<String>,
+    /// What the source was like when it was copied.
+    pub(crate) digests: BTreeMap<String, u64>,
+    pub(crate) names_digest: u64,
+}
+
+#[derive(Default)]
+struct Delta {
+    new: Vec<Summary>,
+    updates: Vec<Update>,
+    /// Their UIDs may name other messages than they do here.
+    doubtful: Vec<Summary>,
+    expunged: Vec<Uid>,
+}
+
+impl Pass<'_> {
+    /// If it fails, each folder is whole, as of this pass or the last, or else closed.
+    pub async fn run<S: MailService>(
+        &self,
+        source: &mut impl Source,
+        account: &Account<S>,
+    ) -> Result<Outcome> {
+        let steps = &Steps {
+            account: account.clone(),
+            transfer: TransferId(getrandom::u64().expect("the system has random numbers")),
+        };
+        let here = account.names().await?;
+        let survey = source.survey().await?;
+        let here = account.origins(&folder_names(&here)).await?;
+        let mut plan = plan(&survey.folders, here, self.may_replace)?;
+        let mut outcome = Outcome {
+            left_out: survey.left_out.clone(),
+            deleted_folders: plan.deletions.len() as u64,
+            names_digest: compare::digest_names(&survey),
+            ..Outcome::default()
+        };
+        // New folders are closed before any is filled. A missing one would look deleted to a client.
+        for folder in &mut plan.folders {
+            let name = folder.source.name.clone();
+            (close_if_new(steps, folder).await).map_err(Error::in_folder(&name))?;
+        }
+        // Before the copying, or a folder that was renamed would count twice against the quota.
+        for here in &plan.deletions {
+            (delete(steps, here).await).map_err(Error::in_folder(&here.folder.name))?;
+        }
+        copy_names(account, &survey).await?;
+        for folder in &mut plan.folders {
+            let name = folder.source.name.clone();
+            let filled = self.fill(source, steps, folder, &mut outcome).await;
+            filled.map_err(Error::in_folder(&name))?;
+        }
+        Ok(outcome)
+    }
+
+    async fn fill<S: MailService>(
+        &self,
+        source: &mut impl Source,
+        steps: &Steps<S>,
+        folder: &mut Planned,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
+        let mut listing = list(source, folder).await?;
+        (outcome.digests).insert(folder.source.name.clone(), compare::digest(&listing));
+        outcome.left_out.append(&mut listing.left_out);
+        let here = folder.here.clone().expect("every folder has been begun");
+        let (id, last) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?);
+        let inventory = steps.account.inventory(id).await?;
+        let delta = async {
+            let delta = self.delta(&listing, &inventory, last.uid_next)?;
+            check_same_content(source, &steps.account, id, &delta.doubtful, &inventory).await?;
+            Ok(delta)
+        };
+        let delta = match delta.await {
+            Err(Error::Diverged(_)) if self.may_replace => {
+                discard(steps, &here).await?;
+                begin(steps, folder).await?;
+                self.delta(&listing, &[], Uid(1))?
+            }
+            delta => delta?,
+        };
+        let highest_modseq = listing.highest_modseq.unwrap_or_default();
+        let is_level = last.phase == Phase::Whole
+            && last.is_validity_shared == folder.is_validity_shared
+            && here.folder.uid_next >= listing.uid_next
+            && here.folder.highest_modseq >= highest_modseq;
+        let is_empty =
+            delta.new.is_empty() && delta.updates.is_empty() && delta.expunged.is_empty();
+        if is_level && is_empty && folder.here.as_ref() == Some(&here) {
+            return Ok(());
+        }
+
+        begin(steps, folder).await?;
+        let mut closed = ClosedFolder { steps, id };
+        outcome.expunged += delta.expunged.len() as u64;
+        outcome.updated += delta.updates.len() as u64;
+        closed.remove(&delta.expunged).await?;
+        closed.update(delta.updates).await?;
+        let missing = pump(source, &delta.new, &mut closed, self.progress).await?;
+        if !missing.is_empty() {
+            check_expunged(&list(source, folder).await?, &missing)?;
+        }
+        outcome.copied += (delta.new.len() - missing.len()) as u64;
+        let bytes = listed_bytes(&delta.new) - listed_bytes(&missing);
+        outcome.copied_bytes = outcome.copied_bytes.saturating_add(bytes);
+        let finish = Step::Finish {
+            folder: id,
+            uid_next: listing.uid_next,
+            highest_modseq: listing.highest_modseq.unwrap_or(self.first_modseq),
+        };
+        steps.take(finish).await.map(drop)
+    }
+
+    /// Sessions may have seen the UIDs below `shown`, so none of those can be added.
+    fn delta(&self, listing: &Listing, inventory: &[Summary], shown: Uid) -> Result<Delta> {
+        let mut delta = Delta::default();
+        let diverged = |why| Err(Error::Diverged(why));
+        if listing.uid_next < shown {
+            let [from, to] = [shown.0, listing.uid_next.0];
+            return diverged(format!(
+                "the source's UIDNEXT went back from {from} to {to}"
+            ));
+        }
+        let has_modseq = listing.highest_modseq.is_some();
+        for message in &listing.messages {
+            let Summary { uid, date, .. } = *message;
+            let modseq = if has_modseq {
+                message.modseq
+            } else {
+                self.first_modseq
+            };
+            match find(inventory, uid) {
+                None if uid < shown => {
+                    return diverged(format!("the source's UID {} has come back", uid.0));
+                }
+                None => delta.new.push(Summary {
+                    modseq,
+                    ..message.clone()
+                }),
+                Some(here) => {
+                    let is_redated = here.date.unix_seconds != date.unix_seconds;
+                    // Sizes may be estimates, and then every pass would read all the mail.
+                    if is_redated || (self.may_replace && here.bytes != message.bytes) {
+                        delta.doubtful.push(message.clone());
+                    }
+                    let is_newer = has_modseq && modseq > here.modseq;
+                    if is_redated || is_newer || !same_flags(&here.flags, &message.flags) {
+                        let flags = message.flags.clone();
+                        delta.updates.push(Update {
+                            uid,
+                            modseq,
+                            flags,
+                            date,
+                        });
+                    }
+                }
+            }
+        }
+        let uids = inventory.iter().map(|it| it.uid);
+        delta.expunged = uids.filter(|&uid| listing.find(uid).is_none()).collect();
+        Ok(delta)
+    }
+}
+
+const NOT_BEGUN: Error = Error::BadAnswer("a folder has not been begun");
+
+async fn list(source: &mut impl Source, folder: &Planned) -> Result<Listing> {
+    let listing = source.list(&folder.source).await?;
+    match [folder.source.uid_validity.0, listing.uid_validity.0] {
+        [from, to] if from != to => Err(Error::ValidityChanged { from, to }),
+        _ => Ok(listing),
+    }
+}
+
+async fn check_same_content<S: MailService>(
+    source: &mut impl Source,
+    account: &Account<S>,
+    folder: FolderId,
+    mut doubtful: &[Summary],
+    inventory: &[Summary],
+) -> Result<()> {
+    while let batch @ [_, ..] = take_batch(&mut doubtful) {
+        for mail in source.read(batch).await? {
+            let here = find(inventory, mail.summary.uid).expect("only what is here is doubted");
+            let content = account.content(folder, here, &Packed::default()).await?;
+            if content.as_deref() != Some(&mail.content) {
+                let why = format!("the source's UID {} is another message now", here.uid.0);
+                return Err(Error::Diverged(why));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A message may stay behind only because it is gone.
+pub(crate) fn check_expunged(listing: &Listing, missing: &[Summary]) -> Result<()> {
+    match missing.iter().find(|it| listing.find(it.uid).is_some()) {
+        Some(Summary { uid, .. }) => Err(Error::Unsupported(format!(
+            "the source lists UID {}, but does not give its content",
+            uid.0
+        ))),
+        None => Ok(()),
+    }
+}
+
+async fn close_if_new<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result<()> {
+    match &folder.here {
+        Some(here) if folder.must_discard => discard(steps, here).await?,
+        Some(here) if here.transfer.is_some() => return Ok(()),
+        _ => {}
+    }
+    begin(steps, folder).await
+}
+
+async fn begin<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result<()> {
+    let seen = (folder.here.as_ref()).and_then(|it| it.transfer.map(|it| it.id));
+    let step = Step::Begin {
+        name: folder.source.name.clone(),
+        seen,
+        uid_validity: folder.source.uid_validity,
+        is_validity_shared: folder.is_validity_shared,
+    };
+    let Answer::Origins(mut origins) = steps.take(step).await? else {
+        return Err(NOT_BEGUN);
+    };
+    folder.here = Some(origins.pop().ok_or(NOT_BEGUN)?);
+    Ok(())
+}
+
+/// Closes the folder and empties it.
+async fn discard<S: MailService>(steps: &Steps<S>, here: &FolderOrigin) -> Result<()> {
+    let (id, seen) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?.id);
+    steps.take(Step::Discard { folder: id, seen }).await?;
+    let inventory = steps.account.inventory(id).await?;
+    let uids = Vec::from_iter(inventory.iter().map(|it| it.uid));
+    ClosedFolder { steps, id }.remove(&uids).await
+}
+
+async fn delete<S: MailService>(steps: &Steps<S>, here: &FolderOrigin) -> Result<()> {
+    let (folder, seen) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?.id);
+    steps.take(Step::Discard { folder, seen }).await?;
+    let name = here.folder.name.clone();
+    steps.take(Step::Delete { name }).await.map(drop)
+}
+
+/// Subscriptions and special uses. A source that knows no uses at all leaves them as they are.
+async fn copy_names<S: MailService>(account: &Account<S>, survey: &Survey) -> Result<()> {
+    let names = account.names().await?;
+    let here = BTreeMap::from_iter(names.iter().map(|it| (it.name.as_str(), it)));
+    let mut changes = Vec::new();
+    for ListedName { name, .. } in names.iter().filter(|it| it.is_subscribed) {
+        if !survey.subscriptions.contains(name) {
+            changes.push((name, Change::Unsubscribe { name: name.clone() }));
+        }
+    }
+    for name in &survey.subscriptions {
+        if !here.get(name.as_str()).is_some_and(|it| it.is_subscribed) {
+            changes.push((name, Change::Subscribe { name: name.clone() }));
+        }
+    }
+    let knows_uses = survey.folders.iter().any(|it| it.uses != Uses::NONE);
+    for folder in survey.folders.iter().filter(|_| knows_uses) {
+        let (name, uses) = (folder.name.clone(), folder.uses);
+        // A listed use may rest on the folder's name alone, so equal ones are set too.
+        if uses != Uses::NONE || here.get(name.as_str()).is_some_and(|it| it.uses != uses) {
+            changes.push((&folder.name, Change::SetUses { name, uses }));
+        }
+    }
+    for (name, change) in changes {
+        (account.change(change).await).map_err(Error::in_folder(name))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! What a pass does with each folder. All of it is decided before anything is changed.
+//!
+//! | the folder here | the source has it | the source lacks it |
+//! |---|---|---|
+//! | is missing, or empty and no transfer's | fill | leave |
+//! | has mail that no transfer brought | clash | leave, or clash if a transfer filled it too |
+//! | is as a transfer left it | fill; with another UIDVALIDITY, replace* | delete |
+//! | has been changed since | replace* | delete* |
+//!
+//! \* Only if the operator allows it. Otherwise it is a clash.
+
+use std::collections::BTreeMap;
+
+use candor_mail::{FolderOrigin, INBOX, Phase};
+
+use crate::{Error, Result, SourceFolder};
+
+pub(crate) struct Plan {
+    pub folders: Vec<Planned>,
+    pub deletions: Vec<FolderOrigin>,
+}
+
+pub(crate) struct Planned {
+    pub source: SourceFolder,
+    pub here: Option<FolderOrigin>,
+    pub must_discard: bool,
+    pub is_validity_shared: bool,
+}
+
+pub(crate) fn plan(
+    folders: &[SourceFolder],
+    here: Vec<FolderOrigin>,
+    may_replace: bool,
+) -> Result<Plan> {
+    let mut clashes = name_clashes(folders);
+    let mut here = BTreeMap::from_iter(here.into_iter().map(|it| (it.folder.name.clone(), it)));
+    let pairs = Vec::from_iter(folders.iter().map(|it| (it, here.remove(&it.name))));
+    let (deletions, own): (Vec<_>, Vec<_>) =
+        here.into_values().partition(|it| it.transfer.is_some());
+
+    let mut sharers = BTreeMap::<u32, usize>::new();
+    let own = own.iter().map(|it| it.folder.uid_validity);
+    for validity in folders.iter().map(|it| it.uid_validity).chain(own) {
+        *sharers.entry(validity.0).or_default() += 1;
+    }
+    let mut judge = |here: &FolderOrigin, source| {
+        let name = &here.folder.name;
+        match verdict(here, source) {
+            Verdict::Fits => return false,
+            Verdict::Discarded => {}
+            Verdict::Stale(_) if may_replace => {}
+            Verdict::Stale(why) => clashes.push(format!(
+                "folder {name:?} {why} (--replace makes it what the source has)"
+            )),
+            Verdict::Clash(why) => clashes.push(format!("folder {name:?} {why}")),
+        }
+        true
+    };
+    deletions.iter().for_each(|here| _ = judge(here, None));
+    let folders = pairs.into_iter().map(|(source, here)| Planned {
+        must_discard: (here.as_ref()).is_some_and(|here| judge(here, Some(source))),
+        is_validity_shared: sharers[&source.uid_validity.0] > 1,
+        source: source.clone(),
+        here,
+    });
+    let folders = folders.collect();
+    match clashes.is_empty() {
+        true => Ok(Plan { folders, deletions }),
+        false => Err(Error::Clashes(clashes)),
+    }
+}
+
+enum Verdict {
+    Fits,
+    /// An earlier pass was allowed to replace or delete it, and did not finish.
+    Discarded,
+    Stale(String),
+    Clash(&'static str),
+}
+
+fn verdict(here: &FolderOrigin, source: Option<&SourceFolder>) -> Verdict {
+    let (folder, validity) = (&here.folder, source.map(|it| it.uid_validity));
+    let is_same = validity == Some(folder.uid_validity);
+    match (here.transfer, validity) {
+        (None, _) if folder.messages > 0 => {
+            Verdict::Clash("has mail here already, which would clash with the source's UIDs")
+        }
+        (None, _) if is_same && folder.uid_next.0 > 1 => {
+            Verdict::Clash("has had other mail here under the same UIDVALIDITY")
+        }
+        (None, _) => Verdict::Fits,
+        (Some(last), _) if last.has_own_mail => Verdict::Clash(
+            "has received mail here since the last pass, which would clash with the source's UIDs",
+        ),
+        (Some(last), _) if last.phase == Phase::Discarded => Verdict::Discarded,
+        (Some(_), Some(validity)) if !is_same => Verdict::Stale(format!(
+            "has UIDVALIDITY {} at the source, but {} here",
+            validity.0, folder.uid_validity.0
+        )),
+        (Some(last), _) if last.is_changed => {
+            Verdict::Stale("has been changed here since the last pass".into())
+        }
+        (Some(_), _) => Verdict::Fits,
+    }
+}
+
+fn name_clashes(folders: &[SourceFolder]) -> Vec<String> {
+    let (mut first, mut clashes) = (BTreeMap::new(), Vec::new());
+    for folder in folders {
+        if let Some(other) = first.insert(folder.name.as_str(), &folder.source_name) {
+            clashes.push(format!(
+                "the source's folders {other:?} and {:?} would both be {:?} here; rename one",
+                folder.source_name, folder.name
+            ));
+        }
+    }
+    // Otherwise a listing that came back empty would have every folder deleted.
+    if !first.contains_key(INBOX) {
+        clashes.push("the source has no INBOX".into());
+    }
+    clashes
+}

@@ -1,0 +1,97 @@
+//! Where mail comes from.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use candor_mail::{Flags, InternalDate, ModSeq, Uid, UidValidity, Uses};
+use candor_protocol::imap::spelling::is_atom_byte;
+
+use crate::Result;
+
+/// The most that a node can be set to take. A message is held in memory whole.
+pub const MAX_MESSAGE_BYTES: u64 = 1 << 30;
+/// Ten times what an account may have, so that Candor's own limit is the one that is reported.
+pub(crate) const MAX_NAMES: usize = 100_000;
+/// Twice what a folder may hold, for the same reason.
+pub(crate) const MAX_LISTED_MESSAGES: usize = 2_000_000;
+
+/// An account that may be in use while it is read.
+pub trait Source: Send {
+    fn survey(&mut self) -> impl Future<Output = Result<Survey>> + Send;
+
+    /// Has every message below its UIDNEXT that was not expunged meanwhile.
+    fn list(&mut self, folder: &SourceFolder) -> impl Future<Output = Result<Listing>> + Send;
+
+    /// From the folder that was listed last, in any order. What has been expunged since is left out.
+    fn read(&mut self, wanted: &[Summary]) -> impl Future<Output = Result<Vec<Mail>>> + Send;
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Survey {
+    /// Two may have the same name.
+    pub folders: Vec<SourceFolder>,
+    pub subscriptions: BTreeSet<String>,
+    /// What the source has and Candor does not keep, in words for the operator.
+    pub left_out: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SourceFolder {
+    /// In Candor's canonical form.
+    pub name: String,
+    /// What the source calls it.
+    pub source_name: String,
+    pub uses: Uses,
+    pub uid_validity: UidValidity,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Listing {
+    pub uid_validity: UidValidity,
+    pub uid_next: Uid,
+    /// Absent if the source has no MODSEQs. Then those of the messages mean nothing.
+    pub highest_modseq: Option<ModSeq>,
+    /// In ascending order of UID.
+    pub messages: Vec<Summary>,
+    /// As in a [`Survey`].
+    pub left_out: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Summary {
+    pub uid: Uid,
+    pub modseq: ModSeq,
+    pub flags: Flags,
+    pub date: InternalDate,
+    /// Some sources only estimate it.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Mail {
+    pub summary: Summary,
+    pub content: Bytes,
+}
+
+impl Listing {
+    pub fn find(&self, uid: Uid) -> Option<&Summary> {
+        find(&self.messages, uid)
+    }
+}
+
+pub(crate) fn find(messages: &[Summary], uid: Uid) -> Option<&Summary> {
+    let index = messages.binary_search_by_key(&uid, |it| it.uid);
+    index.ok().map(|index| &messages[index])
+}
+
+pub(crate) fn same_flags(one: &Flags, other: &Flags) -> bool {
+    let folded = |flags: &Flags| {
+        BTreeSet::from_iter(flags.keywords.iter().map(|it| it.to_ascii_lowercase()))
+    };
+    one.system == other.system && (one.keywords == other.keywords || folded(one) == folded(other))
+}
+
+/// Anything else would break the responses that carry it.
+pub(crate) fn is_keyword(word: &[u8]) -> bool {
+    !word.is_empty() && word.iter().all(|&byte| is_atom_byte(byte))
+}

@@ -1,0 +1,148 @@
+//! The changes to one closed folder, cut into steps that each fit in a transaction.
+
+use bytes::Bytes;
+use candor_mail::{
+    Answer, Change, FolderId, MAX_BLOCKS, MAX_STEP_BYTES, MAX_STEP_MESSAGES, ModSeq,
+};
+use candor_mail::{NewMessage, PIECE_BYTES, Step, TransferId, Uid, Update, UploadId};
+use candor_mime::Scanner;
+use candor_pack::Packer;
+use candor_protocol::MailService;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+
+use crate::pump::off_thread;
+use crate::{Account, Mail, Result, Sink};
+
+/// Steps that are under way together share a commit.
+const STEPS_AT_ONCE: usize = 8;
+
+#[derive(Clone)]
+pub(crate) struct Steps<S> {
+    pub account: Account<S>,
+    pub transfer: TransferId,
+}
+
+pub(crate) struct ClosedFolder<'s, S> {
+    pub steps: &'s Steps<S>,
+    pub id: FolderId,
+}
+
+impl<S: MailService> Steps<S> {
+    pub async fn take(&self, step: Step) -> Result<Answer> {
+        let transfer = self.transfer;
+        self.account
+            .change(Change::Transfer { transfer, step })
+            .await
+    }
+
+    async fn take_all(&self, steps: Vec<Step>) -> Result<()> {
+        let steps = steps.into_iter().map(|step| self.take(step));
+        run_together(steps.collect()).await
+    }
+}
+
+impl<S: MailService> ClosedFolder<'_, S> {
+    pub async fn remove(&self, uids: &[Uid]) -> Result<()> {
+        let step = |uids: &[Uid]| Step::Remove {
+            folder: self.id,
+            uids: uids.to_vec(),
+        };
+        let steps = uids.chunks(MAX_STEP_MESSAGES).map(step).collect();
+        self.steps.take_all(steps).await
+    }
+
+    pub async fn update(&self, messages: Vec<Update>) -> Result<()> {
+        let (folder, groups) = (self.id, group(messages, |it| it.flags.keyword_bytes()));
+        let steps = groups
+            .into_iter()
+            .map(|messages| Step::Update { folder, messages });
+        self.steps.take_all(steps.collect()).await
+    }
+
+    async fn add(&self, mails: Vec<Mail>) -> Result<()> {
+        let mut messages: Vec<_> = off_thread(|| mails.into_iter().map(prepare).collect()).await;
+        for (.., message) in &mut messages {
+            self.upload_start(message).await?;
+        }
+        for messages in group(messages, |it| it.2.step_bytes()) {
+            let folder = self.id;
+            self.steps.take(Step::Add { folder, messages }).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves the message with one piece at most.
+    async fn upload_start(&self, message: &mut NewMessage) -> Result<()> {
+        let (mut offset, mut id) = (0, [0; 16]);
+        while message.last_piece.len() > PIECE_BYTES {
+            if offset == 0 {
+                getrandom::fill(&mut id).expect("the system has random numbers");
+            }
+            let change = Change::Upload {
+                upload: UploadId(id),
+                offset,
+                piece: message.last_piece.split_to(PIECE_BYTES),
+                mail_bytes: offset + PIECE_BYTES as u64,
+            };
+            self.steps.account.change(change).await?;
+            offset += PIECE_BYTES as u64;
+            message.uploaded = Some((UploadId(id), offset));
+        }
+        Ok(())
+    }
+}
+
+impl<S: MailService> Sink for ClosedFolder<'_, S> {
+    async fn write(&mut self, batch: Vec<Mail>) -> Result<()> {
+        let groups = group(batch, |mail| mail.content.len());
+        run_together(groups.into_iter().map(|mails| self.add(mails)).collect()).await
+    }
+}
+
+async fn run_together<T>(waiting: Vec<impl Future<Output = Result<T>>>) -> Result<()> {
+    let (mut waiting, mut running) = (waiting.into_iter(), FuturesUnordered::new());
+    loop {
+        running.extend(waiting.by_ref().take(STEPS_AT_ONCE - running.len()));
+        if running.next().await.transpose()?.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+/// Each group is within the limits of a step.
+fn group<T>(items: Vec<T>, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut groups, mut bytes) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        bytes += bytes_of(&item);
+        match groups.last_mut() {
+            Some(last) if last.len() < MAX_STEP_MESSAGES && bytes <= MAX_STEP_BYTES => {
+                last.push(item);
+            }
+            _ => {
+                bytes = bytes_of(&item);
+                groups.push(vec![item]);
+            }
+        }
+    }
+    groups
+}
+
+/// Scans and packs it as a delivery would. All of it is in the last piece.
+fn prepare(Mail { summary, content }: Mail) -> (Uid, ModSeq, NewMessage) {
+    let (mut scanner, mut packer) = (Scanner::new(), Packer::new(MAX_BLOCKS));
+    let (mut rest, mut packed) = (&content[..], Vec::with_capacity(content.len()));
+    while let Some(bytes @ [_, ..]) = rest.split_off(..rest.len().min(packer.room())) {
+        scanner.feed(bytes);
+        packer.write(bytes, &mut packed);
+    }
+    let message = NewMessage {
+        prefix: Bytes::new(),
+        uploaded: None,
+        blocks: packer.finish(&mut packed),
+        last_piece: packed.into(),
+        structure: scanner.finish().encode(),
+        flags: summary.flags,
+        date: summary.date,
+    };
+    (summary.uid, summary.modseq, message)
+}

@@ -1,0 +1,350 @@
+//! Passes from one store to another, as a move between databases would make them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use candor_mail::{
+    Address, Answer, Change, FlagEdit, Flags, INBOX, InternalDate, LocalMail, ModSeq,
+};
+use candor_mail::{NewMessage, Operation, Query, Refusal, Reply, Request, UidSet, Uses};
+use candor_protocol::MailService;
+use candor_transfer::maildir::{MaildirSource, export};
+use candor_transfer::{
+    Account, Listing, Outcome, Pass, Progress, Result, Source, Strictness, compare,
+};
+use proptest::prelude::*;
+
+const NAMES: [&str; 4] = [INBOX, "a", "a/b.c\\2e\\5c\\", "Entwürfe & mehr"];
+const EXACT: Strictness = Strictness {
+    reads_all: true,
+    copy_is_maildir: false,
+};
+
+/// Makes every change twice, as a sender that missed the answer would, and in the end dies.
+#[derive(Clone)]
+struct Store {
+    mail: LocalMail,
+    changes_left: Arc<AtomicI64>,
+}
+
+impl MailService for Store {
+    async fn call(&self, request: Request) -> std::result::Result<Reply, Refusal> {
+        if matches!(request.operation, Operation::Change(_)) {
+            if self.changes_left.fetch_sub(1, Relaxed) <= 0 {
+                return Err(Refusal::Invalid("killed".into()));
+            }
+            self.mail.call(request.clone())?;
+        }
+        self.mail.call(request)
+    }
+}
+
+fn address() -> Address {
+    "ann@example.test".parse().unwrap()
+}
+
+impl Store {
+    fn new() -> Self {
+        let store = Self {
+            mail: LocalMail::new(),
+            changes_left: Arc::new(i64::MAX.into()),
+        };
+        let account = candor_mail::Account {
+            password_hash: "hash".into(),
+            quota_bytes: None,
+        };
+        store.change(Change::CreateAccounts(vec![(address(), account)]));
+        store
+    }
+
+    fn account(&self) -> Account<Self> {
+        Account::new(self.clone(), address())
+    }
+
+    fn ask(&self, operation: Operation) -> std::result::Result<Answer, Refusal> {
+        let request = Request {
+            account: address(),
+            incarnation: None,
+            operation,
+            watch: None,
+        };
+        self.mail.call(request).map(|reply| reply.answer)
+    }
+
+    /// It may be refused, as a user's would.
+    fn change(&self, change: Change) {
+        _ = self.ask(Operation::Change(change));
+    }
+
+    fn append(&self, folder: &str, bytes: usize, keywords: Vec<String>) {
+        let mut noise = bytes as u64;
+        let byte = |_| {
+            noise = noise.wrapping_mul(6364136223846793005).wrapping_add(1);
+            (noise >> 56) as u8
+        };
+        let message = NewMessage {
+            prefix: Bytes::from_static(b"Return-Path: <>\r\n"),
+            uploaded: None,
+            last_piece: (0..bytes).map(byte).collect(),
+            blocks: Vec::new(),
+            structure: Bytes::new(),
+            flags: Flags {
+                system: 0,
+                keywords,
+            },
+            date: InternalDate {
+                unix_seconds: bytes as i64 * 1000 - 5000,
+                zone_minutes: 0,
+            },
+        };
+        let folder = folder.into();
+        self.change(Change::Append { folder, message });
+    }
+
+    fn act(&self, (kind, folder, number): (u8, usize, u8)) {
+        let (name, other) = (
+            NAMES[folder].to_owned(),
+            NAMES[usize::from(number % 4)].into(),
+        );
+        let uids = UidSet::from_iter((1..300).filter(|uid| number >> (uid % 8) & 1 == 1));
+        let Ok(Answer::Folder(found)) = self.ask(Operation::Query(Query::Folder { name })) else {
+            let (name, uses) = (NAMES[folder].into(), Uses::NONE);
+            return self.change(Change::CreateFolder { name, uses });
+        };
+        let (folder, name) = (found.id, found.name);
+        match kind {
+            0..=2 => self.append(&name, usize::from(number) * 20, Vec::new()),
+            3 => self.append(&name, candor_mail::PIECE_BYTES, Vec::new()),
+            4 => (0..number / 2).for_each(|_| self.append(&name, 9, Vec::new())),
+            5..=7 => self.change(Change::Store {
+                folder,
+                uids,
+                edit: FlagEdit::Replace,
+                flags: Flags {
+                    system: number % 32,
+                    keywords: vec![format!("k{}", number % 3)],
+                },
+                unchanged_since: None,
+            }),
+            8 => self.change(Change::Expunge { folder, uids: None }),
+            9 => self.change(Change::Copy {
+                folder,
+                uids,
+                to: other,
+                remove: true,
+            }),
+            10 => self.change(Change::DeleteFolder { name }),
+            11 => self.change(Change::RenameFolder {
+                from: name,
+                to: other,
+            }),
+            12 => self.change(Change::Subscribe { name }),
+            13 => self.change(Change::Unsubscribe { name }),
+            _ => self.change(Change::SetUses {
+                name,
+                uses: Uses::JUNK,
+            }),
+        }
+    }
+
+    /// Of the folders that sessions can open, and that a pass has had.
+    async fn listings(&self) -> Vec<(String, Listing)> {
+        let (mut account, mut all) = (self.account(), Vec::new());
+        for folder in account.survey().await.unwrap().folders {
+            let name = folder.name.clone();
+            match self.ask(Operation::Query(Query::Open { name })) {
+                Ok(_) => all.push((folder.name.clone(), account.list(&folder).await.unwrap())),
+                Err(refusal) => assert_eq!(refusal, Refusal::Unavailable),
+            }
+        }
+        all
+    }
+}
+
+async fn pass(source: &mut impl Source, target: &Store) -> Result<Outcome> {
+    let pass = Pass {
+        may_replace: true,
+        first_modseq: ModSeq(1 << 40),
+        progress: &Progress::default(),
+    };
+    pass.run(source, &target.account()).await
+}
+
+async fn differences(from: &Store, to: &Store, outcome: &Outcome) -> Vec<(String, bool)> {
+    let found = compare(&mut from.account(), &mut to.account(), outcome, EXACT).await;
+    let differences = found.unwrap().differences.into_iter();
+    differences
+        .map(|it| (it.to_string(), it.is_newer))
+        .collect()
+}
+
+fn block_on(test: impl Future<Output = ()>) {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().build().unwrap().block_on(test);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level(
+        rounds in prop::collection::vec(
+            (prop::collection::vec((0u8..15, 0usize..4, any::<u8>()), 0..14), 0i64..12),
+            1..6,
+        )
+    ) {
+        block_on(async {
+            let (source, target) = (Store::new(), Store::new());
+            for (acts, changes) in rounds {
+                acts.into_iter().for_each(|act| source.act(act));
+                let whole = [target.listings().await, source.listings().await].concat();
+                target.changes_left.store(changes, Relaxed);
+                _ = pass(&mut source.account(), &target).await;
+                for folder in target.listings().await {
+                    assert!(whole.contains(&folder), "{folder:?}");
+                }
+                target.changes_left.store(i64::MAX, Relaxed);
+                let outcome = pass(&mut source.account(), &target).await.unwrap();
+                assert_eq!(differences(&source, &target, &outcome).await, []);
+                assert_eq!(target.listings().await, source.listings().await);
+                let again = pass(&mut source.account(), &target).await.unwrap();
+                assert_eq!([again.copied, again.updated, again.expunged], [0; 3]);
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_comparison_tells_a_wrong_copy_from_a_newer_original() {
+    let (source, target, other) = (Store::new(), Store::new(), Store::new());
+    source.append(INBOX, 10, Vec::new());
+    let outcome = pass(&mut source.account(), &target).await.unwrap();
+    target.act((5, 0, 0xff));
+    let flags = "folder \"INBOX\": messages with other flags: 1, such as UID 1";
+    assert_eq!(
+        differences(&source, &target, &outcome).await,
+        [(flags.into(), false)]
+    );
+    source.append(INBOX, 10, Vec::new());
+    let found = differences(&source, &target, &outcome).await;
+    assert!(found.len() == 3 && found.iter().all(|it| it.1), "{found:?}");
+
+    let maildir = tempfile::tempdir().unwrap();
+    let (root, progress) = (maildir.path().join("m"), Progress::default());
+    export(&mut source.account(), &root, &progress)
+        .await
+        .unwrap();
+    let outcome = pass(&mut MaildirSource::new(root.clone()), &other)
+        .await
+        .unwrap();
+    let path = std::fs::read_dir(root.join("cur"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    let mut file = std::fs::OpenOptions::new().write(true).open(path).unwrap();
+    let date = file.metadata().unwrap().modified().unwrap();
+    std::io::Write::write_all(&mut file, b"X").unwrap();
+    file.set_modified(date).unwrap();
+    let found = compare(
+        &mut MaildirSource::new(root),
+        &mut other.account(),
+        &outcome,
+        EXACT,
+    )
+    .await;
+    assert!(
+        found.unwrap().differences[0]
+            .to_string()
+            .contains("other content: 1")
+    );
+}
+
+#[tokio::test]
+async fn an_export_reads_back_the_same_and_names_the_keywords_that_do_not_fit() {
+    let (source, directory) = (Store::new(), tempfile::tempdir().unwrap());
+    for folder in 0..NAMES.len() {
+        for kind in [0, 0, 3, 0, 5, 12] {
+            source.act((kind, folder, 0b1011_0110));
+        }
+    }
+    let strictness = Strictness {
+        reads_all: true,
+        copy_is_maildir: true,
+    };
+    let export_to = async |name| {
+        let (root, mut account) = (directory.path().join(name), source.account());
+        let outcome = export(&mut account, &root, &Progress::default()).await?;
+        let found = compare(
+            &mut account,
+            &mut MaildirSource::new(root),
+            &outcome,
+            strictness,
+        )
+        .await;
+        Result::Ok((found?.differences.len(), outcome.left_out))
+    };
+    assert_eq!(export_to("first").await.unwrap(), (0, [].into()));
+    assert!(export_to("first").await.is_err());
+    source.append("a", 5, ('A'..='Z').map(String::from).collect());
+    let (differences, left_out) = export_to("second").await.unwrap();
+    assert!(differences == 1 && left_out.first().unwrap().contains("keywords Z,"));
+}
+
+#[tokio::test]
+async fn a_maildir_may_have_files_that_dovecot_has_not_seen_but_none_that_are_packed() {
+    let directory = tempfile::tempdir().unwrap();
+    let put = |name: &str, content: &[u8]| {
+        let path = directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, content).unwrap();
+    };
+    put(
+        "dovecot-uidlist",
+        b"3 V77 N2 Gab\n4 W9 :1.a\n6 :1.gone\n7 :unfinished",
+    );
+    put("dovecot-keywords", b"1 $Junk\n2 no)atom\n99 far\n");
+    put("cur/1.a:2,Sbcz", b"a\nb\r\n");
+    put("new/2.b", b"c\n");
+    put("Work/2019/cur/3.c:2,", b"");
+    let (mut source, target) = (MaildirSource::new(directory.path().into()), Store::new());
+    assert_eq!(pass(&mut source, &target).await.unwrap().copied, 3);
+    let [(_, inbox), (name, _)] = &target.listings().await[..] else {
+        panic!("there are not two folders");
+    };
+    assert_eq!(
+        (&name[..], inbox.uid_validity.0, inbox.uid_next.0),
+        ("Work/2019", 77, 8)
+    );
+    let found = inbox
+        .messages
+        .iter()
+        .map(|it| (it.uid.0, it.bytes, it.flags.keywords.concat()));
+    assert_eq!(
+        Vec::from_iter(found),
+        [(4, 6, "$Junk".into()), (7, 3, "".into())]
+    );
+
+    // A new date alone is taken over, but another message under a known UID takes a fresh copy.
+    for (content, seconds, copied) in [(b"c\n", 5, 0), (b"d\n", 6, 2)] {
+        put("new/2.b", content);
+        let file = std::fs::File::open(directory.path().join("new/2.b")).unwrap();
+        let date = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+        file.set_modified(date).unwrap();
+        let outcome = pass(&mut source, &target).await.unwrap();
+        let found = compare(&mut source, &mut target.account(), &outcome, EXACT).await;
+        assert_eq!(
+            (outcome.copied, found.unwrap().differences.len()),
+            (copied, 0)
+        );
+    }
+
+    put("new/4.d", b"\x1f\x8b\x08\0");
+    let error = pass(&mut source, &target).await.unwrap_err();
+    assert!(error.to_string().contains("compressed"), "{error}");
+    put("dovecot-uidlist", b"3 V77 N2\n4 :a\n4 :b\n");
+    let error = pass(&mut source, &target).await.unwrap_err();
+    assert!(error.to_string().contains("line 3"), "{error}");
+}
