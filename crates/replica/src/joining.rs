@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use crate::chores::Chores;
 use crate::context::Context;
+use crate::passive::Passive;
 use crate::roles::Role;
 use crate::{Chore, ChoreId};
 
 /// The copy's own verification. No caller counts its chores this far.
 pub(crate) const VERIFICATION: ChoreId = ChoreId(u64::MAX);
 const VERIFY_AGAIN_DELAY: Duration = Duration::from_secs(2);
+/// A new active knows how much is committed only once an acker has answered, and may have none.
+const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Verification {
@@ -56,8 +59,12 @@ impl Context {
             Verification::FailedAt(at) => self.since(at) >= VERIFY_AGAIN_DELAY,
             Verification::Running | Verification::Spoilt | Verification::Passed => false,
         };
+        let has_commits = |passive: &Passive| {
+            let is_lone = self.since(passive.began) >= FIRST_COMMIT_TIMEOUT;
+            (passive.caught_up_with()).is_some_and(|end| self.store.committed() >= end || is_lone)
+        };
         if is_due
-            && matches!(role, Role::Passive(passive) if passive.is_caught_up())
+            && matches!(role, Role::Passive(passive) if has_commits(passive))
             && self.store.has_pages()
             && self.store.pending().is_empty()
         {

@@ -93,6 +93,14 @@ impl Passive {
         matches!(&self.stage, Stage::Streaming(stream) if stream.ack.caught_up)
     }
 
+    /// The end of the leader's log when this copy began to catch up, once it has.
+    pub fn caught_up_with(&self) -> Option<Position> {
+        match &self.stage {
+            Stage::Streaming(stream) if stream.ack.caught_up => stream.trusted_at,
+            _ => None,
+        }
+    }
+
     /// The session in which it would echo a probe.
     pub fn session(&self) -> Option<Session> {
         match &self.stage {

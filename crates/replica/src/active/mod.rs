@@ -334,7 +334,9 @@ impl Active {
             return None;
         }
         let is_fit = |feed: &Feed| feed.keeps_up(cx) && feed.ack.is_some_and(&will_do);
-        let fit = self.copy_feeds().filter(|(_, feed)| is_fit(feed));
+        let shunned = self.shunned_successor(cx);
+        let fit =
+            (self.copy_feeds()).filter(|&(&node, feed)| is_fit(feed) && Some(node) != shunned);
         let last = self.handed_over.map(|(node, _)| node);
         fit.map(|(&node, _)| node)
             .min_by_key(|&node| (Some(node) == last, cx.suspects(node), Some(node) < last))

@@ -122,6 +122,15 @@ impl Active {
         }
     }
 
+    /// The leaving copy would hand the database straight back. So an active that still works gives
+    /// the move time to finish first.
+    pub(super) fn shunned_successor(&self, cx: &Context) -> Option<NodeId> {
+        let may_finish =
+            self.assignment.closing.is_some() || cx.since(self.began) < ABSENT_COPY_TIMEOUT;
+        let works = cx.disk_works() && self.alone_since.is_none();
+        (self.assignment.moving.map(|it| it.leaving)).filter(|_| may_finish && works)
+    }
+
     fn is_fit_to_join(&self, cx: &Context, node: NodeId) -> bool {
         let feed = &self.feeds[&node];
         feed.keeps_up(cx)

@@ -16,12 +16,15 @@ const FORGET_AFTER: Duration = Duration::from_secs(1);
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
 /// How long a better placed copy, or one that has just claimed an epoch, is left to get on with it.
 const PATIENCE: Duration = Duration::from_millis(700);
+/// By then an active would have put back a placement that the coordinator has forgotten.
+const RECORD_PLACEMENT_AFTER: Duration = Duration::from_secs(3);
 /// A copy that would have to fetch more log than this leaves the activation to another.
 const NEAR_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Canvass {
     others: BTreeMap<NodeId, (Standing, Duration)>,
     announced_at: Option<Duration>,
+    began: Duration,
     refreshed_at: Duration,
     /// The epoch that could be replaced, and since when.
     possible_since: Option<(Epoch, Duration)>,
@@ -33,6 +36,7 @@ impl Canvass {
         Self {
             others: BTreeMap::new(),
             announced_at: None,
+            began: cx.now,
             refreshed_at: cx.now,
             possible_since: None,
             waiting: None,
@@ -104,6 +108,16 @@ impl Canvass {
             None => rule::judge(&claim, cx.coordinator.noted_commit, &heard),
         };
         self.waiting = verdict.as_ref().err().cloned();
+        // A node that is waited for may start its copy only once the record names it.
+        if claim.placement_number > known.placement_number
+            && verdict.is_err()
+            && heard.len() >= 2
+            && cx.since(self.began) >= RECORD_PLACEMENT_AFTER
+            && cx.coordinator.proposal().is_none()
+            && force.is_none()
+        {
+            return cx.coordinator.propose(claim);
+        }
         let working = heard
             .values()
             .filter(|standing| standing.disk_works)
