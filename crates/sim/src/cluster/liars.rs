@@ -387,7 +387,9 @@ impl Cluster {
     }
 
     fn review(&mut self, node: NodeId, suspect: Suspect) {
-        if self.process(node).has_no_copy {
+        let is_host =
+            self.copies().contains(&node) || self.assignment().hosts().any(|it| it == node);
+        if !is_host && self.process(node).has_no_copy {
             self.liars.suspects.remove(&node);
             return;
         }

@@ -39,6 +39,8 @@ struct Holdings {
     ever_logged: FxHashSet<Lsn>,
     /// The newest version of each page that a read has found whole.
     seen_right: FxHashMap<PageId, Position>,
+    /// The same, since the node last deleted its copy.
+    seen_by_this_copy: FxHashMap<PageId, Position>,
     /// The same, in a segment of images.
     saved: FxHashMap<PageId, Position>,
     was_out_of_room: bool,
@@ -76,11 +78,11 @@ impl Sources {
     /// The node has deleted its copy.
     pub fn forget(&mut self, node: NodeId) {
         let ours = &mut self.0[node];
-        (ours.log, ours.seen_right) = Default::default();
+        (ours.log, ours.seen_by_this_copy) = Default::default();
     }
 
     pub fn has_seen_right(&self, node: NodeId, page: PageId, version: Position) -> bool {
-        self.0[node].seen_right.get(&page) >= Some(&version)
+        self.0[node].seen_by_this_copy.get(&page) >= Some(&version)
     }
 
     pub fn was_out_of_room(&self, node: NodeId) -> bool {
@@ -149,9 +151,10 @@ impl Sources {
             (Request::Read { offset, .. }, FileKind::Pages, Outcome::Read { pieces, .. }) => {
                 for (at, image) in (*offset..).step_by(PAGE_BYTES).zip(pieces) {
                     let found = whole_page(image).filter(|(page, _)| page.offset() == at);
-                    found
-                        .into_iter()
-                        .for_each(|it| raise(&mut ours.seen_right, it));
+                    if let Some(found) = found {
+                        raise(&mut ours.seen_right, found);
+                        raise(&mut ours.seen_by_this_copy, found);
+                    }
                 }
             }
             (Request::Write { data, .. }, FileKind::Segment(name), _) if name.start == name.end => {
