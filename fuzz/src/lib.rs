@@ -36,6 +36,6 @@ list! {
     lmtp imap mime_scan mime_structure mime_text pack unpack
     link host_frame calls coordinator admission replica
     keeper sasl ldap token
-    page tree_pages mail_pages log segment map root
+    page tree_pages mail_pages log segment map root archive
     source maildir
 }

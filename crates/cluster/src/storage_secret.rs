@@ -14,7 +14,11 @@ pub struct StorageSecret(pub [u8; 32]);
 
 impl StorageSecret {
     pub fn identity(&self, layout: &Layout, database: DatabaseId) -> Identity {
-        let parts = [&layout.cluster_id[..], &database.0.to_le_bytes()];
+        self.identity_in(layout.cluster_id, database)
+    }
+
+    pub fn identity_in(&self, cluster_id: [u8; 16], database: DatabaseId) -> Identity {
+        let parts = [&cluster_id[..], &database.0.to_le_bytes()];
         Identity(self.derive("candor database identity 2", &parts))
     }
 

@@ -145,6 +145,18 @@ impl HostedCopy {
         }
     }
 
+    /// In that opening, or in any. Returns which it was. What this starts waits for a `drive`.
+    pub fn change<T>(
+        &self,
+        generation: Option<u64>,
+        work: impl FnOnce(&mut Database) -> T,
+    ) -> Option<(u64, T)> {
+        let state = &mut *self.state.lock();
+        let is_meant = generation.is_none_or(|it| it == state.generation);
+        let open = state.open.as_mut().ok().filter(|_| is_meant)?;
+        Some((state.generation, work(&mut open.database)))
+    }
+
     pub fn report(&self) -> CopyReport {
         let status = self.inspect(|database| Box::new(database.replica().status()));
         status.map_or_else(CopyReport::Closed, CopyReport::Open)
@@ -269,7 +281,7 @@ impl HostedCopy {
     }
 
     /// Leaves the work to a task, which takes all that has come by then in one go.
-    fn post(self: &Arc<Self>, host: Host, work: Work) {
+    pub fn post(self: &Arc<Self>, host: Host, work: Work) {
         let mut results = self.results.lock();
         results.push(work);
         if results.len() == 1 {
@@ -335,6 +347,7 @@ impl HostedCopy {
                 tracing::error!("database {}: this copy has stopped: {error}", self.id);
                 self.stirred.notify_one();
             }
+            Action::FetchArchived(id, it) => host.fetch_archived(self.clone(), generation, id, it),
             Action::SampleSpace => host.0.space_is_due.notify_one(),
             Action::Incident(incident) => host.0.recorder.incident(incident),
             Action::Ready(_) | Action::ChoreDone(..) | Action::Notice(_) => {}

@@ -102,6 +102,7 @@ pub(crate) struct Shared {
     pub admission: Arc<SharedAdmission>,
     pub space_is_due: Notify,
     pub recorder: Recorder,
+    pub archive: std::sync::OnceLock<crate::archive::Archive>,
     pub set_aside: SetAside,
     pub links: Links,
     pub coordinator: Coordinator,
@@ -148,6 +149,7 @@ impl Host {
             admission: SharedAdmission::start(),
             space_is_due: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
+            archive: Default::default(),
             set_aside: SetAside::new(&settings.data_folder),
             links: Links::new(LinkSettings {
                 me,

@@ -2,6 +2,7 @@
 //! It also takes each request to the active copy, wherever that is. It decides nothing about data.
 
 mod admission;
+mod archive;
 mod background;
 mod copies;
 mod copy;

@@ -150,6 +150,7 @@ impl Host {
                 self.respond(asker, Response::Nothing);
             }
             Question::Keeper(message) => self.respond(asker, self.keeper_response(&message)),
+            Question::Archive(ask) => self.answer_about_archive(ask, asker),
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Incidents { limit } => {
                 let host = self.clone();

@@ -13,6 +13,7 @@ use candor_replica::{
 use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
 
+use crate::archive;
 use crate::push::{Interest, Word};
 use crate::{IncidentExtract, NodeReport};
 
@@ -50,6 +51,7 @@ pub(crate) enum Question {
     /// With the end of the log that a forced activation keeps.
     KeepEvidence(DatabaseId, Lsn),
     Force(DatabaseId, Box<Loss>),
+    Archive(archive::Ask),
     Keeper(Vec<u8>),
 }
 
@@ -61,6 +63,7 @@ pub(crate) enum Response {
     Incidents(IncidentExtract),
     /// Where it is kept, or why it could not be.
     Evidence(Result<Option<String>, String>),
+    Archive(archive::Told),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,
     Keeper(Vec<u8>),
@@ -71,6 +74,7 @@ impl Frame {
         match self {
             Self::Replica(_, message) if message.is_bulk() => Lane::Bulk,
             Self::Replica(..) | Self::Health(_) => Lane::Log,
+            Self::Respond(_, Response::Archive(archive::Told::Log(_))) => Lane::Bulk,
             _ => Lane::Calls,
         }
     }

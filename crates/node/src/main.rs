@@ -33,7 +33,9 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             process::complain(format_args!("candor: {error:#}"));
-            match error.is::<cli::verify::DamageRemains>() {
+            let is_damage = error.is::<cli::verify::DamageRemains>()
+                || error.is::<cli::archive::ArchiveDamaged>();
+            match is_damage {
                 true => ExitCode::from(3),
                 false => ExitCode::FAILURE,
             }

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use candor_disk::{DiskError, Outcome, Request};
-use candor_store::{Epoch, Finding, IoId, JobId, PageFault, Position, StoreError};
+use candor_store::{
+    Epoch, Finding, IoId, JobId, Lsn, PageFault, PageId, Position, ReadId, StoreError,
+};
 
 use crate::{
     Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Evidence, Force, Incident,
@@ -55,6 +58,8 @@ pub enum Input {
     PlacementSaved(Placement),
     /// Stops the copy with `StoreError::Moved`. See [`crate::Assignment::dismisses`].
     Dismiss,
+    /// What the archive had, if anything. A second answer may bring what came too late for the first.
+    Archived(ReadId, Vec<(PageId, Bytes)>),
 }
 
 #[derive(Debug)]
@@ -62,6 +67,8 @@ pub enum Action {
     Io(IoId, Request),
     Send(NodeId, Message),
     Coordinator(CoordinatorRequest),
+    /// These versions of pages. It must get an `Input::Archived` within a few seconds.
+    FetchArchived(ReadId, Vec<(PageId, Lsn)>),
     /// An interrupted job is worth running again.
     Ready(JobId),
     /// `None` if the copy could not do it.

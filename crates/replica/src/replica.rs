@@ -1,3 +1,5 @@
+mod export;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -109,6 +111,7 @@ impl Replica {
                 cx.coordinator.ask_again();
                 cx.coordinator.refresh();
             }
+            Input::Archived(id, images) => self.repair.fetcher.archive_answered(cx, id, images),
             Input::Force(order) => self.role.force(cx, order),
             Input::Move(order) => {
                 if let Role::Active(active) = &mut self.role {

@@ -7,6 +7,8 @@ pub enum Sabotage {
     NoVersionCheck,
     /// A source hands out a page that it found stale, and the receiver takes any version.
     NoPatchCheck,
+    /// A page from the archive is taken for the version that was asked for.
+    NoArchiveCheck,
     /// A commit needs only the active's own disk.
     AckBeforePassive,
     /// Every copy counts a log write as durable, and never syncs it.
@@ -87,9 +89,10 @@ mod switches {
     static IN_PROCESS: AtomicU64 = AtomicU64::new(0);
 
     impl Sabotage {
-        pub const NAMES: [(&str, Self); 18] = [
+        pub const NAMES: [(&str, Self); 19] = [
             ("no-version-check", Self::NoVersionCheck),
             ("no-patch-check", Self::NoPatchCheck),
+            ("no-archive-check", Self::NoArchiveCheck),
             ("ack-before-passive", Self::AckBeforePassive),
             ("ack-before-sync", Self::AckBeforeSync),
             ("no-ring-sync", Self::NoRingSync),

@@ -18,7 +18,7 @@ pub use acceptor::Acceptor;
 pub use authority::{Authority, Issued};
 pub use connector::{Connector, verifying_client};
 pub use error::TlsError;
-pub use material::PairFiles;
+pub use material::{PairFiles, provider};
 pub use mutual::{Mutual, has_name};
 pub use reload::{Expiry, Reload, Reloaded};
 pub use tokio_rustls::TlsStream;

@@ -1,4 +1,5 @@
 pub mod admission;
+pub mod archive;
 pub mod calls;
 pub mod coordinator;
 pub mod host_frame;

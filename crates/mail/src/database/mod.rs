@@ -1,6 +1,7 @@
 //! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
 //! is committed, anything else until this copy is proven to be still the active.
 
+mod export;
 mod invariants;
 mod job;
 mod late_changes;

@@ -56,6 +56,10 @@ pub enum ApiError {
          `candor dev --faulty-disks`, or `faulty_disks = true` in the node's configuration"
     )]
     HonestDisk(NodeId),
+    #[error("this node has no archive; see [archive] in its configuration")]
+    NoArchive,
+    #[error("{0}")]
+    Archive(String),
     #[error(transparent)]
     Fault(#[from] FaultError),
 }
@@ -77,6 +81,8 @@ impl IntoResponse for ApiError {
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
+            Self::NoArchive => StatusCode::CONFLICT,
+            Self::Archive(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Fault(_) => StatusCode::BAD_REQUEST,
             Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
             Self::BadRequest(_) | Self::BadAddress(_) | Self::BadPassword(_) | Self::Refused(_) => {

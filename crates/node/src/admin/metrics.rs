@@ -136,6 +136,9 @@ const COPY_COUNTERS: &[CopyFigure] = &[
     ("pages_from_log", "Repairs from the log", |copy| {
         copy.counts.from_log
     }),
+    ("pages_from_archive", "Repairs from the archive", |copy| {
+        copy.counts.from_archive
+    }),
     (
         "sources_refused",
         "Peers whose page failed the check too",
@@ -161,6 +164,7 @@ pub async fn scrape(State(admin): Shared) -> impl IntoResponse {
     add_certificates(&mut registry, &admin);
     add_calls(&mut registry, &admin);
     add_load(&mut registry, &admin);
+    super::archive::add_metrics(&mut registry, admin.host());
     let dropped: Counter = Counter::default();
     dropped.inc_by(admin.host().incidents_dropped());
     registry.register(

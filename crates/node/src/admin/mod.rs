@@ -1,6 +1,7 @@
 //! The admin API, over HTTP or HTTPS. Any node answers for the whole cluster.
 
 pub mod access;
+pub mod archive;
 pub mod chores;
 mod error;
 pub mod faults;
@@ -64,6 +65,8 @@ impl Admin {
         let ensure = put(test_users::ensure).layer(DefaultBodyLimit::max(test_users::MAX_BYTES));
         Router::new()
             .route("/v1/status", get(cluster_status))
+            .route("/v1/archive/flush", post(archive::flush))
+            .route("/v1/databases/{id}/archive/verify", post(archive::verify))
             .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))
@@ -127,6 +130,7 @@ impl Admin {
                 })
                 .collect(),
             databases: databases.collect(),
+            archive: None,
         }
     }
 }
@@ -157,5 +161,6 @@ async fn authorize(
 }
 
 async fn cluster_status(State(admin): Shared) -> Json<ClusterStatus> {
-    Json(admin.status().await)
+    let (status, archive) = tokio::join!(admin.status(), archive::status(admin.host()));
+    Json(ClusterStatus { archive, ..status })
 }

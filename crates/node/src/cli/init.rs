@@ -49,6 +49,8 @@ pub struct Options {
     security: Security,
     #[command(flatten)]
     fleet: FleetSettings,
+    #[command(flatten)]
+    archive: crate::config::ArchiveOptions,
 }
 
 #[derive(Clone)]
@@ -73,6 +75,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         bail!("give every host a rack, or none");
     }
     let etcd = Etcd::new(options.etcd, &options.etcd_paths, &std::env::current_dir()?)?;
+    let archive = options.archive.table()?;
+    if archive.as_ref().is_some_and(|it| it.unencrypted) {
+        bail!("--archive needs --archive-key. Put that file at the same path on every host");
+    }
     let cluster = Cluster {
         keys: Keys::generate(),
         databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
@@ -111,6 +117,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             delivery: Delivery::default(),
             proxies: Proxies::default(),
             repair: RepairSettings::default(),
+            archive: archive.clone(),
             cluster: cluster.clone(),
         };
         certificates::equip(&config, &ca, &options.out.join(&folder), &[])?;

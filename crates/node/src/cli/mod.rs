@@ -1,6 +1,7 @@
 //! The command line.
 
 mod app_password;
+pub mod archive;
 mod certify;
 pub mod client;
 mod database;
@@ -13,6 +14,7 @@ mod migrate;
 mod moves;
 mod node;
 mod quarantine;
+pub mod restore;
 pub mod status;
 mod user;
 pub mod verify;
@@ -99,6 +101,15 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Flush or verify the archive
+    Archive {
+        #[command(subcommand)]
+        command: archive::Command,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Make a new cluster from an archive, as it is or as it was at some time
+    Restore(restore::Options),
     /// Make a node's disk lie. Only for a node that was started with faulty disks
     Fault(fault::Options),
     /// Manage databases
@@ -170,6 +181,8 @@ impl Command {
                 json,
                 target,
             } => verify::run(&target.client()?, &databases, json).await,
+            Self::Archive { command, target } => command.run(&target).await,
+            Self::Restore(options) => restore::run(options).await,
             Self::Fault(options) => fault::run(options).await,
             Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,

@@ -53,6 +53,7 @@ pub fn render(status: &ClusterStatus) -> String {
     notes.extend(super::database::notes(status));
     notes.extend(status.nodes.iter().filter_map(suspicion));
     notes.extend(disks::notes(status));
+    notes.extend(super::archive::notes(status));
     notes.extend((status.coordinator_problem.iter()).map(|problem| format!("Warning: {problem}")));
     if !notes.is_empty() {
         text += &format!("\n\n{}", notes.join("\n"));

@@ -1,6 +1,7 @@
 //! A node's configuration file.
 
 mod accounts;
+mod archive;
 mod auth;
 mod etcd;
 mod fleet;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::process::random_bytes;
 
 pub use accounts::{Delivery, Logins};
+pub use archive::{Archive, ArchiveOptions, check_archive_url, read_archive_key};
 pub use auth::Auth;
 pub use candor_planner::COPIES;
 pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
@@ -51,6 +53,7 @@ pub struct Config {
     pub delivery: Delivery,
     pub proxies: Proxies,
     pub repair: RepairSettings,
+    pub archive: Option<Archive>,
     pub cluster: Cluster,
 }
 

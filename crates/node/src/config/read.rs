@@ -57,6 +57,7 @@ struct Document {
     #[serde(default)]
     proxies: Proxies,
     repair: Option<Spanned<RepairTable>>,
+    archive: Option<Spanned<Archive>>,
     cluster: ClusterTable,
     #[serde(default)]
     fleet: FleetSettings,
@@ -194,6 +195,14 @@ impl Document {
             delivery: self.delivery.clone(),
             proxies: self.proxies.clone(),
             repair,
+            archive: (self.archive.as_ref())
+                .map(|table| {
+                    table
+                        .get_ref()
+                        .check(folder)
+                        .or_else(|why| refuse(table, why))
+                })
+                .transpose()?,
             cluster,
         })
     }

@@ -53,6 +53,12 @@ fn example() -> Config {
             kept_log_percent: 7,
             ..RepairSettings::default()
         },
+        archive: Some(Archive {
+            url: "s3://bucket/mail".into(),
+            key_file: Some("/etc/candor/archive.key".into()),
+            keep_days: 7,
+            ..Archive::default()
+        }),
         cluster: Cluster {
             keys: Keys::generate(),
             databases: 6,

@@ -76,7 +76,8 @@ admin_token = {admin_token}
 
 {fleet}
 [coordinator]
-{coordinator}"#,
+{coordinator}{archive}"#,
+            archive = (self.archive.as_ref()).map_or(String::new(), |it| it.to_toml()),
             node = self.node,
             data_dir = quoted(&self.data_dir.to_string_lossy()),
             cache_mib = self.cache_mib,

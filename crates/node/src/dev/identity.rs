@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, bail};
+use candor_cluster::{Layout, StorageSecret};
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,7 @@ use crate::config::{COPIES, Keys, NO_STORAGE_SECRET};
 use crate::files;
 
 const FILE: &str = "identity.json";
+const LOG_MIB: u64 = 64;
 const DEFAULT_DATABASES: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
@@ -21,10 +23,39 @@ pub struct Identity {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     racks: Option<u16>,
     pub databases: u32,
-    uses_etcd: bool,
+    #[serde(default = "usual_log_mib")]
+    pub log_mib: u64,
+    /// A restore leaves it to the first run.
+    uses_etcd: Option<bool>,
+}
+
+fn usual_log_mib() -> u64 {
+    LOG_MIB
 }
 
 impl Identity {
+    pub fn restored(keys: Keys, nodes: u16, databases: u32, log_bytes: u64) -> Self {
+        Self {
+            keys,
+            nodes,
+            databases,
+            log_mib: log_bytes >> 20,
+            racks: None,
+            uses_etcd: None,
+        }
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout {
+            cluster_id: self.keys.cluster_id,
+            secret_fingerprint: StorageSecret(self.keys.storage_secret).fingerprint(),
+            nodes: (1..=self.nodes.into()).map(NodeId).collect(),
+            databases: self.databases,
+            racks: Default::default(),
+            log_bytes: self.log_mib << 20,
+        }
+    }
+
     pub fn load_or_invent(dir: &Path, options: &Options) -> anyhow::Result<Self> {
         if options
             .nodes
@@ -42,7 +73,8 @@ impl Identity {
         if json["keys"]["storage_secret"].is_null() {
             bail!("{}: {NO_STORAGE_SECRET}", file.display());
         }
-        let stored: Self = serde_json::from_value(json).with_context(unreadable)?;
+        let mut stored: Self = serde_json::from_value(json).with_context(unreadable)?;
+        stored.uses_etcd.get_or_insert(!options.etcd.is_empty());
         match stored.conflict(options) {
             None => Ok(stored),
             Some(how) => bail!(
@@ -74,7 +106,8 @@ impl Identity {
             nodes,
             racks: options.racks,
             databases: options.databases.unwrap_or(DEFAULT_DATABASES),
-            uses_etcd: !options.etcd.is_empty(),
+            log_mib: LOG_MIB,
+            uses_etcd: Some(!options.etcd.is_empty()),
         })
     }
 
@@ -90,8 +123,8 @@ impl Identity {
             return Some(format!("with --databases {}", self.databases));
         }
         match (self.uses_etcd, options.etcd.is_empty()) {
-            (true, true) => Some("with --etcd".into()),
-            (false, false) => Some("without --etcd".into()),
+            (Some(true), true) => Some("with --etcd".into()),
+            (Some(false), false) => Some("without --etcd".into()),
             _ => None,
         }
     }

@@ -24,6 +24,7 @@ use crate::{cli, server};
 use nodes::Nodes;
 use plan::Plan;
 
+pub use identity::Identity;
 pub use manifest::Manifest;
 
 pub const DEFAULT_DIR: &str = "./candor-dev";
@@ -76,6 +77,8 @@ pub struct Options {
     pub faulty_disks: bool,
     #[command(flatten)]
     pub fleet: FleetSettings,
+    #[command(flatten)]
+    pub archive: crate::config::ArchiveOptions,
 }
 
 pub enum Ending {

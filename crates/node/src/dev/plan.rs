@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use candor_archive::Bucket;
 use candor_replica::{NodeId, RepairSettings};
 use candor_tls::PairFiles;
 
@@ -18,7 +19,6 @@ use crate::config::{
 use crate::files::{self, FolderLock};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
-const LOG_MIB: u64 = 64;
 
 pub struct Plan {
     /// Absolute.
@@ -50,9 +50,9 @@ impl Plan {
         let cluster = Cluster {
             keys: identity.keys.clone(),
             databases: identity.databases,
-            log_mib: LOG_MIB,
             first_racks: number_racks(members.values().filter_map(|it| it.rack.as_ref())),
             fleet: options.fleet,
+            log_mib: identity.log_mib,
             coordinator: match built_in {
                 Some(address) => CoordinatorChoice::BuiltIn(address.to_string()),
                 None => CoordinatorChoice::Etcd(Etcd::new(
@@ -64,6 +64,7 @@ impl Plan {
             members,
         };
         cluster.layout().validate()?;
+        let archive = options.archive.table()?;
         let nodes = listens().map(|(node, listen)| Config {
             node,
             data_dir: node_folder(dir, node).join("data"),
@@ -84,6 +85,7 @@ impl Plan {
             delivery: Delivery::default(),
             proxies: Proxies::default(),
             repair: RepairSettings::default(),
+            archive: archive.clone(),
             cluster: cluster.clone(),
         });
         Ok(Self {
@@ -120,6 +122,11 @@ impl Plan {
 
     pub fn write(&self) -> anyhow::Result<()> {
         self.identity.save(&self.dir)?;
+        let archive = self.nodes.iter().find_map(|it| it.archive.as_ref());
+        if let Some(folder) = archive.and_then(|it| Bucket::folder_of(&it.url)) {
+            // If this fails, the nodes say so, and take mail all the same.
+            _ = std::fs::create_dir_all(folder);
+        }
         if let Some(ca) = &self.authority {
             if !ca.certificate.exists() {
                 certificates::create_authority(ca)?;

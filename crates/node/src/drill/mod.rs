@@ -72,6 +72,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         etcd_paths: Default::default(),
         tls: false,
         faulty_disks: true,
+        archive: Default::default(),
     };
     let ending = dev::run_during(&cluster, signals, async |nodes, _, manifest| {
         tokio::select! {

@@ -67,6 +67,10 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 
 async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> {
     let tls = NodeTls::start(&config)?;
+    let archive = match &config.archive {
+        Some(table) => Some((table.history(&config.cluster)?, table.settings())),
+        None => None,
+    };
     let open_files = process::raise_open_file_limit();
     let (path, node, layout) = (
         config.data_dir.clone(),
@@ -123,6 +127,9 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
         roster: roster.clone(),
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
+    if let Some((history, settings)) = archive {
+        host.start_archiving(history, settings)?;
+    }
     doors.open(
         &config,
         tls,

@@ -21,6 +21,8 @@ pub enum RepairSource {
     OlderPatch(NodeId),
     #[error("the log")]
     Log,
+    #[error("the archive")]
+    Archive,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +51,7 @@ pub struct RepairCounts {
     pub from_newer_patches: u64,
     /// Rolled forward along the log, from a peer's image or this disk's.
     pub from_log: u64,
+    pub from_archive: u64,
     /// Once for each page and source.
     pub sources_refused: u64,
     pub log_holes_found: u64,
@@ -120,6 +123,7 @@ impl Cases {
             RepairSource::Patch(_) => self.counts.from_patches += 1,
             RepairSource::NewerPatch(_) => self.counts.from_newer_patches += 1,
             RepairSource::OlderPatch(_) | RepairSource::Log => self.counts.from_log += 1,
+            RepairSource::Archive => self.counts.from_archive += 1,
         }
         Some(Action::Incident(Box::new(incident)))
     }

@@ -3,6 +3,8 @@
 //! A reader's page is asked of a peer first, which takes one round trip. The rest try the log first:
 //! it is no slower, and spares the healthy copy whatever part of a storm the ring still holds.
 
+mod archive;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -204,7 +206,7 @@ impl Fetcher {
                     let is_late = cx.since(request.grant.at) > ANSWER_PATIENCE;
                     (is_late || !cx.up.contains(&node)).then_some((id.0, node))
                 }
-                Supplier::Disk | Supplier::Log => None,
+                Supplier::Disk | Supplier::Log | Supplier::Archive => None,
             });
         for (id, node) in lost.collect::<Vec<_>>() {
             self.peer_answered(cx, node, id, Vec::new(), Duration::ZERO);
@@ -335,6 +337,9 @@ impl Fetcher {
                 .any(|&s| can_try(&self.attempts, cx, *page, s))
         };
         let mut failed: Vec<_> = pages.extract_if(.., has_none).collect();
+        if self.ask_archive(cx, &mut failed, urgency) {
+            return true;
+        }
         if !failed.is_empty() {
             failed.retain(|&page| self.attempts.end_round(cx, page));
             self.send(cx, Supplier::Disk, failed, Urgency::FirstReader);
@@ -399,6 +404,7 @@ impl Fetcher {
                     .map(|&page| (page, self.attempts.take_older(page)));
                 cx.store.rebuild(id, with_older.collect(), max_changes);
             }
+            Supplier::Archive => archive::request(cx, id, &pages),
             Supplier::Peer(node) => {
                 let newest = pages
                     .iter()

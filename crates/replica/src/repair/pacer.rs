@@ -76,6 +76,7 @@ pub(crate) enum Supplier {
     Disk,
     Log,
     Peer(NodeId),
+    Archive,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,6 +101,7 @@ pub struct Pacer(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     settings: RepairSettings,
+    has_archive: bool,
     windows: BTreeMap<Supplier, Window>,
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
@@ -145,6 +147,15 @@ impl Pacer {
 
     pub fn set(&self, settings: RepairSettings) {
         self.0.lock().settings = settings;
+    }
+
+    /// From now on, copies ask for `Action::FetchArchived` when all other sources have failed.
+    pub fn use_archive(&self) {
+        self.0.lock().has_archive = true;
+    }
+
+    pub(crate) fn has_archive(&self) -> bool {
+        self.0.lock().has_archive
     }
 
     /// Grants up to `wanted` pages, and at least one.

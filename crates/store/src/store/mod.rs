@@ -10,6 +10,7 @@
 
 mod check;
 mod checkpoints;
+mod export;
 mod invariants;
 mod read_back;
 mod repair;

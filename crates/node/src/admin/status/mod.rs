@@ -26,6 +26,8 @@ pub struct ClusterStatus {
     pub coordinator_problem: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub databases: Vec<DatabaseStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive: Option<super::archive::ArchiveStatus>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

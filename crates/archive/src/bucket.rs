@@ -1,0 +1,246 @@
+//! A folder or an S3 bucket, as named objects. Every request ends within a bound.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::{ArchiveError, Flaw, Result, UnixMs};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const S3_RETRIES: usize = 2;
+/// Several times the largest that is written: the manifest of a database of 2 TB.
+const MAX_OBJECT_BYTES: u64 = 64 << 20;
+
+/// Since the process started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub requests: u64,
+    pub failed_requests: u64,
+    pub bytes_written: u64,
+    pub bytes_read: u64,
+}
+
+#[derive(Default)]
+struct Counters {
+    requests: AtomicU64,
+    failed_requests: AtomicU64,
+    bytes_written: AtomicU64,
+    bytes_read: AtomicU64,
+}
+
+#[derive(Clone)]
+pub struct Bucket {
+    url: Arc<str>,
+    store: Arc<dyn ObjectStore>,
+    folder: Option<Arc<PathBuf>>,
+    counters: Arc<Counters>,
+}
+
+/// What lies directly under a prefix, by the last part of each name.
+#[derive(Default)]
+pub(crate) struct Listing {
+    pub folders: Vec<String>,
+    pub objects: Vec<(String, u64)>,
+}
+
+impl Bucket {
+    /// Makes no request. S3's endpoint, region and credentials come from the `AWS_` variables.
+    pub fn open(url: &str) -> Result<Self> {
+        let bad = || ArchiveError::BadUrl(url.to_owned());
+        let under = |prefix: &str| Path::parse(prefix).map_err(|_| bad());
+        if let Some(folder) = Self::folder_of(url) {
+            let files = LocalFileSystem::new().with_fsync(true);
+            let store = PrefixStore::new(files, under(&folder.to_string_lossy())?);
+            return Ok(Self::new(url, Arc::new(store), Some(folder)));
+        }
+        let rest = url.strip_prefix("s3://").ok_or_else(bad)?;
+        let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let is_name = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
+        if name.is_empty() || !name.bytes().all(is_name) {
+            return Err(bad());
+        }
+        // It fails only if there is one already.
+        _ = Arc::unwrap_or_clone(candor_tls::provider()).install_default();
+        let retry = RetryConfig {
+            max_retries: S3_RETRIES,
+            retry_timeout: REQUEST_TIMEOUT,
+            ..RetryConfig::default()
+        };
+        // Whether the endpoint is https is the operator's choice: all that is sent is encrypted.
+        let s3 = AmazonS3Builder::from_env().with_allow_http(true);
+        let s3 = s3.with_bucket_name(name).with_retry(retry).build();
+        let s3 = s3.map_err(|error| ArchiveError::Unavailable {
+            url: url.to_owned(),
+            cause: error.to_string(),
+        })?;
+        let store = PrefixStore::new(s3, under(prefix)?);
+        Ok(Self::new(url, Arc::new(store), None))
+    }
+
+    pub fn folder_of(url: &str) -> Option<PathBuf> {
+        let path = url.strip_prefix("file://")?;
+        (path.starts_with('/') && path.len() > 1).then(|| path.into())
+    }
+
+    pub(crate) fn new(url: &str, store: Arc<dyn ObjectStore>, folder: Option<PathBuf>) -> Self {
+        Self {
+            url: url.into(),
+            store,
+            folder: folder.map(Arc::new),
+            counters: Arc::default(),
+        }
+    }
+
+    pub fn url(&self) -> String {
+        self.url.to_string()
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        Traffic {
+            requests: read(&self.counters.requests),
+            failed_requests: read(&self.counters.failed_requests),
+            bytes_written: read(&self.counters.bytes_written),
+            bytes_read: read(&self.counters.bytes_read),
+        }
+    }
+
+    /// `None` if there is no such object.
+    async fn request<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<Option<T>> {
+        self.counters.requests.fetch_add(1, Ordering::Relaxed);
+        let attempt = async {
+            // A folder that has gone is not made again, nor taken for an empty archive.
+            if let Some(folder) = self.folder.clone() {
+                let found = tokio::task::spawn_blocking(move || folder.metadata()).await;
+                (found.map_err(|error| error.to_string())?).map_err(|error| error.to_string())?;
+            }
+            match request.await {
+                Ok(value) => Ok(Some(value)),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error.to_string()),
+            }
+        };
+        let outcome = tokio::time::timeout(REQUEST_TIMEOUT, attempt).await;
+        let outcome = outcome.unwrap_or_else(|_| Err("it does not answer".to_owned()));
+        outcome.map_err(|cause| self.failure(cause))
+    }
+
+    fn failure(&self, cause: String) -> ArchiveError {
+        (self.counters.failed_requests).fetch_add(1, Ordering::Relaxed);
+        let url = self.url();
+        ArchiveError::Unavailable { url, cause }
+    }
+
+    /// The caller reads it back.
+    pub(crate) async fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let (path, length) = (Path::from(name), bytes.len() as u64);
+        let put = self.request(self.store.put(&path, bytes.into()));
+        (put.await?).ok_or_else(|| self.failure("there is no such bucket".to_owned()))?;
+        (self.counters.bytes_written).fetch_add(length, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns once the object has been read back right. Another uploader may have written the same
+    /// name meanwhile, so bytes that differ are shown to `is_sound`.
+    pub(crate) async fn put(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        is_sound: impl FnOnce(&[u8]) -> bool,
+    ) -> Result<()> {
+        self.write(name, bytes.clone()).await?;
+        let flaw = match crate::error::damage(self.get(name).await)? {
+            Ok(found) if found == bytes || is_sound(&found) => return Ok(()),
+            Ok(found) if found.len() < bytes.len() => Flaw::CutShort,
+            Ok(_) => Flaw::Altered,
+            Err(damaged) => damaged.flaw,
+        };
+        // A listing must not count it.
+        _ = self.delete(name).await;
+        Err(flaw.of(name).into())
+    }
+
+    pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
+        self.read(name, None).await
+    }
+
+    /// Without a length, to the end. The object may turn out to have fewer bytes.
+    pub(crate) async fn get_part(&self, name: &str, at: u64, length: Option<u64>) -> Result<Bytes> {
+        let range = length.map_or(GetRange::Offset(at), |it| GetRange::Bounded(at..at + it));
+        let read = self.read(name, Some(range)).await;
+        // A range beyond the end fails like any other request.
+        if let Err(ArchiveError::Unavailable { .. }) = read
+            && let Some(found) = self.request(self.store.head(&name.into())).await?
+            && found.size < at + length.unwrap_or(1)
+        {
+            return Err(Flaw::CutShort.of(name).into());
+        }
+        read
+    }
+
+    async fn read(&self, name: &str, range: Option<GetRange>) -> Result<Bytes> {
+        let options = GetOptions {
+            range,
+            ..GetOptions::default()
+        };
+        let read = self.request(async {
+            let found = self.store.get_opts(&name.into(), options).await?;
+            match found.range.end.saturating_sub(found.range.start) > MAX_OBJECT_BYTES {
+                true => Ok(None),
+                false => found.bytes().await.map(Some),
+            }
+        });
+        let bytes = read.await?.ok_or_else(|| Flaw::Missing.of(name))?;
+        let bytes = bytes.ok_or_else(|| Flaw::Altered.of(name))?;
+        (self.counters.bytes_read).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Ok(bytes)
+    }
+
+    pub(crate) async fn list(&self, prefix: &str) -> Result<Listing> {
+        let path = Path::from(prefix);
+        let found = self.request(self.store.list_with_delimiter(Some(&path)));
+        let Some(found) = found.await? else {
+            return Ok(Listing::default());
+        };
+        let last = |path: &Path| path.filename().map(str::to_owned);
+        let objects = found.objects.iter();
+        Ok(Listing {
+            folders: found.common_prefixes.iter().filter_map(last).collect(),
+            objects: (objects.filter_map(|it| Some((last(&it.location)?, it.size)))).collect(),
+        })
+    }
+
+    pub(crate) async fn delete(&self, name: &str) -> Result<()> {
+        let deleted = self.request(self.store.delete(&name.into())).await;
+        deleted.map(drop)
+    }
+
+    /// Removes a folder that has become empty. S3 has none to remove.
+    pub(crate) async fn tidy(&self, prefix: &str) {
+        if let Some(path) = self.folder.as_ref().map(|folder| folder.join(prefix)) {
+            let removing = tokio::task::spawn_blocking(move || std::fs::remove_dir(path));
+            _ = tokio::time::timeout(REQUEST_TIMEOUT, removing).await;
+        }
+    }
+
+    /// The time by the archive's own clock, found by writing an object.
+    pub(crate) async fn clock(&self, name: &str) -> Result<UnixMs> {
+        self.write(name, Bytes::from_static(b"\n")).await?;
+        let found = self.request(self.store.head(&name.into())).await?;
+        let written = found.ok_or_else(|| Flaw::Missing.of(name))?.last_modified;
+        _ = self.delete(name).await;
+        Ok(UnixMs(written.timestamp_millis().max(0) as u64))
+    }
+}

@@ -1,0 +1,112 @@
+use candor_disk::{DatabaseId, DiskError};
+use candor_store::{PageId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::UnixMs;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Flaw {
+    #[error("is missing")]
+    Missing,
+    #[error("is cut short")]
+    CutShort,
+    /// Each object has a key of its own, so these cannot be told apart.
+    #[error("was altered, or holds what belongs to another object or cluster")]
+    Altered,
+    /// It is authentic, so a program has made a mistake, or a cluster was cloned.
+    #[error("does not hold what its name or the index says")]
+    Inconsistent,
+}
+
+/// An object that cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the archive's object {object} {flaw}")]
+pub struct Damaged {
+    pub object: String,
+    pub flaw: Flaw,
+}
+
+impl Flaw {
+    pub(crate) fn of(self, object: &str) -> Damaged {
+        let object = object.to_owned();
+        Damaged { object, flaw: self }
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("{0} is no archive URL. Expected file:///folder or s3://bucket/prefix")]
+    BadUrl(String),
+    #[error("cannot use the archive at {url}: {cause}")]
+    Unavailable { url: String, cause: String },
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
+    #[error("the archive at {0} was written with another key. Nothing was changed")]
+    WrongKey(String),
+    #[error("the archive at {0} is encrypted, and no key was given. Nothing was changed")]
+    NeedsKey(String),
+    #[error("the archive at {url} has format {found}, which this program cannot read")]
+    Format { url: String, found: u32 },
+    #[error(
+        "the archive at {url} belongs to another cluster ({cluster}), so nothing is written to it. \
+         Give each cluster a folder or prefix of its own"
+    )]
+    OtherCluster { url: String, cluster: String },
+    #[error("there is no archive at {0}")]
+    Empty(String),
+    #[error("{problem}. Choose one with --history: {}", histories.join(", "))]
+    WhichHistory {
+        problem: &'static str,
+        histories: Vec<String>,
+    },
+    #[error(
+        "the archive holds log of database {0} that the database does not have, so nothing is \
+         added to it. Does a clone of this cluster write there too? Keep that archive, and give \
+         this cluster another"
+    )]
+    Diverged(DatabaseId),
+    #[error("the archive has nothing of database {database} from that time{}", since(*.earliest))]
+    NoRestorePoint {
+        database: DatabaseId,
+        earliest: Option<UnixMs>,
+    },
+    #[error(
+        "{cause}. Database {database} can be restored as it was at {whole_until}, which gives up \
+         what was saved later"
+    )]
+    LogEnds {
+        database: DatabaseId,
+        whole_until: UnixMs,
+        cause: Damaged,
+    },
+    #[error("the archive lacks {count} pages of database {database}, such as page {first}{cause}")]
+    PagesLost {
+        database: DatabaseId,
+        count: usize,
+        first: PageId,
+        /// Empty, or a colon and the damaged objects.
+        cause: String,
+    },
+    #[error("no copy of database {0} could supply its log at {1}")]
+    LogUnreadable(DatabaseId, Position),
+    #[error("this copy is closed, or another does the archiving")]
+    NotUploading,
+    #[error("{0}")]
+    Stalled(String),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+fn since(earliest: Option<UnixMs>) -> String {
+    earliest.map_or(String::new(), |time| format!(". It goes back to {time}"))
+}
+
+/// Tells an object that is damaged from an archive that cannot be reached.
+pub(crate) fn damage<T>(result: crate::Result<T>) -> crate::Result<Result<T, Damaged>> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(ArchiveError::Damaged(damaged)) => Ok(Err(damaged)),
+        Err(error) => Err(error),
+    }
+}

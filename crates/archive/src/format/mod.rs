@@ -1,0 +1,40 @@
+//! The objects. None is ever changed, and each can be checked alone.
+//!
+//! ```text
+//! histories/<cluster>                          the layout, and the storage secret under the key
+//! <cluster>/db<N>/<timeline>/log/<shard>/<start>-<end>-<time>     a segment of the log
+//!                           /sets/<from>-<through>-<time>-<kind>  a page set's manifest
+//!                           /packs/<time>-<random>                pages, and parts of the index
+//! ```
+
+mod description;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+mod names;
+mod page_set;
+mod seal;
+mod segment;
+
+pub(crate) use description::Refusal;
+pub use description::{Description, Key};
+pub use names::UnixMs;
+pub(crate) use names::{PackName, SegmentName, SetKind, SetName, shard_of};
+pub(crate) use page_set::{Index, Location, Manifest, PAGE_BLOCK_BYTES, Pack, RANGE_PAGES, Stored};
+pub(crate) use seal::Seal;
+pub(crate) use segment::{LOG_BLOCK_BYTES, Mark, Segment, Trailer};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Flaw;
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("it can be encoded")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Flaw> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Flaw::Inconsistent),
+    }
+}

@@ -1,0 +1,98 @@
+//! A segment holds whole records, as the ring does, in blocks of equal size. So a record's position
+//! says which blocks to read. The last block is the trailer.
+
+use bytes::Bytes;
+use candor_store::{Identity, LogPoint, Position, Record};
+use serde::{Deserialize, Serialize};
+
+use super::seal::OVERHEAD_BYTES;
+use super::{Seal, SegmentName, UnixMs};
+use crate::Flaw;
+
+pub(crate) const LOG_BLOCK_BYTES: u64 = 256 << 10;
+
+/// At that time, the log was known to be committed that far. Records carry no time of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub time: UnixMs,
+    pub position: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Trailer {
+    pub end: LogPoint,
+    pub marks: Vec<Mark>,
+}
+
+pub(crate) struct Segment {
+    /// Not empty, and each follows the one before.
+    pub records: Vec<Record>,
+    pub marks: Vec<Mark>,
+}
+
+impl SegmentName {
+    fn blocks(&self) -> u64 {
+        self.log_bytes().div_ceil(LOG_BLOCK_BYTES)
+    }
+
+    /// The offset and length in the object.
+    pub fn block(&self, number: u64) -> (u64, usize) {
+        let content = (self.log_bytes() - number * LOG_BLOCK_BYTES).min(LOG_BLOCK_BYTES);
+        let offset = number * (LOG_BLOCK_BYTES + OVERHEAD_BYTES as u64);
+        (offset, content as usize + OVERHEAD_BYTES)
+    }
+
+    pub fn trailer_offset(&self) -> u64 {
+        self.log_bytes() + self.blocks() * OVERHEAD_BYTES as u64
+    }
+}
+
+impl Trailer {
+    pub fn decode(block: &[u8], name: SegmentName, seal: &Seal) -> Result<Self, Flaw> {
+        let trailer: Self = super::decode(&seal.open_last(block, name.trailer_offset())?)?;
+        let is_within = |mark: &Mark| name.start < mark.position && mark.position <= name.end;
+        let is_sound = trailer.end.position == name.end && trailer.marks.iter().all(is_within);
+        is_sound.then_some(trailer).ok_or(Flaw::Inconsistent)
+    }
+}
+
+impl Segment {
+    pub fn encode(self, seal: &Seal) -> Bytes {
+        let log = Vec::from_iter(self.records.iter().map(|record| &record.bytes()[..])).concat();
+        let mut object = Vec::with_capacity(log.len() + log.len() / 1024 + 4096);
+        for block in log.chunks(LOG_BLOCK_BYTES as usize) {
+            seal.append(&mut object, block);
+        }
+        let trailer = Trailer {
+            end: self.records.last().expect("a segment has records").end(),
+            marks: self.marks,
+        };
+        seal.append(&mut object, &super::encode(&trailer));
+        object.into()
+    }
+
+    pub fn decode(
+        object: &[u8],
+        name: SegmentName,
+        seal: &Seal,
+        identity: Identity,
+    ) -> Result<Self, Flaw> {
+        let from = |offset: u64| object.get(offset as usize..).ok_or(Flaw::CutShort);
+        let mut log = Vec::with_capacity(object.len());
+        for (offset, length) in (0..name.blocks()).map(|number| name.block(number)) {
+            log.extend(seal.open_exact(from(offset)?, offset, length)?);
+        }
+        let Trailer { end, marks } = Trailer::decode(from(name.trailer_offset())?, name, seal)?;
+        let (mut log, mut records) = (Bytes::from(log), Vec::<Record>::new());
+        while !log.is_empty() {
+            let record = Record::take(&mut log, identity).map_err(|_| Flaw::Inconsistent)?;
+            let is_next = match records.last() {
+                Some(last) => record.follows(&last.end()),
+                None => record.position() == name.start,
+            };
+            records.push(is_next.then_some(record).ok_or(Flaw::Inconsistent)?);
+        }
+        let ends_right = records.last().is_some_and(|last| last.end() == end);
+        (ends_right.then_some(Self { records, marks })).ok_or(Flaw::Inconsistent)
+    }
+}

@@ -1,0 +1,216 @@
+//! A *history* is all that one cluster has archived. A restore makes a new cluster, with a new id,
+//! so it can never write over what it came from. It keeps the storage secret, which is what lets
+//! the two share an archive.
+
+use std::sync::Arc;
+
+use candor_disk::DatabaseId;
+use candor_store::{Epoch, Identity};
+use tokio::sync::Semaphore;
+
+use crate::error::damage;
+use crate::format::Refusal;
+use crate::read::Caches;
+use crate::timeline::Timeline;
+use crate::{ArchiveError, Bucket, Damaged, Description, Key, Result, UnixMs};
+
+const HISTORIES: &str = "histories";
+/// Each reads a whole database at worst, so a node does few at a time.
+const MAX_PAGE_SETS: usize = 2;
+const MAX_SCRUBS: usize = 1;
+/// How many databases are asked when a history was written to.
+const SAMPLED_DATABASES: u32 = 64;
+/// Nodes' clocks differ, so an old cluster that stopped in time may seem to have gone on.
+const CLOCK_SKEW: std::time::Duration = std::time::Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct History(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub bucket: Bucket,
+    pub description: Description,
+    key: Key,
+    pub caches: Caches,
+    pub page_sets: Semaphore,
+    pub scrubs: Semaphore,
+}
+
+/// What the `histories` folder holds.
+#[derive(Default)]
+struct Catalogue {
+    /// With the time at which each began, oldest first.
+    open: Vec<(UnixMs, Description)>,
+    /// By name.
+    refused: Vec<(String, ArchiveError)>,
+}
+
+impl History {
+    /// Makes no request.
+    pub fn new(bucket: Bucket, key: Key, description: Description) -> Self {
+        Self(Arc::new(Shared {
+            bucket,
+            description,
+            key,
+            caches: Caches::default(),
+            page_sets: Semaphore::new(MAX_PAGE_SETS),
+            scrubs: Semaphore::new(MAX_SCRUBS),
+        }))
+    }
+
+    /// The history that `name` begins, or else the one that served at that time: the newest, except
+    /// that one which began while an older one went on was a rehearsal.
+    pub async fn choose(bucket: Bucket, key: Key, name: Option<&str>, at: UnixMs) -> Result<Self> {
+        let Catalogue { mut open, refused } = Catalogue::read(&bucket, &key).await?;
+        let histories = Vec::from_iter(open.iter().map(|(_, it)| it.name()));
+        let is_named = |it: &str| name.is_none_or(|name| it.starts_with(name));
+        if let Some((_, error)) = refused.into_iter().find(|(it, _)| is_named(it)) {
+            return Err(error);
+        }
+        open.retain(|(_, it)| is_named(&it.name()));
+        let which = |problem| Err(ArchiveError::WhichHistory { problem, histories });
+        let Some((_, first)) = open.first() else {
+            return match name {
+                Some(_) => which("the archive has no such history"),
+                None => Err(ArchiveError::Empty(bucket.url())),
+            };
+        };
+        let is_unrelated = |it: &Description| it.storage_secret != first.storage_secret;
+        if open.iter().any(|(_, it)| is_unrelated(it)) {
+            return which("the archive holds clusters that have nothing to do with each other");
+        }
+        let history = |it: &Description| Self::new(bucket.clone(), key.clone(), it.clone());
+        let mut chosen = history(first);
+        for (began, later) in open.iter().skip(1).filter(|(began, _)| *began <= at) {
+            if chosen.last_write().await?.since(*began) <= CLOCK_SKEW {
+                chosen = history(later);
+            }
+        }
+        Ok(chosen)
+    }
+
+    pub fn description(&self) -> &Description {
+        &self.0.description
+    }
+
+    pub fn bucket(&self) -> &Bucket {
+        &self.0.bucket
+    }
+
+    /// Makes sure that the archive is this cluster's to write to, and that it describes the
+    /// cluster. Returns what was wrong with the description, if it had to be written.
+    pub(crate) async fn join(&self) -> Result<Option<Damaged>> {
+        let (bucket, ours) = (self.bucket(), self.description());
+        let damaged = match damage(Catalogue::one(bucket, &self.0.key, &ours.name()).await)? {
+            Ok(_) => return Ok(None),
+            Err(damaged) => damaged,
+        };
+        let Catalogue { open, refused } = Catalogue::read(bucket, &self.0.key).await?;
+        let foreign = (open.iter().map(|(_, it)| it))
+            .filter(|it| it.storage_secret != ours.storage_secret)
+            .map(Description::name);
+        let closed = (refused.into_iter())
+            .filter(|(_, error)| !matches!(error, ArchiveError::Damaged(_)))
+            .map(|(name, _)| name);
+        if let Some(cluster) = foreign.chain(closed).next() {
+            let url = bucket.url();
+            return Err(ArchiveError::OtherCluster { url, cluster });
+        }
+        // It may be a replacement, and the history must keep its place among the others.
+        let began = self.first_write().await?.unwrap_or_else(UnixMs::now);
+        let object = ours.encode(began, &self.0.key);
+        // Other nodes write it at the same time, so any sound one will do.
+        bucket.write(&damaged.object, object.into()).await?;
+        Catalogue::one(bucket, &self.0.key, &ours.name()).await?;
+        Ok(Some(damaged))
+    }
+
+    /// Newest first.
+    pub(crate) async fn timelines(&self, database: DatabaseId) -> Result<Vec<Epoch>> {
+        timelines(self.bucket(), &self.description().name(), database).await
+    }
+
+    /// The newest timeline that any history has of this database.
+    pub(crate) async fn last_timeline(&self, database: DatabaseId) -> Result<Epoch> {
+        let mut last = Epoch(0);
+        for (name, _) in self.bucket().list(HISTORIES).await?.objects {
+            let found = timelines(self.bucket(), &name, database).await?;
+            last = found.into_iter().fold(last, Epoch::max);
+        }
+        Ok(last)
+    }
+
+    /// Names alone are listed, so no identity is needed.
+    async fn newest_timelines(&self) -> Result<Vec<Timeline>> {
+        let mut newest = Vec::new();
+        for database in (0..self.description().databases.min(SAMPLED_DATABASES)).map(DatabaseId) {
+            let timeline = self.timelines(database).await?.into_iter().next();
+            newest.extend(timeline.map(|it| Timeline::new(self, database, Identity([0; 16]), it)));
+        }
+        Ok(newest)
+    }
+
+    /// Of a few of the databases.
+    async fn first_write(&self) -> Result<Option<UnixMs>> {
+        let mut times = Vec::new();
+        for timeline in self.newest_timelines().await? {
+            times.extend(timeline.sets().await?.iter().map(|set| set.time));
+        }
+        Ok(times.into_iter().min())
+    }
+
+    /// Of a few of the databases.
+    async fn last_write(&self) -> Result<UnixMs> {
+        let mut last = UnixMs(0);
+        for timeline in self.newest_timelines().await? {
+            let from = timeline.sets().await?.last().map(|set| set.from);
+            let segments = timeline.segments_from(from.unwrap_or_default()).await?;
+            last = segments.iter().map(|it| it.time).fold(last, UnixMs::max);
+        }
+        Ok(last)
+    }
+}
+
+async fn timelines(bucket: &Bucket, history: &str, database: DatabaseId) -> Result<Vec<Epoch>> {
+    let folders = bucket
+        .list(&format!("{history}/db{database}"))
+        .await?
+        .folders;
+    let mut timelines = Vec::from_iter(folders.iter().filter_map(|it| it.parse().ok()).map(Epoch));
+    timelines.sort_unstable_by(|one, other| other.cmp(one));
+    Ok(timelines)
+}
+
+impl Catalogue {
+    async fn read(bucket: &Bucket, key: &Key) -> Result<Self> {
+        let mut catalogue = Self::default();
+        let names = bucket.list(HISTORIES).await?.objects.into_iter();
+        let is_id = |name: &String| hex::decode(name).is_ok_and(|id| id.len() == 16);
+        let mut names = Vec::from_iter(names.map(|(name, _)| name).filter(is_id));
+        // A history whose description has gone must not be passed over in silence.
+        names.extend(bucket.list("").await?.folders.into_iter().filter(is_id));
+        names.sort();
+        names.dedup();
+        for name in names {
+            match Self::one(bucket, key, &name).await {
+                Ok((description, began)) => catalogue.open.push((began, description)),
+                Err(error @ ArchiveError::Unavailable { .. }) => return Err(error),
+                Err(error) => catalogue.refused.push((name, error)),
+            }
+        }
+        catalogue.open.sort_by_key(|(began, _)| *began);
+        Ok(catalogue)
+    }
+
+    async fn one(bucket: &Bucket, key: &Key, name: &str) -> Result<(Description, UnixMs)> {
+        let (object, url) = (format!("{HISTORIES}/{name}"), bucket.url());
+        let decoded = Description::decode(&bucket.get(&object).await?, name, key);
+        decoded.map_err(|refusal| match refusal {
+            Refusal::Flawed(flaw) => flaw.of(&object).into(),
+            Refusal::Format(found) => ArchiveError::Format { url, found },
+            Refusal::OtherKey { is_encrypted: true } if *key == Key::NONE => {
+                ArchiveError::NeedsKey(url)
+            }
+            Refusal::OtherKey { .. } => ArchiveError::WrongKey(url),
+        })
+    }
+}

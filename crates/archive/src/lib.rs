@@ -1,0 +1,38 @@
+//! The archive: each database's committed log, and from time to time its changed pages, in a folder
+//! or an S3 bucket. It lies and fails like any disk, so nothing in it is used unchecked.
+//!
+//! | folder | concern |
+//! |---|---|
+//! | `format` | What the objects are called, and what they hold |
+//! | `rules` | What is due, what can be restored, and what may go: pure functions |
+//! | `upload` | Keeps the archive up with a running copy, prunes it and scrubs it |
+//! | `read` | Finds one page, or makes a whole copy |
+
+mod bucket;
+mod error;
+mod format;
+mod history;
+mod read;
+mod rules;
+#[cfg(test)]
+mod tests;
+mod timeline;
+mod upload;
+
+pub use bucket::{Bucket, Traffic};
+pub use error::{ArchiveError, Damaged, Flaw};
+#[cfg(feature = "fuzzing")]
+pub use format::fuzzing;
+pub use format::{Description, Key, UnixMs};
+pub use history::History;
+pub use read::{Audit, Restored, Snapshot};
+pub use rules::uploader;
+pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};
+
+type Result<T> = std::result::Result<T, ArchiveError>;
+
+fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the operating system supplies random numbers");
+    bytes
+}

@@ -1,0 +1,189 @@
+//! Finding pages by number and version.
+//!
+//! A set's index says which version it has. If a later one is wanted, the page's changes are followed
+//! back through the log, each naming the one before, to that version or to a fresh start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use candor_disk::DatabaseId;
+use candor_store::{Identity, Lsn, PageChange, PageId, Position, Record, VerifiedPage};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+
+use crate::error::damage;
+use crate::format::{LOG_BLOCK_BYTES, Manifest, RANGE_PAGES, SegmentName, shard_of};
+use crate::timeline::{REQUESTS_IN_FLIGHT, Timeline};
+use crate::{Flaw, History, Result};
+
+/// Older sets mostly name the same blocks, and need ever more log.
+const MAX_SETS_TRIED: usize = 3;
+/// For the changes of all the pages that are looked for together.
+const MAX_CHANGE_BYTES: usize = 64 << 20;
+
+pub(super) type Images = BTreeMap<PageId, VerifiedPage>;
+
+impl History {
+    /// For each page, the image of that version, or else the newest older one that was found. A
+    /// copy's own log may be able to bring that forward.
+    pub async fn find_pages(
+        &self,
+        database: DatabaseId,
+        identity: Identity,
+        wanted: &[(PageId, Lsn)],
+    ) -> Result<BTreeMap<PageId, VerifiedPage>> {
+        let (mut wanted, mut best) = (BTreeMap::from_iter(wanted.iter().copied()), Images::new());
+        // An earlier timeline may have what the first set of a later one had to do without.
+        for &epoch in self.recent_timelines(database).await?.iter() {
+            let timeline = Timeline::new(self, database, identity, epoch);
+            let sets = timeline.recent_sets().await?;
+            let tried = sets.iter().rev().take(MAX_SETS_TRIED).map(|&set| Some(set));
+            for set in Vec::from_iter(tried.chain(sets.is_empty().then_some(None))) {
+                let manifest = match set {
+                    Some(set) => timeline.usable(timeline.cached_manifest(set).await)?,
+                    None => None,
+                };
+                let positions = wanted.iter().map(|(&page, it)| (page, it.position));
+                for (page, image) in timeline
+                    .find(manifest.as_deref(), positions.collect())
+                    .await?
+                {
+                    let is_better = |old: &VerifiedPage| old.version() < image.version();
+                    if image.version() <= wanted[&page] && best.get(&page).is_none_or(is_better) {
+                        best.insert(page, image);
+                    }
+                }
+                wanted.retain(|page, it| best.get(page).is_none_or(|got| got.version() != *it));
+                if wanted.is_empty() {
+                    return Ok(best);
+                }
+            }
+        }
+        Ok(best)
+    }
+}
+
+impl Timeline {
+    /// `None`, and a line in the log, if an object is damaged.
+    pub(crate) fn usable<T>(&self, read: Result<T>) -> Result<Option<T>> {
+        Ok(damage(read)?.inspect_err(|it| self.history.report(it)).ok())
+    }
+
+    /// Where the wanted version cannot be had, the result has the set's older one, if any.
+    pub(super) async fn find(
+        &self,
+        manifest: Option<&Manifest>,
+        wanted: BTreeMap<PageId, Position>,
+    ) -> Result<Images> {
+        let mut images = match manifest {
+            Some(manifest) => self.bases(manifest, &wanted).await?,
+            None => Images::new(),
+        };
+        let has = |images: &Images, page, position| {
+            (images.get(&page)).is_some_and(|it| it.version().position == position)
+        };
+        // For each record that is needed next, the pages that need it, with their later changes.
+        let mut walks = BTreeMap::<Position, BTreeMap<PageId, Vec<PageChange>>>::new();
+        for (page, position) in wanted {
+            if !has(&images, page, position) && position != Lsn::NEVER.position {
+                walks.entry(position).or_default().insert(page, Vec::new());
+            }
+        }
+        let mut change_bytes = 0;
+        while !walks.is_empty() && change_bytes < MAX_CHANGE_BYTES {
+            let read = async |(position, pages)| (self.record(position).await, pages);
+            let reads = Vec::from_iter(std::mem::take(&mut walks).into_iter().map(read));
+            let mut reads = stream::iter(reads).buffer_unordered(REQUESTS_IN_FLIGHT);
+            while let Some((record, mut pages)) = reads.next().await {
+                let Some(record) = record? else { continue };
+                for change in record.page_changes() {
+                    let (page, base) = (change.page(), change.base());
+                    let Some(mut changes) = pages.remove(&page) else {
+                        continue;
+                    };
+                    change_bytes += change.memory_bytes();
+                    changes.push(change);
+                    match base.filter(|&base| !has(&images, page, base)) {
+                        Some(earlier) if earlier < record.position() => {
+                            walks.entry(earlier).or_default().insert(page, changes);
+                        }
+                        Some(_) => {}
+                        None => images.extend(self.redo(images.get(&page), changes)),
+                    }
+                }
+            }
+        }
+        Ok(images)
+    }
+
+    fn redo(
+        &self,
+        base: Option<&VerifiedPage>,
+        mut newest_first: Vec<PageChange>,
+    ) -> Option<(PageId, VerifiedPage)> {
+        let first = newest_first.pop()?;
+        let image = first.redo(base, self.identity)?;
+        let redo = |image, change: &PageChange| change.redo(Some(&image), self.identity);
+        Some((
+            first.page(),
+            newest_first.iter().rev().try_fold(image, redo)?,
+        ))
+    }
+
+    /// The set's images, unless they are newer than what is wanted.
+    async fn bases(
+        &self,
+        manifest: &Manifest,
+        wanted: &BTreeMap<PageId, Position>,
+    ) -> Result<Images> {
+        let ranges = BTreeSet::from_iter(wanted.keys().map(|page| page.0 / RANGE_PAGES));
+        let read = async |range| {
+            let index = self.usable(self.cached_index(manifest, range).await)?;
+            Result::Ok((range, index.unwrap_or_default()))
+        };
+        let indexes = BTreeMap::from_iter(try_join_all(ranges.into_iter().map(read)).await?);
+        let stored = wanted.iter().filter_map(|(&page, &position)| {
+            let stored = *indexes[&(page.0 / RANGE_PAGES)].0.get(&page)?;
+            (stored.version <= position).then_some((page, stored))
+        });
+        let mut images = Images::new();
+        for (page, image) in self.pages(manifest, stored.collect()).await? {
+            images.extend((self.usable(image.map_err(Into::into))?).map(|image| (page, image)));
+        }
+        Ok(images)
+    }
+
+    async fn record(&self, position: Position) -> Result<Option<Record>> {
+        let listed = self.recent_shard(shard_of(position)).await?;
+        let holders = Vec::from_iter(listed.iter().copied().filter(|it| it.holds(position)));
+        for name in holders {
+            if let Some(record) = self.usable(self.record_in(name, position).await)? {
+                return Ok(Some(record));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn record_in(&self, name: SegmentName, position: Position) -> Result<Record> {
+        let inconsistent = || Flaw::Inconsistent.of(&self.segment_object(name));
+        let header = self.log_bytes(name, position, Record::EMPTY_BYTES).await?;
+        let length = Record::stated_length(&header).ok_or_else(inconsistent)?;
+        let mut bytes = self.log_bytes(name, position, length as u64).await?;
+        let record = Record::take(&mut bytes, self.identity).ok();
+        Ok((record.filter(|it| it.position() == position)).ok_or_else(inconsistent)?)
+    }
+
+    /// Fewer, if the segment ends first. They are copied, so that no block is kept alive.
+    async fn log_bytes(&self, name: SegmentName, from: Position, bytes: u64) -> Result<Bytes> {
+        let start = from - name.start;
+        let end = (start + bytes).min(name.log_bytes());
+        let numbers = start / LOG_BLOCK_BYTES..end.div_ceil(LOG_BLOCK_BYTES);
+        let reads = numbers.clone().map(|it| self.cached_log_block(name, it));
+        let mut log = Vec::with_capacity((end - start) as usize);
+        for (number, block) in numbers.zip(try_join_all(reads).await?) {
+            let within = |at: u64| at.saturating_sub(number * LOG_BLOCK_BYTES) as usize;
+            log.extend_from_slice(&block[within(start)..within(end).min(block.len())]);
+        }
+        Ok(log.into())
+    }
+}

@@ -1,0 +1,14 @@
+//! Getting things out of the archive. It needs no running copy.
+
+mod audit;
+mod caches;
+mod find;
+mod point;
+mod restore;
+mod snapshot;
+
+pub use audit::Audit;
+pub(crate) use audit::Defects;
+pub(crate) use caches::Caches;
+pub use restore::Restored;
+pub use snapshot::Snapshot;

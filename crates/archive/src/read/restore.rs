@@ -1,0 +1,223 @@
+//! Making the copies of a database from the archive alone.
+//!
+//! The set's pages are written, and the log is replayed over them. What proves the result is the
+//! digest of the flush map in the last record: every page is there, in the version that it had then.
+//! The new copies belong to another cluster, and go on in a new timeline.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use candor_disk::{Buffer, Disk, FileKind};
+use candor_store::{Config, Epoch, Identity, MapDraft, PAGE_BYTES, PageId, Record, VerifiedPage};
+use futures_util::{StreamExt, stream};
+
+use super::find::Images;
+use super::point::Point;
+use crate::format::Manifest;
+use crate::timeline::Timeline;
+use crate::{ArchiveError, Damaged, Flaw, History, Result, UnixMs};
+
+/// 64 MiB.
+const MAX_UNWRITTEN_PAGES: usize = 4096;
+const MAX_WRITE_PAGES: usize = 256;
+const RANGES_IN_FLIGHT: usize = 2;
+const SEARCH_BATCH_PAGES: usize = 256;
+const MAX_NAMED_OBJECTS: usize = 16;
+/// A clock that is far ahead must not use up the epochs.
+const MAX_UNIX_SECONDS: u64 = 3 << 30;
+
+#[derive(Debug)]
+pub struct Restored {
+    /// Of the last change that it holds, or of its page set.
+    pub time: UnixMs,
+    pub pages: u64,
+    /// The mailboxes that need these will be quarantined.
+    pub lost_pages: Vec<PageId>,
+    /// Why it holds less than was asked for.
+    pub cut_short_by: Option<Damaged>,
+    /// Some of the damaged packs, whether or not their pages were found elsewhere.
+    pub damaged: Vec<Damaged>,
+}
+
+struct Copies<'a> {
+    disks: &'a [&'a dyn Disk],
+    config: Config,
+    archived_identity: Identity,
+    map: MapDraft,
+    /// Under the archived identity.
+    unwritten: Images,
+    /// Pages whose version in the map has not been had.
+    lost: BTreeSet<PageId>,
+    damaged: Vec<Damaged>,
+}
+
+impl History {
+    /// Writes a copy with `config` to each of the empty `disks`. `identity` is the archived
+    /// database's. It blocks its thread while it writes.
+    ///
+    /// Unless loss is accepted, it fails rather than restore less than was asked for.
+    pub async fn restore(
+        &self,
+        identity: Identity,
+        at: UnixMs,
+        accepts_loss: bool,
+        config: Config,
+        disks: &[&dyn Disk],
+    ) -> Result<Restored> {
+        let attempt = |point| {
+            let copies = Copies {
+                disks,
+                config,
+                archived_identity: identity,
+                map: MapDraft::default(),
+                unwritten: Images::new(),
+                lost: BTreeSet::new(),
+                damaged: Vec::new(),
+            };
+            copies.restore(point, accepts_loss)
+        };
+        (self.with_point(config.database, identity, at, attempt)).await
+    }
+}
+
+impl Copies<'_> {
+    async fn restore(mut self, point: Point, accepts_loss: bool) -> Result<Restored> {
+        let (timeline, database) = (&point.timeline, self.config.database);
+        let manifest = timeline.manifest(point.set).await?;
+        self.take_set(timeline, &manifest).await?;
+        let reached = point.replay(&manifest, |record| self.redo(record)).await?;
+        if !accepts_loss {
+            reached.refuse_if_short(database)?;
+        }
+        self.search_for_lost(&timeline.history).await?;
+        if let Some(&first) = self.lost.first().filter(|_| !accepts_loss) {
+            return Err(ArchiveError::PagesLost {
+                database,
+                count: self.lost.len(),
+                first,
+                cause: self.damaged.iter().map(|it| format!(": {it}")).collect(),
+            });
+        }
+        self.write_out()?;
+
+        // As in a forced activation, the time is above whatever epochs the archive has not seen.
+        let now = (UnixMs::now().0 / 1000).min(MAX_UNIX_SECONDS) as u32;
+        let last = timeline.history.last_timeline(database).await?;
+        let epoch = now.max(last.max(reached.point.last.epoch).0);
+        let epoch = Epoch(epoch.saturating_add(Epoch::TIMELINE_GAP));
+        let lost_pages = Vec::from_iter(self.lost);
+        let image = (self.map).branch(reached.point, epoch, self.config.identity, &lost_pages);
+        let image = image.ok_or_else(|| Flaw::Inconsistent.of(&timeline.set_object(point.set)))?;
+        let pages = image.page_count().into();
+        for &disk in self.disks {
+            image.clone().install(self.config).finish(disk)?;
+        }
+        Ok(Restored {
+            time: reached.time,
+            pages,
+            lost_pages,
+            cut_short_by: reached.obstacle,
+            damaged: self.damaged,
+        })
+    }
+
+    async fn take_set(&mut self, timeline: &Timeline, manifest: &Manifest) -> Result<()> {
+        manifest.epochs.iter().for_each(|&it| self.map.observe(it));
+        let read = async |&range| {
+            let index = timeline.index(manifest, range).await?;
+            let pages = timeline.pages(manifest, Vec::from_iter(index.0.clone()));
+            Result::Ok((index, pages.await?))
+        };
+        let mut ranges = stream::iter(manifest.indexes.keys().map(read)).buffered(RANGES_IN_FLIGHT);
+        while let Some(range) = ranges.next().await {
+            let (index, pages) = range?;
+            for (page, image) in pages {
+                self.map.raise(page, index.0[&page].version);
+                let image = image.map_err(|damaged| {
+                    if self.damaged.len() < MAX_NAMED_OBJECTS && !self.damaged.contains(&damaged) {
+                        self.damaged.push(damaged);
+                    }
+                });
+                self.put(page, image.ok())?;
+            }
+        }
+        for (&page, &version) in &manifest.lacking {
+            self.map.raise(page, version);
+            self.put(page, None)?;
+        }
+        Ok(())
+    }
+
+    fn redo(&mut self, record: &Record) -> Result<()> {
+        self.map.observe(record.lsn());
+        for change in record.page_changes() {
+            let page = change.page();
+            // The set may have read the page after this change.
+            if self.map.position(page) < record.position() {
+                let base = match change.base() {
+                    Some(_) => self.get(page)?,
+                    None => None,
+                };
+                self.map.raise(page, record.position());
+                self.put(page, change.redo(base.as_ref(), self.archived_identity))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn search_for_lost(&mut self, history: &History) -> Result<()> {
+        let (database, identity) = (self.config.database, self.archived_identity);
+        let lost = Vec::from_iter(self.lost.iter().map(|&it| (it, self.map.version(it))));
+        for batch in lost.chunks(SEARCH_BATCH_PAGES) {
+            for (page, image) in history.find_pages(database, identity, batch).await? {
+                if image.version() == self.map.version(page) {
+                    self.put(page, Some(image))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get(&self, page: PageId) -> Result<Option<VerifiedPage>> {
+        if self.lost.contains(&page) || self.unwritten.contains_key(&page) {
+            return Ok(self.unwritten.get(&page).cloned());
+        }
+        let (file, version) = (self.config.file(FileKind::Pages), self.map.version(page));
+        for disk in self.disks {
+            let (read, _) = disk.read_new(file, page.offset(), 1, PAGE_BYTES)?;
+            if let Ok(image) = VerifiedPage::verify(&read[0], self.config.identity, page, version) {
+                return Ok(Some(image.reissue(self.archived_identity, page)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn put(&mut self, page: PageId, image: Option<VerifiedPage>) -> Result<()> {
+        let Some(image) = image else {
+            self.unwritten.remove(&page);
+            self.lost.insert(page);
+            return Ok(());
+        };
+        self.lost.remove(&page);
+        self.unwritten.insert(page, image);
+        match self.unwritten.len() >= MAX_UNWRITTEN_PAGES {
+            true => self.write_out(),
+            false => Ok(()),
+        }
+    }
+
+    fn write_out(&mut self) -> Result<()> {
+        let (file, identity) = (self.config.file(FileKind::Pages), self.config.identity);
+        let pages = Vec::from_iter(std::mem::take(&mut self.unwritten));
+        let runs = pages.chunk_by(|(one, _), (next, _)| one.0 + 1 == next.0);
+        for run in runs.flat_map(|run| run.chunks(MAX_WRITE_PAGES)) {
+            let reissue = |(page, it): &(PageId, VerifiedPage)| it.reissue(identity, *page);
+            let images: Vec<Arc<Buffer>> =
+                run.iter().map(|it| reissue(it).image().clone()).collect();
+            for disk in self.disks {
+                disk.write(file, run[0].0.offset(), &images)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! A database as it was at some time, a few pages at a time.
+
+use std::collections::BTreeMap;
+
+use candor_disk::DatabaseId;
+use candor_store::{Epoch, Identity, Lsn, PageId, VerifiedPage};
+
+use super::point::Point;
+use crate::format::{Manifest, RANGE_PAGES};
+use crate::timeline::Timeline;
+use crate::{ArchiveError, History, Result, UnixMs};
+
+pub struct Snapshot {
+    timeline: Timeline,
+    manifest: Manifest,
+    /// The versions that the log has given to pages since the set began.
+    changed: BTreeMap<PageId, Lsn>,
+    time: UnixMs,
+}
+
+impl History {
+    /// Reads a manifest, and the log since it.
+    pub async fn snapshot(
+        &self,
+        database: DatabaseId,
+        identity: Identity,
+        at: UnixMs,
+    ) -> Result<Snapshot> {
+        (self.with_point(database, identity, at, Snapshot::open)).await
+    }
+}
+
+impl Snapshot {
+    async fn open(point: Point) -> Result<Self> {
+        let manifest = point.timeline.manifest(point.set).await?;
+        let lacking = manifest.lacking.iter();
+        let mut changed = BTreeMap::from_iter(lacking.map(|(&it, &at)| (it, manifest.version(at))));
+        let replay = point.replay(&manifest, |record| {
+            changed.extend(record.pages().map(|page| (page, record.lsn())));
+            Ok(())
+        });
+        let reached = replay.await?;
+        reached.refuse_if_short(point.timeline.database)?;
+        Ok(Self {
+            timeline: point.timeline,
+            manifest,
+            changed,
+            time: reached.time,
+        })
+    }
+
+    pub fn timeline(&self) -> Epoch {
+        self.timeline.epoch
+    }
+
+    /// Of the last change that it holds, or of its set.
+    pub fn time(&self) -> UnixMs {
+        self.time
+    }
+
+    /// `None` for a page that had never been written.
+    pub async fn read(&self, pages: &[PageId]) -> Result<BTreeMap<PageId, Option<VerifiedPage>>> {
+        let (timeline, manifest, mut wanted) = (&self.timeline, &self.manifest, Vec::new());
+        for &page in pages {
+            let version = match self.changed.get(&page) {
+                Some(&version) => Some(version),
+                None => {
+                    let index = timeline
+                        .cached_index(manifest, page.0 / RANGE_PAGES)
+                        .await?;
+                    (index.0.get(&page)).map(|stored| manifest.version(stored.version))
+                }
+            };
+            wanted.extend(version.map(|version| (page, version)));
+        }
+        let mut images = BTreeMap::from_iter(pages.iter().map(|&page| (page, None)));
+        let positions = wanted.iter().map(|&(page, it)| (page, it.position));
+        let mut found = timeline.find(Some(manifest), positions.collect()).await?;
+        let mut settle = |found: &mut super::find::Images, wanted: &mut Vec<(PageId, Lsn)>| {
+            wanted.retain(|&(page, version)| {
+                let image = found.remove(&page).filter(|it| it.version() == version);
+                image.map(|it| images.insert(page, Some(it))).is_none()
+            });
+        };
+        settle(&mut found, &mut wanted);
+        let (database, identity) = (timeline.database, timeline.identity);
+        if !wanted.is_empty() {
+            let elsewhere = timeline.history.find_pages(database, identity, &wanted);
+            settle(&mut elsewhere.await?, &mut wanted);
+        }
+        wanted.first().map_or(Ok(images), |&(first, _)| {
+            Err(ArchiveError::PagesLost {
+                database,
+                count: wanted.len(),
+                first,
+                cause: String::new(),
+            })
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! Each object in turn, spoilt in each way.
+
+use bytes::Bytes;
+
+use super::rig::*;
+use crate::{Bucket, History, UnixMs};
+
+async fn archived() -> Rig {
+    let rig = Rig::new();
+    rig.copy.fill(0..24);
+    rig.flush().await;
+    for round in 0..4 {
+        rig.copy.edit(0..24, 10);
+        rig.copy.fill(24 + round..26 + round);
+        match round {
+            1 => rig.take_set().await,
+            _ => rig.flush().await,
+        }
+    }
+    rig
+}
+
+fn spoilings(object: &Bytes, another: &Bytes) -> Vec<Option<Bytes>> {
+    let flipped = |at: usize| {
+        let mut bytes = object.to_vec();
+        bytes[at] ^= 4;
+        Some(bytes.into())
+    };
+    let length = object.len();
+    let mut all = vec![None, Some(another.clone()), Some(Bytes::new())];
+    all.extend([length / 2, length - 1].map(|end| Some(object.slice(..end))));
+    all.extend([0, length / 2, length - 1].map(flipped));
+    all
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_object_is_named_and_never_used() {
+    let mut rig = archived().await;
+    rig.stop();
+    let (objects, contents) = (rig.all_objects().await, rig.copy.contents());
+    let last_segment = objects.keys().rfind(|name| name.contains("/log/")).unwrap();
+    let (mut refusals, mut successes) = (0, 0);
+    for (name, object) in &objects {
+        let another = objects.values().filter(|it| *it != object);
+        let another = another.min_by_key(|it| it.len().abs_diff(object.len()));
+        for spoilt in spoilings(object, another.unwrap()) {
+            // Only a running cluster knows where the log ends, and which sets there were.
+            let is_traceless =
+                spoilt.is_none() && (name == last_segment || name.contains("/sets/"));
+            rig.replace(name, spoilt).await;
+            let bucket = Bucket::new("memory", rig.objects.clone(), None);
+            let named = match History::choose(bucket, KEY, None, UnixMs::LATEST).await {
+                Ok(history) => format!("{:?}", history.audit(DATABASE, IDENTITY).await.unwrap()),
+                Err(error) => error.to_string(),
+            };
+            let but_for_time = name.rsplit_once('-').map_or(&**name, |(start, _)| start);
+            assert!(
+                is_traceless || named.contains(but_for_time),
+                "{name}: {named}"
+            );
+            match rig.restore(UnixMs::LATEST).await {
+                Ok(_) if is_traceless && name == last_segment => {}
+                Ok(restored) => {
+                    assert!(restored == contents, "{name}");
+                    successes += 1;
+                }
+                Err(error) => {
+                    assert!(error.to_string().contains(but_for_time), "{name}: {error}");
+                    refusals += 1;
+                }
+            }
+            let reader = rig.reader();
+            let versions = rig.copy.versions();
+            let found = reader
+                .find_pages(DATABASE, IDENTITY, &versions)
+                .await
+                .unwrap();
+            for (page, version) in versions {
+                let exact = found.get(&page).filter(|it| it.version() == version);
+                assert!(exact.is_none_or(|it| it.payload() == &*contents[&page]));
+            }
+        }
+        rig.replace(name, Some(object.clone())).await;
+    }
+    assert!(refusals > 0 && successes > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verifying_replaces_what_the_latest_state_needs() {
+    for number in 0..archived().await.all_objects().await.len() {
+        for is_deleted in [false, true] {
+            let rig = archived().await;
+            let (name, object) = rig.all_objects().await.into_iter().nth(number).unwrap();
+            (rig.replace(&name, (!is_deleted).then(|| object.slice(1..)))).await;
+            let verification = rig.archiver.verify().await.unwrap();
+            assert!(verification.is_latest_whole, "{name}");
+            let is_traceless = is_deleted && name.contains("/sets/");
+            assert!(
+                is_traceless || !verification.found.damaged.is_empty(),
+                "{name}"
+            );
+            let audit = rig.reader().audit(DATABASE, IDENTITY).await.unwrap();
+            assert!(audit.is_latest_whole, "{name}: {audit:?}");
+            (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_notices_an_archive_that_has_been_emptied() {
+    let rig = archived().await;
+    for name in rig.all_objects().await.keys() {
+        rig.replace(name, None).await;
+    }
+    rig.flush().await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}

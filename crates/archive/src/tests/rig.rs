@@ -1,0 +1,293 @@
+//! A store that is its own quorum, and an archive in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_disk::{DatabaseId, Disk, MemoryDisk};
+use candor_store::*;
+use futures_util::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+
+use crate::timeline::Timeline;
+use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, UnixMs};
+
+pub const DATABASE: DatabaseId = DatabaseId(0);
+pub const IDENTITY: Identity = Identity([1; 16]);
+pub const KEY: Key = Key([9; 32]);
+const JOB: JobId = JobId(1);
+
+/// Every page that has been written.
+pub type Contents = BTreeMap<PageId, Box<Payload>>;
+
+pub struct Lone {
+    pub store: Mutex<Store>,
+    disk: MemoryDisk,
+    /// Pages that it cannot supply.
+    pub withheld: Mutex<Vec<PageId>>,
+    /// It changes pages between the batches of a set.
+    pub is_busy: AtomicBool,
+    dice: Mutex<u64>,
+}
+
+pub struct Rig {
+    pub objects: Arc<InMemory>,
+    pub history: History,
+    pub copy: Arc<Lone>,
+    pub archiver: Arc<Archiver<Arc<Lone>>>,
+    task: Option<JoinHandle<std::convert::Infallible>>,
+}
+
+fn config(identity: Identity) -> Config {
+    Config {
+        log_bytes: MIN_LOG_BYTES,
+        ..Config::new(DATABASE, identity)
+    }
+}
+
+pub fn description(cluster: u8, secret: u8) -> Description {
+    Description {
+        cluster_id: [cluster; 16],
+        storage_secret: [secret; 32],
+        nodes: 3,
+        databases: 1,
+        log_bytes: MIN_LOG_BYTES,
+    }
+}
+
+/// Later than all that has happened, and earlier than all that will.
+pub async fn moment() -> UnixMs {
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    std::thread::sleep(Duration::from_millis(2));
+    let now = UnixMs::now();
+    std::thread::sleep(Duration::from_millis(2));
+    now
+}
+
+impl Lone {
+    fn open(disk: MemoryDisk, identity: Identity, mode: OpenMode) -> Self {
+        let store = Store::open(config(identity), PageCache::new(64 << 20), mode).finish(&disk);
+        Self {
+            store: Mutex::new(store.unwrap()),
+            disk,
+            withheld: Mutex::default(),
+            is_busy: AtomicBool::new(false),
+            dice: Mutex::new(1),
+        }
+    }
+
+    fn run<T>(&self, mut job: impl FnMut(&mut Store) -> Result<T, Interrupt>) -> T {
+        let mut store = self.store.lock();
+        loop {
+            let result = job(&mut store);
+            let end = store.end().position;
+            store.commit(end);
+            store.settle(&self.disk);
+            if result.as_ref().err() != Some(&Interrupt::Wait) {
+                return result.unwrap();
+            }
+        }
+    }
+
+    pub fn lead(&self, epoch: Epoch) {
+        self.run(|store| {
+            store.follow();
+            store.lead(epoch).unwrap();
+            Ok(())
+        });
+    }
+
+    fn roll(&self) -> u64 {
+        let mut dice = self.dice.lock();
+        *dice = dice
+            .wrapping_mul(6364136223846793005)
+            .wrapping_add(1442695040888963407);
+        *dice >> 33
+    }
+
+    /// Writes the pages afresh, eight to a record.
+    pub fn fill(&self, pages: std::ops::Range<u32>) {
+        for first in pages.clone().step_by(8) {
+            let byte = self.roll() as u8 | 1;
+            self.run(|store| {
+                store.write(JOB, |job| {
+                    for page in first..pages.end.min(first + 8) {
+                        job.overwrite(PageId(page))?.fill(byte);
+                    }
+                    Ok(())
+                })
+            });
+        }
+    }
+
+    /// Changes a few bytes of some of the pages, so that each change needs the one before.
+    pub fn edit(&self, pages: std::ops::Range<u32>, times: usize) {
+        for _ in 0..times {
+            let page = PageId(pages.start + self.roll() as u32 % pages.len() as u32);
+            let (at, bytes) = (self.roll() as usize % 16000, self.roll().to_le_bytes());
+            self.run(|store| {
+                store.write(JOB, |job| {
+                    job.edit(page)?[at..at + 8].copy_from_slice(&bytes);
+                    Ok(())
+                })
+            });
+        }
+    }
+
+    pub fn versions(&self) -> Vec<(PageId, Lsn)> {
+        let store = self.store.lock();
+        (store
+            .written(0..MAX_PAGES)
+            .map(|(page, _)| (page, store.version(page))))
+        .collect()
+    }
+
+    pub fn contents(&self) -> Contents {
+        let read = |page| self.run(|it| it.read(JOB, |job| Ok(Box::new(*job.read(page)?))));
+        (self
+            .versions()
+            .into_iter()
+            .map(|(page, _)| (page, read(page))))
+        .collect()
+    }
+}
+
+impl LiveCopy for Arc<Lone> {
+    fn inspect<T>(&self, look: impl FnOnce(&Store) -> T) -> Option<T> {
+        Some(look(&self.store.lock()))
+    }
+
+    fn is_uploader(&self) -> bool {
+        true
+    }
+
+    async fn read_log(&self, _: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {
+        let step = self.store.lock().export_log(from, max_bytes);
+        step.finish(&self.disk)
+    }
+
+    async fn read_pages(&self, pages: &[PageId]) -> Option<Vec<Option<VerifiedPage>>> {
+        if self.is_busy.load(Ordering::Relaxed) {
+            self.edit(0..200, 40);
+        }
+        let (images, withheld) = (
+            self.run(|it| it.read_images(JOB, pages)),
+            self.withheld.lock(),
+        );
+        let supply = |(image, page): (Option<_>, _)| image.filter(|_| !withheld.contains(page));
+        Some(images.into_iter().zip(pages).map(supply).collect())
+    }
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::beside(Arc::default(), description(1, 1))
+    }
+
+    pub fn beside(objects: Arc<InMemory>, description: Description) -> Self {
+        let history = History::new(
+            Bucket::new("memory", objects.clone(), None),
+            KEY,
+            description,
+        );
+        let copy = Arc::new(Lone::open(MemoryDisk::new(), IDENTITY, OpenMode::Create));
+        copy.lead(Epoch(1));
+        let mut rig = Self {
+            archiver: Self::archiver(&history, &copy),
+            objects,
+            history,
+            copy,
+            task: None,
+        };
+        rig.start();
+        rig
+    }
+
+    pub fn archiver(history: &History, copy: &Arc<Lone>) -> Arc<Archiver<Arc<Lone>>> {
+        let (history, settings) = (history.clone(), Settings::default());
+        Arc::new(Archiver::new(
+            history,
+            DATABASE,
+            IDENTITY,
+            copy.clone(),
+            settings,
+        ))
+    }
+
+    /// A new uploader, which knows nothing of the last.
+    pub fn start(&mut self) {
+        self.stop();
+        self.archiver = Self::archiver(&self.history, &self.copy);
+        let archiver = self.archiver.clone();
+        self.task = Some(tokio::spawn(async move { archiver.run().await }));
+    }
+
+    pub fn stop(&mut self) {
+        self.task.take().inspect(|task| task.abort());
+    }
+
+    pub async fn try_flush(&self) -> crate::Result<()> {
+        let applied = self.copy.store.lock().applied();
+        let (epoch, position) = (applied.last.epoch, applied.position);
+        let flush = self.archiver.flush(Lsn { epoch, position });
+        (tokio::time::timeout(Duration::from_secs(600), flush).await).expect("it ends")
+    }
+
+    pub async fn flush(&self) {
+        self.try_flush().await.unwrap();
+    }
+
+    pub async fn take_set(&self) {
+        self.archiver.want_page_set();
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        self.flush().await;
+    }
+
+    pub fn timeline(&self) -> Timeline {
+        let epoch = self.copy.store.lock().applied_timeline();
+        Timeline::new(&self.history, DATABASE, IDENTITY, epoch)
+    }
+
+    /// With empty caches and counters.
+    pub fn reader(&self) -> History {
+        let bucket = Bucket::new("memory", self.objects.clone(), None);
+        History::new(bucket, KEY, self.history.description().clone())
+    }
+
+    pub async fn restore(&self, at: UnixMs) -> crate::Result<Contents> {
+        let (disk, identity) = (MemoryDisk::new(), Identity([2; 16]));
+        let (reader, disks) = (self.reader(), [&disk as &dyn Disk]);
+        reader
+            .restore(IDENTITY, at, false, config(identity), &disks)
+            .await?;
+        let copy = Lone::open(disk, identity, OpenMode::Existing);
+        assert!(copy.store.lock().timeline() > self.copy.store.lock().timeline());
+        Ok(copy.contents())
+    }
+
+    pub async fn assert_restores(&self, at: UnixMs, contents: &Contents) {
+        assert!(self.restore(at).await.unwrap() == *contents, "at {at}");
+    }
+
+    pub async fn all_objects(&self) -> BTreeMap<String, Bytes> {
+        let mut all = BTreeMap::new();
+        let listed: Vec<_> = self.objects.list(None).try_collect().await.unwrap();
+        for object in listed {
+            let found = self.objects.get(&object.location).await.unwrap();
+            all.insert(object.location.to_string(), found.bytes().await.unwrap());
+        }
+        all
+    }
+
+    pub async fn replace(&self, name: &str, bytes: Option<Bytes>) {
+        match bytes {
+            Some(bytes) => drop(self.objects.put(&name.into(), bytes.into()).await.unwrap()),
+            None => self.objects.delete(&name.into()).await.unwrap(),
+        }
+    }
+}

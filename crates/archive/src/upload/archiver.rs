@@ -1,0 +1,304 @@
+//! One copy's part in archiving. While it is the uploader it has a *session*, in which the log,
+//! page sets and upkeep go on side by side.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use candor_disk::DatabaseId;
+use candor_store::{Epoch, Identity, LogPoint, Lsn, Position, Store};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{LiveCopy, Settings, Status};
+use crate::format::{PackName, SetKind};
+use crate::rules::{Marks, Progress};
+use crate::timeline::Timeline;
+use crate::{ArchiveError, History, Result, UnixMs};
+
+/// How often the copy is looked at, and so how finely a restore can choose its time.
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
+const FLUSH_POLL: Duration = Duration::from_millis(20);
+/// A flush fails once the uploader has had a problem for this long.
+const FLUSH_PROBLEM_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy that stays behind the archive for this long is not merely catching up.
+const BEHIND_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Archiver<C> {
+    pub(super) history: History,
+    pub(super) database: DatabaseId,
+    pub(super) identity: Identity,
+    pub(super) copy: C,
+    pub(super) settings: Settings,
+    pub(super) state: Mutex<State>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Task {
+    Log,
+    PageSets,
+    Upkeep,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    /// The marks and the session are of this one.
+    timeline: Epoch,
+    pub marks: Marks,
+    /// Set while there is a session.
+    pub progress: Option<Progress>,
+    /// The archive has less than the session believes, so a new one must start.
+    pub is_outdated: bool,
+    /// Of the last session, for the lag.
+    restorable: Option<Position>,
+    pub awaited: Position,
+    /// The next page set is due at once, and uses none of these packs.
+    pub wanted_set: Option<BTreeSet<PackName>>,
+    pub damaged_objects: u64,
+    problems: [Option<String>; 3],
+}
+
+impl State {
+    /// The log up to there is due at once.
+    pub fn wait_for(&mut self, position: Position) {
+        self.awaited = self.awaited.max(position);
+    }
+
+    fn problem(&self) -> Option<String> {
+        let lacks_pages = self.progress.as_ref().is_some_and(Progress::lacks_pages);
+        let holed = "no copy could supply some pages, so the archive lacks them too";
+        let problem = self.problems.iter().flatten().next().cloned();
+        problem.or_else(|| lacks_pages.then(|| holed.to_owned()))
+    }
+}
+
+impl<C: LiveCopy> Archiver<C> {
+    pub fn new(
+        history: History,
+        database: DatabaseId,
+        identity: Identity,
+        copy: C,
+        settings: Settings,
+    ) -> Self {
+        Self {
+            history,
+            database,
+            identity,
+            copy,
+            settings,
+            state: Mutex::default(),
+        }
+    }
+
+    pub async fn run(&self) -> Infallible {
+        loop {
+            let Some(epoch) = self.look() else {
+                self.state.lock().problems = Default::default();
+                sleep(LOOK_EVERY).await;
+                continue;
+            };
+            let timeline = self.timeline(epoch);
+            let work = async {
+                loop {
+                    let Err(error) = self.session(&timeline).await;
+                    self.state.lock().progress = None;
+                    let pause = match error {
+                        ArchiveError::Diverged(_) => BEHIND_TIMEOUT,
+                        _ => RETRY_AFTER,
+                    };
+                    self.note(Task::Log, &Err::<(), _>(error));
+                    sleep(pause).await;
+                }
+            };
+            let watch = async {
+                while self.look() == Some(epoch) && !self.state.lock().is_outdated {
+                    sleep(LOOK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                () = work => {}
+                () = watch => {}
+            }
+            let mut state = self.state.lock();
+            (state.progress, state.is_outdated) = (None, false);
+        }
+    }
+
+    pub(super) fn timeline(&self, epoch: Epoch) -> Timeline {
+        Timeline::new(&self.history, self.database, self.identity, epoch)
+    }
+
+    /// Notes the time. Returns the timeline that this copy is to upload, if any.
+    pub(super) fn look(&self) -> Option<Epoch> {
+        let look = |store: &Store| (store.applied_timeline(), store.applied(), store.has_pages());
+        let (timeline, applied, has_pages) = self.copy.inspect(look)?;
+        let mut state = self.state.lock();
+        if state.timeline != timeline {
+            *state = State {
+                timeline,
+                ..State::default()
+            };
+        }
+        state.marks.note(UnixMs::now(), applied.position);
+        if let Some(restorable) = state.progress.as_ref().and_then(Progress::restorable) {
+            state.restorable = Some(restorable);
+        }
+        drop(state);
+        let has_begun = has_pages && applied != LogPoint::GENESIS;
+        (has_begun && self.copy.is_uploader()).then_some(timeline)
+    }
+
+    /// Fails if the copy is closed, or has left the timeline.
+    pub(super) fn inspect<T>(&self, of: &Timeline, look: impl FnOnce(&Store) -> T) -> Result<T> {
+        let look = |store: &Store| (store.applied_timeline() == of.epoch).then(|| look(store));
+        (self.copy.inspect(look).flatten()).ok_or(ArchiveError::NotUploading)
+    }
+
+    pub(super) fn with_progress<T>(&self, work: impl FnOnce(&mut Progress) -> T) -> Result<T> {
+        (self.state.lock().progress.as_mut().map(work)).ok_or(ArchiveError::NotUploading)
+    }
+
+    /// Logs each change in how the task fares.
+    pub(super) fn note<T>(&self, task: Task, outcome: &Result<T>) {
+        let problem = match outcome {
+            Err(ArchiveError::NotUploading) => return,
+            outcome => outcome.as_ref().err().map(ToString::to_string),
+        };
+        let old = std::mem::replace(
+            &mut self.state.lock().problems[task as usize],
+            problem.clone(),
+        );
+        match (old, problem) {
+            (None, Some(problem)) => tracing::warn!(
+                "database {}: {problem}. Mail is not held up, and this is tried again",
+                self.database
+            ),
+            (Some(_), None) => tracing::info!("database {}: archiving goes on", self.database),
+            _ => {}
+        }
+    }
+
+    async fn session(&self, timeline: &Timeline) -> Result<Infallible> {
+        self.history.join().await?;
+        let (progress, end) = self.survey(timeline).await?;
+        let began = Instant::now();
+        while self.inspect(timeline, |store| store.applied().position)? < progress.end {
+            if began.elapsed() > BEHIND_TIMEOUT {
+                return Err(ArchiveError::Diverged(self.database));
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        let agrees = |store: &Store, end: LogPoint| {
+            let applied = store.applied();
+            store.has_applied(end.last) && (applied.position > end.position || applied == end)
+        };
+        if !self.inspect(timeline, |store| end.is_none_or(|end| agrees(store, end)))? {
+            return Err(ArchiveError::Diverged(self.database));
+        }
+        self.state.lock().progress = Some(progress);
+        self.note(Task::Log, &Ok(()));
+        tokio::select! {
+            ended = self.upload_log(timeline, end) => ended,
+            ended = self.upload_page_sets(timeline) => ended,
+            ended = self.keep_up(timeline) => ended,
+        }
+    }
+
+    /// What a listing shows, and the point at which the archived log ends.
+    pub(super) async fn survey(&self, timeline: &Timeline) -> Result<(Progress, Option<LogPoint>)> {
+        let mut sets = timeline.sets().await?;
+        sets.retain(|set| set.kind != SetKind::Partial);
+        let mut end = None;
+        while let Some(&set) = sets.last().filter(|_| end.is_none()) {
+            end = (timeline.usable(timeline.manifest(set).await)?).map(|it| it.from);
+            sets.pop_if(|_| end.is_none());
+        }
+        // The newest whole set may need log that is not there yet, so the one before counts too.
+        let whole = sets.iter().filter(|set| set.kind == SetKind::Whole);
+        let first = whole.rev().take(2).last().or(sets.last());
+        let first = first.map_or(Position(0), |set| set.from);
+        let mut segments = timeline.segments_from(first).await?;
+        while let Some(&last) = segments.iter().max_by_key(|segment| segment.end)
+            && end.is_none_or(|end| end.position < last.end)
+        {
+            match timeline.usable(timeline.trailer(last).await)? {
+                Some(trailer) => end = Some(trailer.end),
+                None => segments.retain(|segment| *segment != last),
+            }
+        }
+        let applied = self.inspect(timeline, |store| store.applied().position)?;
+        Ok((Progress::new(&sets, &segments, applied), end))
+    }
+
+    /// Has a new session start if the archive has lost something. Returns whether it is whole.
+    pub(super) async fn confirm(&self, timeline: &Timeline) -> Result<bool> {
+        let believed = self.with_progress(|it| (it.end, it.restorable()))?;
+        self.history.join().await?;
+        let (found, _) = self.survey(timeline).await?;
+        let is_whole = found.end >= believed.0 && found.restorable() >= believed.1;
+        if !is_whole {
+            tracing::warn!(
+                "database {}: objects have gone from the archive. They are being replaced",
+                self.database
+            );
+            self.state.lock().is_outdated = true;
+        }
+        Ok(is_whole)
+    }
+
+    /// Has one taken now, whether or not it is due.
+    pub fn want_page_set(&self) {
+        self.state.lock().wanted_set.get_or_insert_default();
+    }
+
+    /// `None` unless this copy is the uploader.
+    pub fn status(&self) -> Option<Status> {
+        self.look()?;
+        let applied = self.copy.inspect(|store| store.applied().position)?;
+        let state = self.state.lock();
+        let restorable = state.restorable.unwrap_or(Position::START);
+        let oldest = state.marks.passed(restorable);
+        let progress = state.progress.as_ref();
+        Some(Status {
+            is_restorable: progress.and_then(Progress::restorable).is_some(),
+            lag_bytes: applied - restorable,
+            lag_ms: oldest.map_or(0, |time| UnixMs::now().since(time).as_millis() as u64),
+            last_page_set: progress.and_then(|it| Some(it.last_set?.time)),
+            damaged_objects: state.damaged_objects,
+            problem: state.problem(),
+        })
+    }
+
+    /// Returns once the archive alone could restore the log that an active had applied up to
+    /// `through`, in that epoch.
+    pub async fn flush(&self, through: Lsn) -> Result<()> {
+        let (mut well_at, mut has_asked_for_set) = (Instant::now(), false);
+        loop {
+            let timeline = self.timeline(self.look().ok_or(ArchiveError::NotUploading)?);
+            let epoch = self.inspect(&timeline, |store| store.applied().last.epoch)?;
+            let is_there = {
+                let mut state = self.state.lock();
+                state.wait_for(through.position);
+                let progress = state.progress.clone().filter(|_| !state.is_outdated);
+                if progress.as_ref().is_some_and(Progress::lacks_pages) && !has_asked_for_set {
+                    has_asked_for_set = true;
+                    state.wanted_set.get_or_insert_default();
+                }
+                let is_trying = state.wanted_set.is_some() && state.problems == [None, None, None];
+                match state.problem().filter(|_| !is_trying) {
+                    Some(problem) if well_at.elapsed() > FLUSH_PROBLEM_TIMEOUT => {
+                        return Err(ArchiveError::Stalled(problem));
+                    }
+                    Some(_) => {}
+                    None => well_at = Instant::now(),
+                }
+                progress.and_then(|it| it.restorable()) >= Some(through.position)
+            };
+            if is_there && epoch >= through.epoch && self.confirm(&timeline).await? {
+                return Ok(());
+            }
+            sleep(FLUSH_POLL).await;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Uploading the log, one segment after another, so that a crash leaves no gap.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use candor_store::{LogPoint, Position, Record};
+use tokio::time::{Instant, sleep};
+
+use super::archiver::{LOOK_EVERY, RETRY_AFTER, Task};
+use super::{Archiver, LiveCopy};
+use crate::format::{Segment, SegmentName, shard_of};
+use crate::timeline::Timeline;
+use crate::{ArchiveError, Result, UnixMs};
+
+/// One more record may follow.
+const SEGMENT_BYTES: u64 = 8 << 20;
+/// A hole in the ring may be filled, or a copy may come back, within this time.
+const LOG_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl<C: LiveCopy> Archiver<C> {
+    /// `end` is where the archived log ends, if it has any.
+    pub(super) async fn upload_log(
+        &self,
+        timeline: &Timeline,
+        mut end: Option<LogPoint>,
+    ) -> Result<Infallible> {
+        let (mut last_began, mut unreadable_since) = (None::<Instant>, None);
+        loop {
+            let (applied, log_start) =
+                self.inspect(timeline, |store| (store.applied(), store.log_start()))?;
+            let progress = self.with_progress(|it| it.clone())?;
+            let since_last = last_began.map_or(Duration::MAX, |it| it.elapsed());
+            let awaited = self.state.lock().awaited;
+            if !progress.is_segment_due(applied.position, awaited, since_last, &self.settings) {
+                sleep(LOOK_EVERY).await;
+                continue;
+            }
+            let (began, from) = (Instant::now(), progress.end);
+            let uploaded =
+                self.upload_segment(timeline, from..applied.position, end, UnixMs::LATEST);
+            match uploaded.await {
+                Ok((_, point)) => {
+                    (end, unreadable_since) = (Some(point), None);
+                    last_began = Some(began).filter(|_| point.position >= applied.position);
+                    self.with_progress(|it| it.end = point.position)?;
+                    self.note(Task::Log, &Ok(()));
+                }
+                Err(error @ ArchiveError::LogUnreadable(..)) => {
+                    let waited = unreadable_since.get_or_insert(began).elapsed();
+                    if from >= log_start && waited < LOG_READ_TIMEOUT {
+                        sleep(LOOK_EVERY).await;
+                        continue;
+                    }
+                    if self.is_inside_a_record(timeline, log_start, from).await {
+                        return Err(ArchiveError::Diverged(self.database));
+                    }
+                    tracing::warn!(
+                        "{error}. No restore can end between there and the page set that is now taken"
+                    );
+                    (end, unreadable_since) = (Some(applied), None);
+                    self.with_progress(|it| it.skip_to(applied.position))?;
+                }
+                Err(error @ ArchiveError::Diverged(_)) => return Err(error),
+                Err(error) => {
+                    self.note(Task::Log, &Err::<(), _>(error));
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
+    /// Where a clone's log ends looks just like a hole, until the ring is walked from its start.
+    async fn is_inside_a_record(&self, of: &Timeline, mut next: Position, at: Position) -> bool {
+        let start = next;
+        while next < at {
+            let records = self.copy.read_log(of.epoch, next, SEGMENT_BYTES).await;
+            let Some(last) = records.iter().rfind(|record| record.position() < at) else {
+                return false;
+            };
+            next = last.end().position;
+        }
+        start < at && next > at
+    }
+
+    /// Uploads the start of `log`, which should follow `after`, and was committed by `latest`.
+    pub(super) async fn upload_segment(
+        &self,
+        timeline: &Timeline,
+        log: std::ops::Range<Position>,
+        after: Option<LogPoint>,
+        latest: UnixMs,
+    ) -> Result<(SegmentName, LogPoint)> {
+        let (start, mut next, mut records) = (log.start, log.start, Vec::<Record>::new());
+        let limit = log.end.min(start + SEGMENT_BYTES);
+        let fits = |position| position < limit && shard_of(position) == shard_of(start);
+        while fits(next) {
+            let asked_from = next;
+            for record in self.copy.read_log(timeline.epoch, next, limit - next).await {
+                let last = records.last().map(Record::end);
+                let follows = last.is_none_or(|last| record.follows(&last));
+                if record.position() == next && fits(next) && follows {
+                    next = record.end().position;
+                    records.push(record);
+                }
+            }
+            if next == asked_from {
+                break;
+            }
+        }
+        let (Some(first), Some(last)) = (records.first(), records.last()) else {
+            return Err(ArchiveError::LogUnreadable(self.database, start));
+        };
+        if after.is_some_and(|after| !first.follows(&after)) {
+            return Err(ArchiveError::Diverged(self.database));
+        }
+        self.look();
+        let (end, last_position) = (last.end(), last.position());
+        let (time, marks) = {
+            let marks = &self.state.lock().marks;
+            (marks.passed(last_position), marks.within(start, next))
+        };
+        let name = SegmentName {
+            start,
+            end: next,
+            time: time.unwrap_or_else(UnixMs::now).min(latest),
+        };
+        let segment = Segment { records, marks };
+        timeline.put_segment(name, segment).await?;
+        Ok((name, end))
+    }
+}

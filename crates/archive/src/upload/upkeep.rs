@@ -1,0 +1,236 @@
+//! Pruning, scrubbing, and replacing what is damaged.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use candor_store::{Lsn, Position};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::archiver::{LOOK_EVERY, State, Task};
+use super::{Archiver, LiveCopy, Pace};
+use crate::format::{Pack, SetKind, shard_of};
+use crate::read::Defects;
+use crate::rules::anchors;
+use crate::timeline::Timeline;
+use crate::{ArchiveError, Audit, Flaw, Result, UnixMs};
+
+const CONFIRM_EVERY: Duration = Duration::from_secs(600);
+const PRUNE_EVERY: Duration = Duration::from_secs(24 * 3600);
+const MAX_ANCHORS_TRIED: usize = 8;
+/// For a session to begin, or for a page set to get past a problem.
+const VERIFY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verification {
+    pub found: Audit,
+    /// After what could be was replaced from the copies.
+    pub is_latest_whole: bool,
+}
+
+impl<C: LiveCopy> Archiver<C> {
+    pub(super) async fn keep_up(&self, timeline: &Timeline) -> Result<Infallible> {
+        // Turns come by the calendar, so that restarts and failovers need not remember them, and at
+        // another moment for each database.
+        let spread = u64::from(self.database.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
+        let turn = |every: Duration| (UnixMs::now().0 + spread) / (every.as_millis() as u64).max(1);
+        let (mut pruned, mut scrubbed) = (turn(PRUNE_EVERY), turn(self.settings.scrub_every));
+        loop {
+            sleep(CONFIRM_EVERY).await;
+            let round = async {
+                if !self.confirm(timeline).await? {
+                    return Ok(());
+                }
+                if pruned != turn(PRUNE_EVERY) {
+                    // A node's clock that is far ahead must not empty the archive.
+                    let probe = format!("{}/clock", timeline.prefix);
+                    let now = timeline.bucket().clock(&probe).await?.min(UnixMs::now());
+                    timeline.prune(now.minus(self.settings.keep)).await?;
+                    pruned = turn(PRUNE_EVERY);
+                }
+                if scrubbed != turn(self.settings.scrub_every) {
+                    self.scrub(timeline).await?;
+                    scrubbed = turn(self.settings.scrub_every);
+                }
+                Ok(())
+            };
+            self.note(Task::Upkeep, &round.await);
+        }
+    }
+
+    /// Reads back all that the archive has of the database, and replaces what it can.
+    pub async fn verify(&self) -> Result<Verification> {
+        let timeline = self.timeline(self.look().ok_or(ArchiveError::NotUploading)?);
+        // The first page set may be under way.
+        self.wait_until(|state| {
+            state
+                .progress
+                .as_ref()
+                .is_some_and(|it| it.last_set.is_some())
+        })
+        .await?;
+        let found = self.scrub(&timeline).await?;
+        let mut is_latest_whole = found.is_latest_whole;
+        if found.damaged_objects > 0 || !is_latest_whole {
+            let mended = async {
+                self.wait_until(|state| state.wanted_set.is_none()).await?;
+                let applied = self.inspect(&timeline, |store| store.applied())?;
+                let (epoch, position) = (applied.last.epoch, applied.position);
+                self.flush(Lsn { epoch, position }).await?;
+                self.with_progress(|it| it.last_set.map(|set| set.kind))
+            };
+            is_latest_whole = mended.await.ok().flatten() == Some(SetKind::Whole);
+        }
+        Ok(Verification {
+            found,
+            is_latest_whole,
+        })
+    }
+
+    async fn wait_until(&self, is_done: impl Fn(&State) -> bool) -> Result<()> {
+        let mut stalled = Duration::ZERO;
+        while !is_done(&self.state.lock()) {
+            match self.status().ok_or(ArchiveError::NotUploading)?.problem {
+                Some(it) if stalled > VERIFY_STALL_TIMEOUT => {
+                    return Err(ArchiveError::Stalled(it));
+                }
+                Some(_) => stalled += LOOK_EVERY,
+                None => stalled = Duration::ZERO,
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+
+    async fn scrub(&self, timeline: &Timeline) -> Result<Audit> {
+        let mut audit = Audit::default();
+        if let Some(description) = self.history.join().await? {
+            audit.note(description);
+        }
+        let turn = self.history.0.scrubs.acquire().await;
+        let (log_end, last_set) = self.with_progress(|it| (it.end, it.last_set))?;
+        let mut pace = Pace::new(self.settings.bytes_a_second);
+        for epoch in self.history.timelines(self.database).await? {
+            if epoch < timeline.epoch {
+                (self
+                    .timeline(epoch)
+                    .audit(&mut audit, Position(0), &mut pace))
+                .await?;
+            }
+        }
+        let defects = timeline.audit(&mut audit, log_end, &mut pace).await?;
+        drop(turn);
+        let listed = timeline.sets().await?;
+        if let Some(set) = last_set.filter(|set| !listed.is_empty() && !listed.contains(set)) {
+            audit.note(Flaw::Missing.of(&timeline.set_object(set)));
+            audit.is_latest_whole = false;
+        }
+        audit.damaged.iter().for_each(|it| self.history.report(it));
+        self.replace_log(timeline, &defects).await?;
+        let mut state = self.state.lock();
+        state.damaged_objects = audit.damaged_objects;
+        if !audit.is_latest_whole {
+            let avoided = state.wanted_set.get_or_insert_default();
+            avoided.extend(defects.packs);
+        }
+        Ok(audit)
+    }
+
+    /// As far as the rings still have it.
+    async fn replace_log(&self, timeline: &Timeline, defects: &Defects) -> Result<()> {
+        let gaps = defects.gaps.iter().map(|&(from, to)| (from, to, None));
+        let segments = defects
+            .segments
+            .iter()
+            .map(|&it| (it.start, it.end, Some(it)));
+        for (mut from, to, mut damaged) in Vec::from_iter(gaps.chain(segments)) {
+            let latest = damaged.map_or(UnixMs::LATEST, |it| it.time);
+            while from < to {
+                match self.upload_segment(timeline, from..to, None, latest).await {
+                    Ok((name, _)) => (from, damaged) = (name.end, damaged.filter(|it| *it != name)),
+                    Err(ArchiveError::LogUnreadable(..)) => break,
+                    Err(error) => return Err(error),
+                }
+            }
+            if let Some(name) = damaged.filter(|_| from >= to) {
+                (timeline.bucket().delete(&timeline.segment_object(name))).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Timeline {
+    /// Removes what no point since `cutoff` needs. See `rules::retention`.
+    pub(crate) async fn prune(&self, cutoff: UnixMs) -> Result<()> {
+        let packs = self.packs().await?;
+        let (sets, segments) = (self.sets().await?, self.segments_from(Position(0)).await?);
+        let mut anchor = None;
+        for set in Vec::from_iter(anchors(&sets, &segments, cutoff).take(MAX_ANCHORS_TRIED)) {
+            let manifest = self.usable(self.manifest(set).await)?;
+            let is_there = |it: &Pack| packs.get(&it.name) == Some(&it.bytes.into());
+            if manifest.is_some_and(|it| it.packs.values().all(is_there)) {
+                anchor = Some(set);
+                break;
+            }
+        }
+        let Some(anchor) = anchor else {
+            return Ok(());
+        };
+        // A manifest that cannot be read now may be readable later, so then all packs stay.
+        let mut needed = Some(BTreeSet::new());
+        for &set in sets.iter().filter(|&&set| set >= anchor) {
+            match (self.usable(self.manifest(set).await)?, &mut needed) {
+                (Some(it), Some(needed)) => needed.extend(it.packs.values().map(|it| it.name)),
+                _ => needed = None,
+            }
+        }
+
+        // Manifests go first, so that a crash leaves none that names what has gone.
+        let bucket = self.bucket();
+        for &set in sets.iter().filter(|&&set| set < anchor) {
+            bucket.delete(&self.set_object(set)).await?;
+        }
+        for &name in packs.keys().filter(|name| name.time < cutoff) {
+            if needed.as_ref().is_some_and(|it| !it.contains(&name)) {
+                bucket.delete(&self.pack_object(name)).await?;
+            }
+        }
+        self.delete_log(anchor.from).await?;
+        for epoch in self.history.timelines(self.database).await? {
+            if epoch < self.epoch {
+                let earlier = Self::new(&self.history, self.database, self.identity, epoch);
+                earlier.delete_all().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn delete_log(&self, before: Position) -> Result<()> {
+        let mut segments = self.segments_from(Position(0)).await?;
+        segments.retain(|segment| segment.end <= before);
+        for shard in segments.chunk_by(|one, next| shard_of(one.start) == shard_of(next.start)) {
+            for &name in shard {
+                self.bucket().delete(&self.segment_object(name)).await?;
+            }
+            let prefix = self.shard_prefix(shard_of(shard[0].start));
+            self.bucket().tidy(&prefix).await;
+        }
+        Ok(())
+    }
+
+    async fn delete_all(&self) -> Result<()> {
+        for set in self.sets().await? {
+            self.bucket().delete(&self.set_object(set)).await?;
+        }
+        for name in self.packs().await?.into_keys() {
+            self.bucket().delete(&self.pack_object(name)).await?;
+        }
+        self.delete_log(Position(u64::MAX)).await?;
+        for folder in ["/sets", "/packs", "/log", ""] {
+            (self.bucket().tidy(&format!("{}{folder}", self.prefix))).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! A hosted copy, as the archive sees it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_archive::LiveCopy;
+use candor_disk::DatabaseId;
+use candor_store::{Epoch, Interrupt, JobId, PageId, Position, Record, Step, Store, VerifiedPage};
+
+use super::{Ask, Told};
+use crate::Host;
+use crate::copy::HostedCopy;
+
+const LENT_LOG_BYTES: u64 = 1 << 20;
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+const JOB_POLL: Duration = Duration::from_millis(2);
+
+pub(super) struct Live {
+    host: Host,
+    database: DatabaseId,
+}
+
+/// A job of one opening of a copy. It holds pages in memory until it is dropped.
+struct Job {
+    copy: Arc<HostedCopy>,
+    generation: u64,
+    id: JobId,
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        (self.copy).change(Some(self.generation), |it| it.end_export(self.id));
+    }
+}
+
+impl Live {
+    pub fn new(host: &Host, database: DatabaseId) -> Self {
+        let host = host.clone();
+        Self { host, database }
+    }
+
+    fn copy(&self) -> Option<Arc<HostedCopy>> {
+        self.host.0.copies.get(&self.database).cloned()
+    }
+
+    async fn finish<T: Send + 'static>(&self, step: Step<T>) -> Option<T> {
+        let disk = self.host.0.disk.disk.clone();
+        let finishing = tokio::task::spawn_blocking(move || step.finish(&*disk));
+        finishing.await.ok()
+    }
+
+    async fn own_log(&self, timeline: Epoch, from: Position, bytes: u64) -> Option<Vec<Record>> {
+        let export =
+            |it: &Store| (it.applied_timeline() == timeline).then(|| it.export_log(from, bytes));
+        self.finish(self.inspect(export)??).await
+    }
+
+    pub async fn lend_log(&self, timeline: Epoch, from: Position) -> Vec<Bytes> {
+        let records = self.own_log(timeline, from, LENT_LOG_BYTES).await;
+        (records.iter().flatten().map(|it| it.bytes().clone())).collect()
+    }
+
+    /// Through the cache and the backlog, as a client's read goes. Damage is found, and repaired.
+    async fn current_images(&self, pages: &[PageId]) -> Option<Vec<Option<VerifiedPage>>> {
+        let copy = self.copy()?;
+        let (generation, id) = copy.change(None, |it| it.begin_export())?;
+        let job = Job {
+            copy,
+            generation,
+            id,
+        };
+        loop {
+            let (_, read) = (job.copy).change(Some(generation), |it| it.export(id, pages))?;
+            match read {
+                Err(Interrupt::Wait) => job.copy.drive(&self.host, []),
+                read => return read.ok(),
+            }
+            tokio::time::sleep(JOB_POLL).await;
+        }
+    }
+}
+
+impl LiveCopy for Live {
+    fn inspect<T>(&self, look: impl FnOnce(&Store) -> T) -> Option<T> {
+        self.copy()?.inspect(|it| look(it.replica().store())).ok()
+    }
+
+    fn is_uploader(&self) -> bool {
+        let Some(record) = self.host.assignment(self.database) else {
+            return false;
+        };
+        candor_archive::uploader(record.active, &record.ackers, |node| self.host.is_up(node))
+            == Some(self.host.me())
+    }
+
+    async fn read_log(&self, timeline: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {
+        let mut records = (self.own_log(timeline, from, max_bytes).await).unwrap_or_default();
+        for peer in self.host.copies(self.database) {
+            let ask = Ask::Log(self.database, timeline, from);
+            if records.is_empty()
+                && peer != self.host.me()
+                && let Some(Told::Log(lent)) = self.host.ask_archiver(peer, ask, PEER_TIMEOUT).await
+            {
+                let identity = self.host.identity(self.database);
+                let check = |mut bytes| Record::take(&mut bytes, identity).ok();
+                records.extend(lent.into_iter().map_while(check));
+            }
+        }
+        records
+    }
+
+    async fn read_pages(&self, pages: &[PageId]) -> Option<Vec<Option<VerifiedPage>>> {
+        let mut images = (self.finish(self.inspect(|it| it.export_pages(pages))?)).await?;
+        let rest = pages.iter().zip(&images).filter(|(_, it)| it.is_none());
+        let rest = Vec::from_iter(rest.map(|(&page, _)| page));
+        if !rest.is_empty() {
+            let gaps = images.iter_mut().filter(|image| image.is_none());
+            (gaps.zip(self.current_images(&rest).await?)).for_each(|(gap, image)| *gap = image);
+        }
+        Some(images)
+    }
+}

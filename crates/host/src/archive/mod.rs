@@ -1,0 +1,239 @@
+//! Joins a node's copies to the archive. All of its work runs on threads of its own, and holds a
+//! copy's lock only to look, so an archive that is down or slow delays no mail.
+
+mod live;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use candor_archive::{ArchiveError, Archiver, History, Settings, Status, Verification};
+use candor_disk::DatabaseId;
+use candor_replica::{Input, NodeId};
+use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+
+use crate::Host;
+use crate::copy::{HostedCopy, Work};
+use crate::peers::Asker;
+use crate::wire::{Question, Response};
+use live::Live;
+
+const THREADS: usize = 2;
+const MAX_BLOCKING_THREADS: usize = 64;
+const FOLLOW_COPIES_EVERY: Duration = Duration::from_secs(1);
+/// Searches for pages, by all the node's copies together.
+const MAX_SEARCHES: usize = 128;
+/// Repair then goes on without the answer, and takes it if it still comes.
+const SEARCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Flushes and verifications that other nodes wait for.
+const MAX_ORDERS: usize = 256;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The uploader gives up when it is stuck. This only bounds the wait for a lost response.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+pub(crate) struct Archive {
+    history: History,
+    runtime: Handle,
+    archivers: Mutex<BTreeMap<DatabaseId, Arc<Archiver<Live>>>>,
+    searches: Arc<Semaphore>,
+    orders: Arc<Semaphore>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Ask {
+    Status,
+    Flush(DatabaseId, Lsn),
+    Verify(DatabaseId),
+    /// Committed log of that timeline, for an uploader whose own has a hole.
+    Log(DatabaseId, Epoch, Position),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Told {
+    Status(BTreeMap<DatabaseId, Status>),
+    Flushed,
+    Verified(Verification),
+    Log(Vec<Bytes>),
+    Failed(String),
+}
+
+impl Host {
+    /// Call it once, straight after [`Host::start`].
+    pub fn start_archiving(&self, history: History, settings: Settings) -> io::Result<()> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(THREADS)
+            .max_blocking_threads(MAX_BLOCKING_THREADS)
+            .thread_name("archive")
+            .enable_all()
+            .build()?;
+        let archive = self.0.archive.get_or_init(|| Archive {
+            history,
+            runtime: runtime.handle().clone(),
+            archivers: Mutex::default(),
+            searches: Arc::new(Semaphore::new(MAX_SEARCHES)),
+            orders: Arc::new(Semaphore::new(MAX_ORDERS)),
+        });
+        // Like the host, it lives as long as the process.
+        std::mem::forget(runtime);
+        self.0.pacer.use_archive();
+        archive.runtime.spawn(follow_copies(self.clone(), settings));
+        Ok(())
+    }
+
+    /// With the runtime on which to use it.
+    pub fn archive(&self) -> Option<(&History, &Handle)> {
+        (self.0.archive.get()).map(|archive| (&archive.history, &archive.runtime))
+    }
+
+    pub fn identity(&self, database: DatabaseId) -> Identity {
+        self.0.storage_secret.identity(self.layout(), database)
+    }
+
+    /// Of the databases that this node uploads.
+    pub fn own_archive_status(&self) -> BTreeMap<DatabaseId, Status> {
+        let archivers = self.0.archive.get().map(|it| it.archivers.lock().clone());
+        let archivers = archivers.into_iter().flatten();
+        (archivers.filter_map(|(id, archiver)| Some((id, archiver.status()?)))).collect()
+    }
+
+    pub async fn archive_status(&self, node: NodeId) -> BTreeMap<DatabaseId, Status> {
+        match self.ask_archiver(node, Ask::Status, STATUS_TIMEOUT).await {
+            Some(Told::Status(status)) => status,
+            _ => BTreeMap::new(),
+        }
+    }
+
+    /// `None` if that node is not the uploader, or stops being it.
+    pub async fn flush_archive(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+        through: Lsn,
+    ) -> Option<Result<(), String>> {
+        match (self.ask_archiver(node, Ask::Flush(database, through), ORDER_TIMEOUT)).await? {
+            Told::Flushed => Some(Ok(())),
+            Told::Failed(problem) => Some(Err(problem)),
+            _ => None,
+        }
+    }
+
+    /// The same.
+    pub async fn verify_archive(
+        &self,
+        node: NodeId,
+        database: DatabaseId,
+    ) -> Option<Result<Verification, String>> {
+        match (self.ask_archiver(node, Ask::Verify(database), ORDER_TIMEOUT)).await? {
+            Told::Verified(verification) => Some(Ok(verification)),
+            Told::Failed(problem) => Some(Err(problem)),
+            _ => None,
+        }
+    }
+
+    async fn ask_archiver(&self, node: NodeId, ask: Ask, timeout: Duration) -> Option<Told> {
+        match tokio::time::timeout(timeout, self.ask(node, Question::Archive(ask))).await {
+            Ok(Response::Archive(told)) => Some(told),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn answer_about_archive(&self, ask: Ask, asker: Asker) {
+        let Some(archive) = self.0.archive.get() else {
+            return self.respond(asker, Response::Nothing);
+        };
+        let Ok(room) = archive.orders.clone().try_acquire_owned() else {
+            return self.respond(asker, Response::Nothing);
+        };
+        let host = self.clone();
+        archive.runtime.spawn(async move {
+            let told = host.carry_out(ask).await;
+            host.respond(asker, told.map_or(Response::Nothing, Response::Archive));
+            drop(room);
+        });
+    }
+
+    async fn carry_out(&self, ask: Ask) -> Option<Told> {
+        let archiver = |id| self.0.archive.get()?.archivers.lock().get(&id).cloned();
+        let outcome = match ask {
+            Ask::Status => Ok(Told::Status(self.own_archive_status())),
+            Ask::Flush(id, through) => (archiver(id)?.flush(through).await).map(|()| Told::Flushed),
+            Ask::Verify(id) => archiver(id)?.verify().await.map(Told::Verified),
+            Ask::Log(id, timeline, from) => {
+                let records = Live::new(self, id).lend_log(timeline, from).await;
+                Ok(Told::Log(records))
+            }
+        };
+        match outcome {
+            Ok(told) => Some(told),
+            Err(ArchiveError::NotUploading) => None,
+            Err(error) => Some(Told::Failed(error.to_string())),
+        }
+    }
+
+    pub(crate) fn fetch_archived(
+        &self,
+        copy: Arc<HostedCopy>,
+        generation: u64,
+        id: ReadId,
+        wanted: Vec<(PageId, Lsn)>,
+    ) {
+        let archive = self
+            .0
+            .archive
+            .get()
+            .expect("repair was told that there is one");
+        let (host, history) = (self.clone(), archive.history.clone());
+        let room = archive.searches.clone().try_acquire_owned();
+        archive.runtime.spawn(async move {
+            let answer = |images| {
+                let work = Work::Result(generation, Input::Archived(id, images));
+                copy.post(host.clone(), work);
+            };
+            let Ok(_room) = room else {
+                return answer(Vec::new());
+            };
+            let search = history.find_pages(copy.id, host.identity(copy.id), &wanted);
+            let mut search = std::pin::pin!(search);
+            let found = match tokio::time::timeout(SEARCH_ANSWER_TIMEOUT, &mut search).await {
+                Ok(found) => found,
+                Err(_) => {
+                    answer(Vec::new());
+                    search.await
+                }
+            };
+            let images = found.unwrap_or_default().into_iter();
+            answer((images.map(|(page, it)| (page, Bytes::copy_from_slice(it.image())))).collect());
+        });
+    }
+}
+
+/// Gives each of the node's copies an archiver.
+async fn follow_copies(host: Host, settings: Settings) {
+    let archive = host.0.archive.get().expect("it has just been set");
+    let mut tasks = BTreeMap::new();
+    loop {
+        for id in host.layout().database_ids() {
+            match (host.0.copies.contains_key(&id), tasks.contains_key(&id)) {
+                (true, false) => {
+                    let (history, live) = (archive.history.clone(), Live::new(&host, id));
+                    let archiver = Archiver::new(history, id, host.identity(id), live, settings);
+                    let archiver = Arc::new(archiver);
+                    archive.archivers.lock().insert(id, archiver.clone());
+                    tasks.insert(id, tokio::spawn(async move { archiver.run().await }));
+                }
+                (false, true) => {
+                    archive.archivers.lock().remove(&id);
+                    tasks.remove(&id).expect("just seen").abort();
+                }
+                _ => {}
+            }
+        }
+        tokio::time::sleep(FOLLOW_COPIES_EVERY).await;
+    }
+}

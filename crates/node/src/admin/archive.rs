@@ -1,0 +1,192 @@
+//! How far behind the archive is, flushing it, and verifying it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use candor_archive::{Status, Verification};
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_replica::NodeId;
+use candor_store::Lsn;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+
+use super::status::Survey;
+use super::{ApiError, Shared};
+
+/// Long enough for a failover.
+const UPLOADER_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(100);
+const DATABASES_AT_ONCE: usize = 64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    pub url: String,
+    /// One whose uploader does not answer is left out.
+    pub databases: Vec<Archived>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Archived {
+    pub id: DatabaseId,
+    pub uploader: NodeId,
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+pub(super) async fn status(host: &Host) -> Option<ArchiveStatus> {
+    let url = host.archive()?.0.bucket().url();
+    let ask = async |&node: &NodeId| (node, host.archive_status(node).await);
+    let mut databases = BTreeMap::new();
+    for (uploader, told) in join_all(host.layout().nodes.iter().map(ask)).await {
+        for (id, status) in told {
+            let archived = Archived {
+                id,
+                uploader,
+                status,
+            };
+            databases.insert(id, archived);
+        }
+    }
+    let databases = databases.into_values().collect();
+    Some(ArchiveStatus { url, databases })
+}
+
+pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
+    let host = admin.host();
+    host.archive().ok_or(ApiError::NoArchive)?;
+    let flushes = stream::iter(host.layout().database_ids()).map(|id| flush_one(host, id));
+    let () = (flushes.buffer_unordered(DATABASES_AT_ONCE).try_collect()).await?;
+    Ok(Json(
+        serde_json::json!({ "databases": host.layout().databases }),
+    ))
+}
+
+pub(super) async fn flush_one(host: &Host, database: DatabaseId) -> Result<(), ApiError> {
+    let deadline = Instant::now() + UPLOADER_TIMEOUT;
+    let through = loop {
+        // A call that is answered proves that the active still is one, and has all that was saved.
+        if host.accounts(database, None).await.is_ok()
+            && let Some((_, leader)) = Survey::of_database(host, database).await.leader(database)
+        {
+            let (epoch, position) = (leader.epoch, leader.applied);
+            break Lsn { epoch, position };
+        }
+        if Instant::now() > deadline {
+            return Err(ApiError::Offline(database));
+        }
+        tokio::time::sleep(POLL).await;
+    };
+    ask_uploader(host, database, |node| {
+        host.flush_archive(node, database, through)
+    })
+    .await
+}
+
+pub(super) async fn verify(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+) -> Result<Json<Verification>, ApiError> {
+    let (host, database) = (admin.host(), admin.database(id)?);
+    host.archive().ok_or(ApiError::NoArchive)?;
+    let verified = ask_uploader(host, database, |node| host.verify_archive(node, database));
+    verified.await.map(Json)
+}
+
+/// Every copy is asked, and those that do not upload say so at once.
+async fn ask_uploader<T, F: Future<Output = Option<Result<T, String>>>>(
+    host: &Host,
+    database: DatabaseId,
+    ask: impl Fn(NodeId) -> F,
+) -> Result<T, ApiError> {
+    let mut waited = Duration::ZERO;
+    while waited < UPLOADER_TIMEOUT {
+        let copies = host.copies(database).into_iter();
+        let mut answers: FuturesUnordered<_> = copies.map(&ask).collect();
+        while let Some(answer) = answers.next().await {
+            if let Some(outcome) = answer {
+                return outcome
+                    .map_err(|it| ApiError::Archive(format!("database {database}: {it}")));
+            }
+        }
+        tokio::time::sleep(POLL).await;
+        waited += POLL;
+    }
+    Err(ApiError::Offline(database))
+}
+
+/// A name, its help, and how to read it.
+type Figure = (&'static str, &'static str, fn(&Status) -> u64);
+
+const GAUGES: &[Figure] = &[
+    (
+        "archive_restorable",
+        "Whether the archive has a whole page set and the log since",
+        |it| it.is_restorable.into(),
+    ),
+    (
+        "archive_lag_bytes",
+        "Committed log that a restore would lack",
+        |it| it.lag_bytes,
+    ),
+    (
+        "archive_lag_seconds",
+        "The age of the oldest change that a restore would lack",
+        |it| it.lag_ms / 1000,
+    ),
+    (
+        "archive_problem",
+        "Whether uploading, pruning or scrubbing fails",
+        |it| it.problem.is_some().into(),
+    ),
+    (
+        "archive_damaged_objects",
+        "What the last scrub found",
+        |it| it.damaged_objects,
+    ),
+];
+
+/// The gauges are of the databases that this node uploads.
+pub(super) fn add_metrics(registry: &mut Registry, host: &Host) {
+    let Some((history, _)) = host.archive() else {
+        return;
+    };
+    let uploaded = host.own_archive_status();
+    for &(name, help, figure) in GAUGES {
+        let family = Family::<[(&str, u32); 1], Gauge>::default();
+        for (database, status) in &uploaded {
+            let gauge = family.get_or_create(&[("database", database.0)]);
+            gauge.set(figure(status) as i64);
+        }
+        registry.register(name, help, family);
+    }
+    let traffic = history.bucket().traffic();
+    for (name, help, count) in [
+        (
+            "archive_requests",
+            "Requests to the archive",
+            traffic.requests,
+        ),
+        (
+            "archive_failed_requests",
+            "Those that failed",
+            traffic.failed_requests,
+        ),
+        (
+            "archive_written_bytes",
+            "Bytes uploaded",
+            traffic.bytes_written,
+        ),
+        ("archive_read_bytes", "Bytes downloaded", traffic.bytes_read),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+}

@@ -1,0 +1,147 @@
+//! `candor restore`: the files of a new cluster, from an archive alone.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use candor_archive::{ArchiveError, History, Restored, UnixMs};
+use candor_disk::{DatabaseId, Disk, FileDisk};
+use candor_replica::NodeId;
+use candor_store::{Config, PAGE_BYTES};
+
+use super::archive::{Source, archived_identity};
+use super::words::count;
+use crate::config::{Keys, check_archive_url};
+use crate::dev::Identity;
+use crate::files::FolderLock;
+use crate::process::say;
+
+/// The copies are made here, and moved into place once all are whole.
+const UNFINISHED: &str = "unfinished";
+const NOTES: &str = "The result is a new cluster, which cannot reach the old one or write over its \
+    archive. UIDs are as they were. Every folder has a new UIDVALIDITY, so that mail apps notice.";
+
+#[derive(clap::Args)]
+#[command(after_help = NOTES)]
+pub struct Options {
+    /// The archive: file:///folder or s3://bucket/prefix. It is only read
+    #[arg(long, value_name = "URL", value_parser = check_archive_url)]
+    from: String,
+    /// A new or empty folder, on which `candor dev --dir` then serves the mail
+    #[arg(long)]
+    dir: PathBuf,
+    /// Such as 2027-01-05T09:30:00Z [default: the latest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<UnixMs>,
+    #[command(flatten)]
+    source: Source,
+    /// Restore only these databases. The others are empty [default: all]
+    #[arg(long, value_name = "N,..", value_delimiter = ',')]
+    database: Vec<u32>,
+    /// Where the archive is damaged, restore what it has, and list what it lacks
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+pub fn parse_time(text: &str) -> Result<UnixMs, String> {
+    let time = text.parse::<jiff::Timestamp>().ok();
+    let ms = time.and_then(|time| u64::try_from(time.as_millisecond()).ok());
+    (ms.map(UnixMs)).ok_or_else(|| "expected a time such as 2027-01-05T09:30:00Z".to_owned())
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let dir = &options.dir;
+    let at = options.at.unwrap_or(UnixMs::LATEST);
+    let history = options.source.open(&options.from, at).await?;
+    let databases = history.description().databases;
+    if let Some(id) = options.database.iter().find(|&&id| id >= databases) {
+        bail!("there is no database {id}");
+    }
+    let _lock = FolderLock::take(dir)
+        .with_context(|| format!("cannot use {}", dir.display()))?
+        .with_context(|| format!("another process is using {}", dir.display()))?;
+    let is_ours = |name: std::ffi::OsString| name == UNFINISHED || name == "lost+found";
+    ensure!(
+        std::fs::read_dir(dir)?.all(|entry| entry.is_ok_and(|it| is_ours(it.file_name()))),
+        "{} is not empty, and a restore never writes over anything",
+        dir.display()
+    );
+    say(format_args!(
+        "restoring cluster {}",
+        history.description().name()
+    ));
+    let unfinished = dir.join(UNFINISHED);
+    _ = std::fs::remove_dir_all(&unfinished);
+    let identity = restore(&history, &options, &unfinished).await;
+    let identity = identity.inspect_err(|_| _ = std::fs::remove_dir_all(&unfinished))?;
+    for entry in std::fs::read_dir(&unfinished)? {
+        let entry = entry?;
+        std::fs::rename(entry.path(), dir.join(entry.file_name()))?;
+    }
+    identity.save(dir)?;
+    std::fs::remove_dir(&unfinished)?;
+    say(format_args!(
+        "restored. Serve it with:\n  candor dev --dir {}",
+        dir.display()
+    ));
+    Ok(())
+}
+
+async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Result<Identity> {
+    let old = history.description();
+    let keys = Keys {
+        storage_secret: old.storage_secret,
+        ..Keys::generate()
+    };
+    let secret = candor_cluster::StorageSecret(keys.storage_secret);
+    let identity = Identity::restored(keys, old.nodes.try_into()?, old.databases, old.log_bytes);
+    let layout = identity.layout();
+    layout.validate()?;
+    let is_wanted =
+        |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
+    for database in layout.database_ids().filter(is_wanted) {
+        let open = |node: NodeId| {
+            let folder = dir.join(format!("node{node}/data"));
+            std::fs::create_dir_all(&folder).and_then(|()| FileDisk::open(&folder))
+        };
+        let disks = layout.copies(database).into_iter().map(open);
+        let disks = disks.collect::<Result<Vec<_>, _>>()?;
+        let disks = Vec::from_iter(disks.iter().map(|disk| disk as &dyn Disk));
+        let config = Config {
+            log_bytes: layout.log_bytes,
+            ..Config::new(database, secret.identity(&layout, database))
+        };
+        let (archived, at) = (archived_identity(history, database), options.at);
+        let at = at.unwrap_or(UnixMs::LATEST);
+        let restored = history.restore(archived, at, options.accept_data_loss, config, &disks);
+        match restored.await {
+            Ok(restored) => tell(database, &restored),
+            Err(error @ (ArchiveError::LogEnds { .. } | ArchiveError::PagesLost { .. })) => {
+                bail!("{error}. Nothing was restored. Try an earlier --at, or --accept-data-loss")
+            }
+            Err(error) => bail!("{error}. Nothing was restored"),
+        }
+    }
+    Ok(identity)
+}
+
+fn tell(database: DatabaseId, restored: &Restored) {
+    let size = ByteSize(restored.pages * PAGE_BYTES as u64);
+    say(format_args!(
+        "database {database}: {size}, as of {}",
+        restored.time
+    ));
+    (restored.damaged.iter())
+        .for_each(|damaged| say(format_args!("  {damaged}, and was not used")));
+    if let Some(cause) = &restored.cut_short_by {
+        say(format_args!(
+            "  GIVEN UP: all that was saved later, since {cause}"
+        ));
+    }
+    if !restored.lost_pages.is_empty() {
+        say(format_args!(
+            "  LOST: {}. `candor status` will name the mailboxes that need them",
+            count(restored.lost_pages.len() as u64, "page")
+        ));
+    }
+}

@@ -1,0 +1,14 @@
+use candor_store::{Interrupt, JobId, PageId, VerifiedPage};
+
+use super::Replica;
+
+impl Replica {
+    /// See [`candor_store::Store::read_images`].
+    pub fn read_images(
+        &mut self,
+        job: JobId,
+        pages: &[PageId],
+    ) -> Result<Vec<Option<VerifiedPage>>, Interrupt> {
+        self.cx.store.read_images(job, pages)
+    }
+}

@@ -1,0 +1,71 @@
+//! What an archive takes from a running copy. All of it is committed (I3).
+
+use candor_disk::FileKind;
+
+use super::Store;
+use crate::routine::{Routine, Step};
+use crate::{Epoch, Lsn, PAGE_BYTES, PageId, Position, Record, VerifiedPage, log};
+
+impl Store {
+    pub fn applied_timeline(&self) -> Epoch {
+        self.log.epochs.timeline(self.applied().position)
+    }
+
+    /// The applied records that opened an epoch.
+    pub fn applied_epochs(&self) -> Vec<Lsn> {
+        let starts = self.log.epochs.since(Position(0)).iter().copied();
+        (starts.take_while(|start| start.position < self.applied().position)).collect()
+    }
+
+    /// Whether the applied log is in that epoch at that position.
+    pub fn has_applied(&self, record: Lsn) -> bool {
+        record.position < self.applied().position && self.log.epochs.lsn(record.position) == record
+    }
+
+    /// Reads about `max_bytes` of applied records. The caller does the I/O, apart from the copy.
+    /// It gets none if the ring has moved on, or has a hole at `from`.
+    pub fn export_log(&self, from: Position, max_bytes: u64) -> Step<Vec<Record>> {
+        let until = self.applied().position.min(from + max_bytes.max(1));
+        let recent = self.recent_records(from).into_iter().flatten();
+        let recent = Vec::from_iter(recent.take_while(|it| it.position() < until).cloned());
+        let runs = self.log.epochs.runs(from, self.applied().position);
+        if !recent.is_empty() || runs.is_empty() {
+            return Step::Done(recent);
+        }
+        let config = self.config;
+        Routine::start(move |io| async move {
+            (log::read(&io, &config, &runs, max_bytes).await).unwrap_or_default()
+        })
+    }
+
+    /// Reads pages, in rising order, straight from the disk, so that they do not fill the cache.
+    /// The caller does the I/O. Where the disk lacks the applied version, [`Store::read_images`]
+    /// may have it.
+    pub fn export_pages(&self, pages: &[PageId]) -> Step<Vec<Option<VerifiedPage>>> {
+        let wanted = Vec::from_iter(pages.iter().map(|&page| (page, self.version(page))));
+        let (file, identity) = (self.config.file(FileKind::Pages), self.config.identity);
+        Routine::start(move |io| async move {
+            let mut images = Vec::new();
+            for run in wanted.chunk_by(|one, next| one.0.0 + 1 == next.0.0) {
+                let read = io.read(file, run[0].0.offset(), run.len() * PAGE_BYTES);
+                let read = read.await.ok();
+                images.extend(run.iter().enumerate().map(|(at, &(page, version))| {
+                    let image = read.as_ref()?.0.chunks(PAGE_BYTES).nth(at)?;
+                    VerifiedPage::verify(image, identity, page, version).ok()
+                }));
+            }
+            images
+        })
+    }
+
+    /// Passes any image off as the page's current version.
+    pub fn forge(&self, page: PageId, image: &[u8]) -> VerifiedPage {
+        assert!(crate::sabotage::Sabotage::NoArchiveCheck.is_on());
+        let stamp = crate::page::Stamp {
+            identity: self.config.identity,
+            page,
+            version: self.version(page),
+        };
+        VerifiedPage::seal(candor_disk::Buffer::padded(image), stamp)
+    }
+}

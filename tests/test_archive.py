@@ -1,0 +1,233 @@
+"""Mail comes back from the archive when all three copies have lost it."""
+
+import contextlib
+import itertools
+import os
+import shutil
+import threading
+import time
+from unittest import mock
+
+from harness import cluster, mail
+from harness.archive import S3, ArchiveCase, moment
+from harness.cluster import address, candor
+from harness.disk import PAGE_BYTES, Pages
+from harness.imap import ImapError
+from harness.lmtp import LmtpError
+from harness.system import wait_until
+from test_sabotage import SABOTAGED
+
+RESTORE_POINT_SECONDS = 10
+
+
+class Anywhere:
+    def validity(self, cluster):
+        with contextlib.closing(cluster.living().imap(address(0))) as session:
+            return session.status("INBOX")["UIDVALIDITY"]
+
+    def test_restores_to_any_time_beside_production(self):
+        self.start()
+        self.deliver(self.users(), 3)
+        self.deliver(self.users()[:1], 1, 3_000_000)
+        then, old = moment(), self.all_mail()
+        with contextlib.closing(self.cluster.living().imap(address(0))) as session:
+            for command in ("CREATE Kept", "SELECT INBOX", "UID MOVE 1 Kept", "UID STORE 2 +FLAGS $Work"):
+                session.ok(command)
+        self.deliver(self.users())
+        self.flush()
+        for path in self.archive.objects():
+            self.assertNotIn(b"example.test", path.read_bytes())
+
+        # The rehearsal even archives to the same place, and takes other mail.
+        options = {"archive": self.archive.url, "archive_key": self.key}
+        rehearsal = self.restore("rehearsal", "--at", then, **options)
+        self.assertEqual(self.all_mail(rehearsal), old)
+        self.deliver(self.users(), 2, cluster=rehearsal)
+        self.flush(rehearsal)
+        time.sleep(1)
+        self.deliver(self.users())
+        self.flush()
+        latest = self.restore("latest")
+        self.assertEqual(self.all_mail(latest), self.all_mail())
+        validities = [self.validity(it) for it in (self.cluster, rehearsal, latest)]
+        self.assertEqual(validities, sorted(set(validities)))
+        for database in latest.databases():
+            report = latest.verify(database)
+            self.assertEqual((report["bad"], report["copies_identical"]), (0, True), report)
+        self.assertEqual(latest.incidents(), [])
+
+    def test_pages_that_all_copies_lose_come_back_by_themselves(self):
+        self.start(databases=1, users=3, cache_mib=4, faulty_disks=True)
+        self.deliver(self.users()[:2], 10, 900_000)
+        expected = self.mailbox(address(0)), self.mailbox(address(1))
+        self.cluster.checkpoint()
+        pages = Pages(self.cluster.living(), 0).written() // PAGE_BYTES
+        self.wrap_log(address(2))
+        self.flush()
+        self.cluster.checkpoint()
+        for node in self.cluster.nodes:
+            Pages(node, 0).write({0: bytes(pages * PAGE_BYTES)})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+        self.assertEqual((self.mailbox(address(0)), self.mailbox(address(1))), expected)
+        self.assertEqual(self.cluster.verify(0)["unrepairable"], 0)
+        self.assertGreater(sum(node.count("from_archive") for node in self.cluster.nodes), 1000)
+        self.assert_copies_identical()
+
+    def test_an_archive_that_is_down_delays_no_mail_and_catches_up(self):
+        self.start(databases=1, users=2)
+        self.flush()
+        self.archive.cut_off()
+        self.wrap_log(address(0))
+        self.deliver(self.users())
+
+        def archived():
+            [database] = self.cluster.living().status()["archive"]["databases"]
+            return database
+
+        wait_until(lambda: archived()["lag_ms"] > 1000, "the lag to show")
+        self.assertGreater(archived()["lag_bytes"], 64 << 20)
+        uploader = self.cluster.node(archived()["uploader"])
+        self.assertNotEqual(uploader.id, self.cluster.databases()[0]["active"])
+        self.assertRegex(uploader.http("GET", "/metrics")[1], rb"candor_archive_lag_bytes\S* \d{8}")
+        self.archive.reconnect()
+        self.flush()
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
+
+class InAFolder(Anywhere, ArchiveCase):
+    def test_bad_keys_and_damaged_objects_are_named(self):
+        self.start(databases=1)
+        for _ in range(3):
+            self.deliver(self.users())
+            self.flush()
+        other = self.folder / "other.key"
+        other.write_text("ab" * 32)
+        for arguments, words in ((["--archive-key", other], "another key"), ([], "no key was given")):
+            result = self.try_restore("refused", *arguments)
+            self.assertEqual(result.returncode, 1)
+            self.assertIn(words, result.stderr)
+        self.assertIn("all are whole", self.cluster.command("archive verify").stdout)
+
+        segment = self.archive.objects("/log/")[-2]
+        segment.write_bytes(segment.read_bytes()[:-40])
+        result = self.try_restore("refused", "--archive-key", self.key)
+        self.assertEqual(result.returncode, 1)
+        self.assertIn(segment.name, result.stderr)
+        offline = ("archive", "verify", "--from", self.archive.url, "--archive-key", self.key)
+        self.assertEqual(candor(*offline).returncode, 3)
+        self.archive.objects("/histories/")[0].unlink()
+        result = self.cluster.command("archive verify")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertIn(segment.name, result.stdout)
+        self.assertEqual(candor(*offline).returncode, 0)
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
+
+class InS3(Anywhere, ArchiveCase):
+    place = S3
+    uses_etcd = True
+
+    def test_all_is_destroyed_under_load_from_lying_disks_and_failovers(self):
+        self.start(databases=3, users=9, cache_mib=4, faulty_disks=True)
+        saved, stopping = [], threading.Event()
+
+        def send(user):
+            for number in itertools.count():
+                if stopping.wait(0.05):
+                    return
+                message = mail.message(f"{user}-{number}", 40_000)
+                node = self.cluster.nodes[number % 3]
+                with contextlib.suppress(OSError, LmtpError), contextlib.closing(node.lmtp()) as it:
+                    it.deliver(user, message)
+                    saved.append((time.monotonic(), user, mail.digest(message)))
+
+        def stored(cluster, user):
+            with contextlib.closing(cluster.living().imap(user)) as session:
+                return session.bodies()
+
+        threads = [threading.Thread(target=send, args=[user]) for user in self.users()]
+        self.addCleanup(stopping.set)
+        for thread in threads:
+            thread.start()
+        liar, *others = self.cluster.nodes
+        result = self.cluster.command("fault", "--node", liar.id, "rates", "drop=0.03", "tear=0.01")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        for node in others:
+            time.sleep(3)
+            node.kill()
+            time.sleep(3)
+            node.start()
+        seen = {user: stored(self.cluster, user) for user in self.users()}
+        time.sleep(RESTORE_POINT_SECONDS)
+        self.assertTrue(liar.ledger()["damaged"] or liar.count("pages_detected"))
+        destroyed_at = time.monotonic()
+        stopping.set()
+        self.cluster.destroy()
+        self.etcd.kill()
+        shutil.rmtree(self.cluster.dir)
+        for thread in threads:
+            thread.join()
+
+        restored = self.restore("restored")
+        due = [it for it in saved if it[0] < destroyed_at - RESTORE_POINT_SECONDS]
+        self.assertGreater(len(due), 100)
+        lost = []
+        for user in self.users():
+            bodies = stored(restored, user)
+            self.assertTrue(seen[user].items() <= bodies.items(), f"{user} has other UIDs")
+            digests = {mail.digest(mail.without_trace(body)) for body in bodies.values()}
+            lost += [at for at, to, digest in saved if to == user and digest not in digests]
+        age = destroyed_at - min(lost, default=destroyed_at)
+        print(f"{len(saved)} saved, {len(lost)} lost, the oldest of them {age:.1f} s before the end")
+        self.assertLess(age, RESTORE_POINT_SECONDS)
+
+
+class StalePages(ArchiveCase):
+    """The archive has only an older version of a page that all copies lose."""
+
+    def flags_served(self, binary):
+        self.enterContext(mock.patch.dict(os.environ, CANDOR_SABOTAGE="no-archive-check"))
+        self.enterContext(mock.patch("harness.cluster.CANDOR", binary))
+        self.start(databases=1, users=2, cache_mib=4, faulty_disks=True)
+        self.deliver([address(0)])
+        self.flush()
+        # The page set that makes up for lost log has the page as it is now.
+        self.archive.cut_off()
+        self.wrap_log(address(1))
+        self.archive.reconnect()
+        self.flush()
+        with contextlib.closing(self.cluster.living().imap(address(0))) as session:
+            session.ok("SELECT INBOX")
+            session.ok("UID STORE 1 +FLAGS $Changed")
+        self.flush()
+        hidden = {path: path.read_bytes() for path in self.archive.objects("/log/")}
+        self.wrap_log(address(1))
+        self.flush()
+        self.cluster.checkpoint()
+        for path in hidden:
+            path.unlink()
+        lost = [n for n, it in Pages(self.cluster.living(), 0).all().items() if b"$Changed" in it]
+        for node in self.cluster.nodes:
+            Pages(node, 0).put({number: bytes(PAGE_BYTES) for number in lost})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+        self.hidden = hidden
+        return self.flags()
+
+    def flags(self):
+        try:
+            return self.mailbox(address(0))["INBOX"][1][0]
+        except ImapError as error:
+            self.assertTrue(error.retryable, error)
+
+    def test_the_mailbox_waits_until_the_archive_has_the_page_again(self):
+        self.assertIsNone(self.flags_served(cluster.CANDOR))
+        wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine")
+        for path, data in self.hidden.items():
+            path.write_bytes(data)
+        wait_until(lambda: not self.cluster.quarantine()["mailboxes"], "the quarantine to lift")
+        self.assertEqual(self.flags(), ["$Changed"])
+
+    def test_without_the_check_the_older_page_is_served(self):
+        self.assertEqual(self.flags_served(SABOTAGED), [])
