@@ -77,6 +77,15 @@ impl MailState {
         }
     }
 
+    /// Oldest first.
+    pub fn committed_log(&self) -> Vec<&Record> {
+        let parent = |(_, parent): &&(Record, LogPoint)| self.find(*parent);
+        let log = std::iter::successors(self.find(self.point), parent);
+        let mut log = Vec::from_iter(log.map(|(record, _)| record));
+        log.reverse();
+        log
+    }
+
     pub fn has_uploads(&mut self) -> bool {
         let mut drafts = Tree::DRAFTS.forward(KeyRange::all());
         !self.is_stopped

@@ -18,6 +18,7 @@
 //! [`SIMULATION`] draws its faults from the seed. A test can also script a [`Cluster`].
 
 mod account;
+mod archive;
 mod clock;
 mod coordinator;
 mod device;
@@ -55,6 +56,7 @@ mod workload;
 mod world;
 
 use crate::Simulation;
+pub use archive::ArchiveFault;
 pub use paths::Path;
 pub use reshaping::Reshaping;
 pub use world::{Cluster, MACHINES, NODES};

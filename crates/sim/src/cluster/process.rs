@@ -362,7 +362,7 @@ impl Cluster {
         let run = process.run;
         match action {
             Action::SampleSpace => process.pacer.space().sample(self.disk(node)),
-            Action::FetchArchived(..) => unreachable!("no node has an archive"),
+            Action::FetchArchived(id, wanted) => self.fetch_archived(node, id, wanted),
             Action::Incident(incident) => self.incident(node, *incident),
             Action::Io(id, request) => {
                 process.io_in_flight += 1;

@@ -81,7 +81,7 @@ impl Cluster {
                 (Path::RepairedByOlderPatch, allowed.log_rebuilds)
             }
             Some(RepairSource::Log) => (Path::RepairedFromLog, allowed.log_rebuilds),
-            Some(RepairSource::Archive) => unreachable!("no node has an archive"),
+            Some(RepairSource::Archive) => (Path::RepairedByPatch, self.archive.is_some()),
         };
         assert!(is_allowed, "forbidden source: node {node}: {incident:?}");
         self.totals.hit(path);

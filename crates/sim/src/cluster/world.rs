@@ -95,6 +95,7 @@ pub struct Cluster {
     pub(super) identities: Identities,
     pub(super) moves: Moves,
     pub(super) sources: Sources,
+    pub(super) archive: Option<super::archive::Archive>,
     pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
     /// By node. Without these, each opening of a copy has the usual ones.
@@ -203,6 +204,7 @@ impl Cluster {
             identities: Identities::default(),
             moves: Moves::new(),
             sources: Sources::default(),
+            archive: None,
             incidents: Vec::new(),
             totals: Totals::default(),
             shares: Vec::new(),
