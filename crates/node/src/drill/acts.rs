@@ -31,7 +31,7 @@ enum Lie {
     LostCache,
 }
 
-pub const ACTS: [Act; 4] = [
+pub const ACTS: [Act; 5] = [
     Act {
         title: "one disk drops, misdirects and tears writes",
         story: "As mail arrives, node 1's disk spoils almost half of its writes, each of several\n\
@@ -72,6 +72,16 @@ pub const ACTS: [Act; 4] = [
         messages_a_user_a_round: 5,
         log_rebuilds: true,
     },
+    Act {
+        title: "only the archive has the pages",
+        story: "All three disks lose the same writes again, and repair from the log is switched off,\n\
+                as if that were long gone. Nobody types a command: the nodes ask the archive.",
+        liars: &[NodeId(1), NodeId(2), NodeId(3)],
+        lie: Lie::LostCache,
+        rounds: 1,
+        messages_a_user_a_round: 3,
+        log_rebuilds: false,
+    },
 ];
 
 impl Act {
@@ -88,6 +98,7 @@ impl Act {
             };
             step("delivering mail to lying disks", round).await?;
         }
+        step("waiting for the archive", stage.flush_archive()).await?;
         let pages_lost = stage.figures().await?.pages_at_stake;
         stage.order(self.liars, &end).await?;
         let struck = Instant::now();

@@ -14,7 +14,7 @@ use indicatif::{HumanBytes, ProgressBar};
 
 use crate::cli::verify;
 use crate::cli::words::count;
-use crate::config::{COPIES, Listen};
+use crate::config::{ArchiveOptions, COPIES, Listen};
 use crate::dev::{self, Ending, Manifest};
 use crate::process::{StopSignals, random_bytes, say};
 use acts::ACTS;
@@ -30,7 +30,7 @@ const TIME_TO_READ: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Needs about 1.5 GB in the temporary folder (TMPDIR) while it runs.\n\
+    after_help = "Needs about 2 GB in the temporary folder (TMPDIR) while it runs.\n\
     Fails if any answer was wrong, any page stayed bad, or a fault took no effect."
 )]
 pub struct Options {
@@ -72,7 +72,13 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         etcd_paths: Default::default(),
         tls: false,
         faulty_disks: true,
-        archive: Default::default(),
+        archive: ArchiveOptions {
+            archive: Some(format!(
+                "file://{}/archive",
+                std::path::absolute(folder.path())?.display()
+            )),
+            archive_key: None,
+        },
     };
     let ending = dev::run_during(&cluster, signals, async |nodes, _, manifest| {
         tokio::select! {

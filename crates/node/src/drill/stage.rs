@@ -70,6 +70,11 @@ impl Stage {
         try_join_all((0..DATABASES).map(checkpoint)).await.map(drop)
     }
 
+    pub async fn flush_archive(&self) -> anyhow::Result<()> {
+        let flushed = self.cluster.run_chore::<IgnoredAny>(&["archive", "flush"]);
+        flushed.await.map(drop)
+    }
+
     pub async fn figures(&self) -> anyhow::Result<Figures> {
         let read = |client| Client::read::<FaultLedger>(client, &["faults"], &[("list", 1)]);
         let ledgers = try_join_all(self.nodes.values().map(read)).await?;

@@ -20,6 +20,7 @@ pub struct Figures {
     repaired: u64,
     from_peers: u64,
     from_log: u64,
+    from_archive: u64,
     refused: u64,
     /// These three are levels, and not counters.
     pub pages_at_stake: u64,
@@ -57,6 +58,7 @@ impl Figures {
             repaired: sum(|it| it.counts.pages_repaired),
             from_peers: sum(|it| it.counts.from_patches + it.counts.from_newer_patches),
             from_log: sum(|it| it.counts.from_log),
+            from_archive: sum(|it| it.counts.from_archive),
             refused: sum(|it| it.counts.sources_refused),
             pages_at_stake: ledgers.iter().map(|it| it.pages_at_stake).sum(),
             wrong_on_disk: in_use.count() as u64,
@@ -74,6 +76,7 @@ impl Figures {
             repaired: self.repaired.saturating_sub(before.repaired),
             from_peers: self.from_peers.saturating_sub(before.from_peers),
             from_log: self.from_log.saturating_sub(before.from_log),
+            from_archive: self.from_archive.saturating_sub(before.from_archive),
             refused: self.refused.saturating_sub(before.refused),
             ..self
         }
@@ -121,10 +124,12 @@ impl fmt::Display for Tally {
             pages => writeln!(f, ", which held {}", count(pages, "page"))?,
         }
         writeln!(f, "  caught     {}", count(figures.caught, "bad page"))?;
-        let rest = (figures.repaired).saturating_sub(figures.from_peers + figures.from_log);
+        let rest = (figures.repaired)
+            .saturating_sub(figures.from_peers + figures.from_log + figures.from_archive);
         let sources = [
             (figures.from_peers, "from another node"),
             (figures.from_log, "from the log"),
+            (figures.from_archive, "from the archive"),
             (rest, "from memory or rewritten"),
         ];
         let repaired = HumanCount(figures.repaired);
