@@ -123,6 +123,41 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertEqual(candor(*offline).returncode, 0)
         self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
 
+    def test_a_user_gets_back_what_is_gone_and_nothing_else(self):
+        self.start()
+        user, other = address(0), address(1)
+        self.deliver([user, other], 5)
+        self.deliver([user], 1, 2_500_000)
+
+        def do(*commands):
+            with contextlib.closing(self.cluster.living().imap(user)) as session:
+                for command in commands:
+                    session.ok(command)
+
+        def restore():
+            result = self.cluster.command("user restore", user, "--at", then)
+            self.assertEqual(result.returncode, 0, result.stderr)
+            return self.mailbox(user)
+
+        do("CREATE Old", "CREATE Gone", "SELECT INBOX", "UID STORE 2 +FLAGS ($Work \\Seen)")
+        do("SELECT INBOX", "UID COPY 4:5 Old", "UID COPY 1 Gone")
+        then, old, bystander = moment(), self.mailbox(user), self.mailbox(other)
+        do("RENAME Old New", "DELETE Gone", "SELECT INBOX", "UID MOVE 3 New", "UID STORE 1 +FLAGS $Later")
+        do("SELECT INBOX", "UID STORE 2,6 +FLAGS \\Deleted", "EXPUNGE")
+        do("SELECT New", "UID STORE 1 +FLAGS \\Deleted", "EXPUNGE")
+        self.deliver([user])
+        expected = self.mailbox(user)
+        expected["INBOX"] |= {8: old["INBOX"][2], 9: old["INBOX"][6]}
+        expected["New"] |= {4: old["Old"][1]}
+        expected["Gone"] = old["Gone"]
+        self.assertEqual(restore(), expected)
+        self.assertEqual(restore(), expected)
+        self.assertEqual(self.cluster.command("user delete", user).returncode, 0)
+        self.assertEqual(restore(), old)
+        self.assertEqual(self.mailbox(other), bystander)
+        result = self.cluster.command("user restore", user, "--at", "2001-01-01T00:00:00Z")
+        self.assertIn("It goes back to", result.stderr)
+
 
 class InS3(Anywhere, ArchiveCase):
     place = S3

@@ -6,6 +6,7 @@
 mod api;
 mod database;
 mod model;
+mod offline;
 mod quarantine;
 #[cfg(any(test, feature = "testing"))]
 mod testing;
@@ -13,6 +14,7 @@ mod testing;
 pub use api::*;
 pub use database::{Clock, Database, NodeShares, Output, Ticket};
 pub use model::{BrokenInvariant, Leaks, Stride, check_invariants};
+pub use offline::{Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(any(test, feature = "testing"))]
 pub use testing::LocalMail;

@@ -27,6 +27,8 @@ pub(super) struct Reached {
     pub time: UnixMs,
     /// Why it stopped short of the time that was asked for.
     pub obstacle: Option<Damaged>,
+    /// The archive goes on beyond that time.
+    pub has_later_changes: bool,
 }
 
 impl History {
@@ -87,6 +89,7 @@ impl Point {
             point: manifest.from,
             time: self.set.time,
             obstacle: self.gap.clone(),
+            has_later_changes: self.segments.iter().any(|it| it.time > self.at),
         };
         let is_last = |name: &SegmentName| name.time > self.at && name.end >= self.set.through;
         let count = self.segments.iter().position(is_last).map(|at| at + 1);

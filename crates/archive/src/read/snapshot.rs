@@ -15,7 +15,7 @@ pub struct Snapshot {
     manifest: Manifest,
     /// The versions that the log has given to pages since the set began.
     changed: BTreeMap<PageId, Lsn>,
-    time: UnixMs,
+    has_later_changes: bool,
 }
 
 impl History {
@@ -45,7 +45,7 @@ impl Snapshot {
             timeline: point.timeline,
             manifest,
             changed,
-            time: reached.time,
+            has_later_changes: reached.has_later_changes,
         })
     }
 
@@ -53,9 +53,9 @@ impl Snapshot {
         self.timeline.epoch
     }
 
-    /// Of the last change that it holds, or of its set.
-    pub fn time(&self) -> UnixMs {
-        self.time
+    /// If not, the archive may lack the last changes before the time that was asked for.
+    pub fn has_later_changes(&self) -> bool {
+        self.has_later_changes
     }
 
     /// `None` for a page that had never been written.

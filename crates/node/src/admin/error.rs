@@ -64,6 +64,12 @@ pub enum ApiError {
     Fault(#[from] FaultError),
 }
 
+impl From<candor_archive::ArchiveError> for ApiError {
+    fn from(error: candor_archive::ArchiveError) -> Self {
+        Self::Archive(error.to_string())
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let code = match &self {

@@ -18,6 +18,7 @@ pub mod status;
 pub mod switchover;
 pub mod test_users;
 pub mod transfer;
+pub mod user_restore;
 pub mod users;
 
 use std::sync::Arc;
@@ -92,6 +93,7 @@ impl Admin {
             .merge(access::routes())
             .route("/v1/users/{address}/special-use", put(transfer::set_uses))
             .route("/v1/users/{address}/transfer", post(transfer::call))
+            .route("/v1/users/{address}/restore", post(user_restore::run))
             .route("/v1/test-users", ensure)
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/metrics", get(metrics::scrape))

@@ -1,4 +1,4 @@
-//! `candor restore`: the files of a new cluster, from an archive alone.
+//! `candor restore`: the files of a new cluster, from an archive alone. And `candor user restore`.
 
 use std::path::{Path, PathBuf};
 
@@ -6,11 +6,14 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use candor_archive::{ArchiveError, History, Restored, UnixMs};
 use candor_disk::{DatabaseId, Disk, FileDisk};
+use candor_mail::Address;
 use candor_replica::NodeId;
 use candor_store::{Config, PAGE_BYTES};
 
 use super::archive::{Source, archived_identity};
+use super::client::Client;
 use super::words::count;
+use crate::admin::user_restore::{RestoreUser, UserRestored};
 use crate::config::{Keys, check_archive_url};
 use crate::dev::Identity;
 use crate::files::FolderLock;
@@ -123,6 +126,25 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         }
     }
     Ok(identity)
+}
+
+pub async fn user(client: &Client, address: &Address, at: UnixMs) -> anyhow::Result<()> {
+    let (path, at) = (["users", address.as_str(), "restore"], at.to_string());
+    let done: UserRestored = client.run_chore_with(&path, &RestoreUser { at }).await?;
+    if done.account_created {
+        say(format_args!(
+            "made the account {address} again, with the password that it had"
+        ));
+    }
+    for folder in &done.folders_created {
+        say(format_args!("made the folder {folder:?} again"));
+    }
+    let messages = count(done.messages, "message");
+    say(format_args!(
+        "put back {messages} ({})",
+        ByteSize(done.bytes)
+    ));
+    Ok(())
 }
 
 fn tell(database: DatabaseId, restored: &Restored) {

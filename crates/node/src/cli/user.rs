@@ -67,6 +67,17 @@ pub enum Command {
     /// Passwords for single devices, beside the account's own
     #[command(subcommand)]
     AppPassword(super::app_password::Command),
+    /// From the archive, put back the messages that an account had then and has no longer
+    #[command(
+        after_help = "They get new UIDs, in their old order. Nothing else changes, except that a deleted \
+    folder or account is made again. It can safely be run twice."
+    )]
+    Restore {
+        address: Address,
+        /// Such as 2027-01-05T09:30:00Z
+        #[arg(long, value_name = "TIME", value_parser = super::restore::parse_time)]
+        at: candor_archive::UnixMs,
+    },
     /// Delete an account and all its mail, for good
     Delete { address: Address },
 }
@@ -146,6 +157,7 @@ impl Command {
                 say(format_args!("resumed {address}"));
             }
             Self::AppPassword(command) => command.run(client).await?,
+            Self::Restore { address, at } => super::restore::user(client, &address, at).await?,
             Self::Delete { address } => {
                 let path = ["users", address.as_str()];
                 client.change(Method::DELETE, &path, &()).await?;
