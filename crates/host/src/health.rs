@@ -54,6 +54,10 @@ impl Host {
         suspects.map(|(node, it)| (node, describe(it))).collect()
     }
 
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.0.health.is_suspect(node)
+    }
+
     /// How often this node has become a suspect since it started.
     pub fn times_suspected(&self) -> u64 {
         self.0.health.times_suspected()

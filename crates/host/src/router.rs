@@ -148,6 +148,7 @@ impl Host {
             let links = Links {
                 nodes: &self.layout().nodes,
                 is_up: &|node| self.is_up(node),
+                is_suspect: &|node| self.is_suspect(node),
             };
             let now = started.elapsed();
             step = route.update(|route| route.step(&mut pending.call, now, event, links));

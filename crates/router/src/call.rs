@@ -21,6 +21,8 @@ use crate::{Route, Way};
 /// Several failovers' worth. After this the client is told to try again.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(4);
+/// Once a call pauses this long, it tries suspects too.
+const SHUN_SUSPECTS_BELOW_PAUSE: Duration = Duration::from_millis(64);
 const MAX_RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The cluster's nodes, and whether each can be reached just now.
@@ -29,6 +31,8 @@ pub struct Links<'a> {
     pub nodes: &'a [NodeId],
     /// True of the node itself.
     pub is_up: &'a dyn Fn(NodeId) -> bool,
+    /// A slow node is asked the way, or to relay, only once others have failed.
+    pub is_suspect: &'a dyn Fn(NodeId) -> bool,
 }
 
 #[derive(Debug)]
@@ -140,6 +144,9 @@ impl Route {
                     copies: &self.copies,
                     recorded: self.recorded_active(),
                     is_up: links.is_up,
+                    is_shunned: &|node| {
+                        call.pause < SHUN_SUSPECTS_BELOW_PAUSE && (links.is_suspect)(node)
+                    },
                 };
                 let way = surroundings.next_way(call.way, hint);
                 self.retry(call, way)

@@ -36,6 +36,7 @@ impl Sender {
         let links = Links {
             nodes: &NODES,
             is_up: &|_| true,
+            is_suspect: &|_| false,
         };
         self.route.step(&mut self.call, self.now, event, links)
     }

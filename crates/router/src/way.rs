@@ -25,6 +25,8 @@ pub(crate) struct Surroundings<'a, Up: Fn(NodeId) -> bool> {
     /// The active, by the coordinator's record.
     pub recorded: Option<NodeId>,
     pub is_up: Up,
+    /// Not to be tried, unless as the active that a copy has named.
+    pub is_shunned: &'a dyn Fn(NodeId) -> bool,
 }
 
 impl<Up: Fn(NodeId) -> bool> Surroundings<'_, Up> {
@@ -42,7 +44,8 @@ impl<Up: Fn(NodeId) -> bool> Surroundings<'_, Up> {
     }
 
     fn next_copy(&self, last: Way) -> Way {
-        let is_peer_up = |node: &NodeId| *node != self.me && (self.is_up)(*node);
+        let is_usable = |node: NodeId| (self.is_up)(node) && !(self.is_shunned)(node);
+        let is_peer_up = |node: &NodeId| *node != self.me && is_usable(*node);
         if !self.copies.iter().any(is_peer_up)
             && let Some(to) = self.recorded.filter(|&active| active != self.me)
             && let Some(through) = in_turn(self.nodes, last.through).find(is_peer_up)
@@ -52,7 +55,7 @@ impl<Up: Fn(NodeId) -> bool> Surroundings<'_, Up> {
         }
         // After a failed relay, go on from the messenger, or it would be asked for ever.
         let after = last.through.unwrap_or(last.to);
-        let next = in_turn(self.copies, Some(after)).find(|&node| (self.is_up)(node));
+        let next = in_turn(self.copies, Some(after)).find(|&node| is_usable(node));
         Way::direct(next.unwrap_or(last.to))
     }
 }
@@ -77,12 +80,17 @@ mod tests {
 
     /// Node 3 is asking. The copies are on 1, 2 and 3, and 1 is active.
     fn next(up: &[u32], last: Way, hint: Option<u32>) -> Way {
+        next_shunning(None, up, last, hint)
+    }
+
+    fn next_shunning(suspect: Option<u32>, up: &[u32], last: Way, hint: Option<u32>) -> Way {
         let surroundings = Surroundings {
             me: NodeId(3),
             nodes: &NODES,
             copies: &NODES[..3],
             recorded: Some(NodeId(1)),
             is_up: |node: NodeId| node.0 == 3 || up.contains(&node.0),
+            is_shunned: &|node| Some(node.0) == suspect,
         };
         surroundings.next_way(last, hint.map(NodeId))
     }
@@ -120,6 +128,18 @@ mod tests {
         assert_eq!(next(&[4, 5], direct(1), None), relayed(1, 4));
         assert_eq!(next(&[4, 5], relayed(1, 4), None), relayed(1, 5));
         assert_eq!(next(&[4, 5], relayed(1, 5), None), relayed(1, 4));
+    }
+
+    #[test]
+    fn a_suspect_does_not_relay_but_is_called_if_it_is_the_active() {
+        assert_eq!(
+            next_shunning(Some(2), &[2, 4], direct(1), None),
+            relayed(1, 4)
+        );
+        assert_eq!(
+            next_shunning(Some(1), &[1, 2], direct(2), Some(1)),
+            direct(1)
+        );
     }
 
     #[test]

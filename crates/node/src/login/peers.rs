@@ -23,7 +23,9 @@ impl Peers for HostPeers {
 
     fn reachable(&self) -> Vec<u32> {
         let layout = self.0.layout();
-        let others = (layout.nodes.iter()).filter(|&&it| it != self.0.me() && self.0.is_up(it));
+        // A login must not wait for a slow keeper, so that one is passed over like a dead one.
+        let is_well = |node| self.0.is_up(node) && !self.0.is_suspect(node);
+        let others = (layout.nodes.iter()).filter(|&&it| it != self.0.me() && is_well(it));
         others.map(|it| it.0).chain([self.me()]).collect()
     }
 

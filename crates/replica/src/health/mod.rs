@@ -197,6 +197,10 @@ impl Health {
         self.0.lock().suspects.clone()
     }
 
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.0.lock().suspects.contains_key(&node)
+    }
+
     /// How often this node has become a suspect since it started.
     pub fn times_suspected(&self) -> u64 {
         self.0.lock().returns.times_suspected

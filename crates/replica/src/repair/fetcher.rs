@@ -328,7 +328,14 @@ impl Fetcher {
                 let is_last_resort = position < log_start || attempts.needs_long_walk(page);
                 cx.store.may_rebuild(page) && !(is_last_resort && has_peer())
             };
-            attempts.may_try(page, supplier) && (supplier != Supplier::Log || suits_the_log())
+            // Room in a well peer's window comes sooner than a suspect's answer.
+            let is_suspect = |it| matches!(it, Supplier::Peer(node) if cx.suspects(node));
+            let is_well_peer = |it| matches!(it, Supplier::Peer(_)) && !is_suspect(it);
+            let has_well_peer =
+                || (suppliers.iter()).any(|&it| is_well_peer(it) && attempts.may_try(page, it));
+            attempts.may_try(page, supplier)
+                && (supplier != Supplier::Log || suits_the_log())
+                && !(is_suspect(supplier) && has_well_peer())
         };
 
         let has_none = |page: &mut PageId| {

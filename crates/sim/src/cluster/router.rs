@@ -231,9 +231,11 @@ impl Cluster {
     fn step_call(&mut self, node: NodeId, client: usize, event: CallEvent) {
         let now = self.monotonic(node);
         let is_up = MACHINES.map(|peer| peer == node || self.network.is_up(node, peer));
+        let health = self.process(node).pacer.health();
         let links = Links {
             nodes: self.machines(),
             is_up: &|peer| is_up[peer.0 as usize],
+            is_suspect: &|peer| health.is_suspect(peer),
         };
         let Router { route, pending, .. } = &mut self.process(node).router;
         let Some(pending) = pending.get_mut(&client) else {
