@@ -82,3 +82,5 @@ These four mends were made by the one who checked. A third person has since chec
 | The simulator's faults and verdicts ask for the present copies and machines, not the first three. Without moves these are the same, and draw the same random numbers. `cluster.rs` excuses the five new paths, which `moving.rs` demands | Not checked yet |
 | Only in the simulator's runs with moves, which are new: a wiped copy stayed a suspect too briefly, so two disks were lost at once; deleting a copy made the I9 check forget what its twin had read; and the copy that is active once all have moved home becomes the preferred one, since a return restarts the leases that "an upload stays" times | Not checked yet |
 | The simulator allows a repair from the archive if the run has one, and counts it as a patch. Runs without one draw the same random numbers. The published shape of a copy's status has `from_archive` | Not checked yet |
+| A quarter of the stormy runs also draw slow links and throttled disks. Every run now has the judging of slow nodes | Not checked yet |
+| `a_sound_database_has_the_published_shape` expects the new field `preferred` | Not checked yet |

@@ -141,6 +141,19 @@ impl Cluster {
         self.nodes[node].device.throttle = throttle;
     }
 
+    pub(super) fn throttle_disk_at_random(&mut self, node: NodeId) {
+        let mut slowness = Slowness::default();
+        match self.random.random_range(0..3) {
+            0 => slowness.ios_per_second = self.random.random_range(20..200),
+            1 => slowness.random_delay_ms = self.random.random_range(10..800),
+            _ => {
+                slowness.stall_ms = self.random.random_range(50..2_000);
+                slowness.stall_every_ms = slowness.stall_ms * self.random.random_range(2..8);
+            }
+        }
+        self.throttle_disk(node, slowness);
+    }
+
     pub fn hang_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::HungDisk);
         self.nodes[node].device.hung_files.extend(FileKind::ALL);

@@ -46,6 +46,9 @@ pub(super) enum Harm {
     HungDisk,
     HungFile,
     SlowDisk,
+    /// These two are not in `ALL`: see `Swarm::stormy`.
+    ThrottledDisk,
+    SlowLinks,
     CoordinatorRestored,
     RestoreBehindPausedActive,
     DiskLies,
@@ -326,6 +329,15 @@ impl Cluster {
                 let slowness = millis(&mut self.random, 4, 1_000);
                 self.slow_disk(node, slowness);
                 Relief::FreeDisk(node)
+            }
+            Harm::ThrottledDisk => {
+                self.throttle_disk_at_random(node);
+                Relief::FreeDisk(node)
+            }
+            Harm::SlowLinks => {
+                let delay = millis(&mut self.random, 10, 400);
+                self.delay_links_from(node, delay);
+                Relief::Network
             }
             Harm::CoordinatorRestored => return self.lie_about_assignment(),
             Harm::DiskLies => return self.start_lies(node),

@@ -116,7 +116,7 @@ impl Swarm {
             straggle: sometimes(50_000),
             coordinator: sometimes(300_000),
         };
-        let swarm = Self {
+        let mut swarm = Self {
             config: Config {
                 log_bytes: if has_pieces {
                     RING_FOR_PIECES
@@ -158,6 +158,10 @@ impl Swarm {
             moves_copies: false,
         };
         // The identity is as random as a further draw would be.
+        if swarm.config.identity.0[7].is_multiple_of(4) {
+            let times = swarm.harms.len().div_ceil(12);
+            (swarm.harms).extend([Harm::ThrottledDisk, Harm::SlowLinks].repeat(times));
+        }
         match swarm.config.identity.0[0] % 3 {
             0 => swarm.reshaping(),
             _ => swarm,
