@@ -77,7 +77,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `each_mismatch_is_named` shows link version 4 as the wrong one, since 5 is now right | Not checked yet |
 | The rig of `host` gives each process a port key. Zero now means "no process", so a link that came after admission was refused, and the rig hung. Holding the links back 300 ms showed that: it hung with zero, and passed with a key | Not checked yet |
 | `an_active_whose_disk_hangs_hands_over`: the passives now take over before the active asks. The old assertions are kept in a second case, in which the votes are already against another node | Not checked yet |
-| The simulator's "never quiet" starts its wait again, once, if the database returns to its preferred copy meanwhile. A second return fails the run | Not checked yet |
+| The simulator's "never quiet" and "an upload stays" (seed 212: a new active starts leases again, as it always has) start their wait again, once, if the database returns to its preferred copy meanwhile. A second return fails the run | Not checked yet |
 | The model's moves follow the rule as built: saved placements instead of marks, and the old copy leaves the ackers in the finishing swap. So "a move and a restore" has one acker change, not two, of which one was spent on that. Two mutations are renamed to fit. Service must now also resume with one node dead. Placements are saved in groups; `deep` saves them one by one | Not checked yet |
 | The simulator's faults and verdicts ask for the present copies and machines, not the first three. Without moves these are the same, and draw the same random numbers. `cluster.rs` excuses the five new paths, which `moving.rs` demands | Not checked yet |
 | Only in the simulator's runs with moves, which are new: a wiped copy stayed a suspect too briefly, so two disks were lost at once; deleting a copy made the I9 check forget what its twin had read; and the copy that is active once all have moved home becomes the preferred one, since a return restarts the leases that "an upload stays" times | Not checked yet |

@@ -265,11 +265,11 @@ impl Cluster {
             scrub_every: Duration::MAX,
             ..RepairSettings::default()
         });
+        let returns = self.count(Path::TakenBack);
         self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
         let until_checkpoint = self.swarm.config.checkpoint_interval.mul_f64(1.25);
         let is_quiet = |it: &Self| it.now > it.stirred_at + STRAGGLERS;
-        let returns = self.count(Path::TakenBack);
         self.run_for(until_checkpoint);
         self.expect("never quiet", |it| {
             is_quiet(it) || it.count(Path::TakenBack) > returns
@@ -291,8 +291,16 @@ impl Cluster {
 
     /// An upload that was given up is freed when its lease ends, and that is the last change.
     fn await_reclaiming(&mut self) {
-        let deadline = self.now + (UPLOAD_LEASE + LEASE_SLACK).mul_f64(1.25);
+        let lease = (UPLOAD_LEASE + LEASE_SLACK).mul_f64(1.25);
+        let (mut deadline, mut returns) = (self.now + lease, Some(self.count(Path::TakenBack)));
         while self.mail_state.has_uploads() {
+            // Leases start again under a new active, so the return to the preferred copy renews them.
+            if returns
+                .take_if(|it| self.count(Path::TakenBack) > *it)
+                .is_some()
+            {
+                deadline = self.now + lease;
+            }
             assert!(
                 self.now < deadline,
                 "hang: an upload stays {}",
