@@ -8,7 +8,7 @@
 //! named it. That swap also shows that the record still stands, in case the copy has forgotten a
 //! promise and a restored coordinator has failed to remind it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_store::Position;
@@ -29,6 +29,8 @@ pub(super) struct Ackers {
     jointly_held: Position,
     /// An acker that is about to leave, and until when it does not count.
     suspended: Option<(NodeId, Duration)>,
+    /// Those that were taken off in this epoch.
+    dropped: BTreeSet<NodeId>,
     /// The older record that the coordinator has shown, and the proof asked for since.
     rollback: Option<(Assignment, Proof)>,
 }
@@ -118,6 +120,9 @@ impl Active {
             waiting.for_each(Feed::greet_now);
         } else if assignment.ackers != self.assignment.ackers {
             cx.notice(Notice::Ackers(assignment.ackers.clone()));
+            let dropped =
+                (self.assignment.ackers.iter()).filter(|it| !assignment.ackers.contains(it));
+            self.ackers.dropped.extend(dropped);
         }
         self.ackers.marks.retain(|&node, &mut (instance, _)| {
             (assignment.ackers.contains(&node) || Sabotage::CountDroppedAcker.is_on())
@@ -243,8 +248,19 @@ impl Active {
         }
         let listed = &self.assignment.ackers;
         let keeps_up = |node: &NodeId| self.feeds.get(node).is_some_and(|feed| feed.keeps_up(cx));
+        // A slow disk keeps up by fits and starts, and each would change the record twice.
+        let stays_out = |node: &NodeId| {
+            cx.suspects(*node)
+                && self.ackers.dropped.contains(node)
+                && (self.copy_feeds()).any(|(other, feed)| {
+                    other != node && feed.keeps_up(cx) && feed.is_listed_in(&self.assignment)
+                })
+        };
         let is_due = |feed: &Feed| feed.keeps_up(cx) && !feed.is_listed_in(&self.assignment);
-        if let Some((&node, _)) = self.copy_feeds().find(|(_, feed)| is_due(feed)) {
+        if let Some((&node, _)) = self
+            .copy_feeds()
+            .find(|(node, feed)| is_due(feed) && !stays_out(node))
+        {
             let joining = (!listed.contains(&node)).then_some(node);
             return Some(listed.iter().copied().chain(joining).collect());
         }

@@ -14,6 +14,8 @@ use crate::{Assignment, Message, NodeId};
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long the third copy gets to answer, when the rule rests on two restarted disks.
 const GRACE: Duration = Duration::from_secs(2);
+/// How long a well copy gets to answer, when only sick ones have.
+const WELL_COPY_TIMEOUT: Duration = Duration::from_millis(500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) struct Candidate {
@@ -145,6 +147,17 @@ impl Candidate {
         }
     }
 
+    /// A copy whose log is better than the adopted one follows only once the epoch is published.
+    /// So if a well copy's log were left out, publishing would wait for a sick one's disk.
+    fn awaits_well_copy(&self, cx: &Context) -> bool {
+        let peers = cx.peers().into_iter();
+        let peers = peers.filter(|&node| cx.up.contains(&node) && !cx.suspects(node));
+        let answers: Vec<_> = peers.map(|node| self.heard.get(&node)).collect();
+        cx.since(self.began) < WELL_COPY_TIMEOUT
+            && answers.iter().any(Option::is_none)
+            && !answers.iter().flatten().any(|its| its.disk_works)
+    }
+
     /// Takes the next step towards holding the best log.
     fn adopt(&mut self, cx: &mut Context) -> Outcome {
         self.heard.insert(cx.me, cx.standing());
@@ -168,6 +181,7 @@ impl Candidate {
         };
         self.waiting = verdict.as_ref().err().cloned();
         let chain = match verdict {
+            _ if self.awaits_well_copy(cx) => return Outcome::Working,
             Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit.chain,
             _ => return Outcome::Working,
         };

@@ -6,7 +6,7 @@ use candor_disk::Slowness;
 use candor_replica::{NodeId, Symptom};
 use candor_sim::cluster::{Cluster, NODES, Path};
 
-use crate::{SECOND, assert_mail_flows, scenario, scenario_of};
+use crate::{SECOND, assert_delivers_within, assert_mail_flows, scenario, scenario_of};
 
 const NOTICED_WITHIN: Duration = Duration::from_secs(2);
 const BACK_WITHIN: Duration = Duration::from_secs(120);
@@ -185,4 +185,46 @@ fn an_operators_switchover_stays_even_on_a_node_that_has_only_just_recovered() {
         cluster.set_load(false);
         assert!(!cluster.run_until(2 * BACK_WITHIN, |it| it.active() != Some(chosen)));
     });
+}
+
+/// The suspect answers the fence first. A log adopted on its word lacks the old active's tail, so
+/// only the suspect could follow, and the epoch would open at the pace of its disk.
+#[test]
+fn a_switchover_does_not_wait_for_a_third_node_that_is_slow() {
+    scenario(|cluster, [active, heir, sick]| {
+        cluster.slow_disk(sick, SECOND / 2);
+        deliver_for(cluster, heir, NOTICED_WITHIN);
+        cluster.delay_link(active, heir, SECOND / 50);
+        for _ in 0..5 {
+            for to in [heir, active] {
+                cluster.switch_over(to);
+                assert!(cluster.run_until(SECOND / 2, |it| it.active() == Some(to)));
+                cluster.run_for(SECOND / 2);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_suspect_that_was_dropped_as_an_acker_stays_out_until_it_is_well_or_needed() {
+    for is_needed in [false, true] {
+        scenario(|cluster, [active, sick, well]| {
+            let slowness = Slowness {
+                stall_ms: 2_500,
+                stall_every_ms: 3_000,
+                ..Slowness::default()
+            };
+            let changes = cluster.count(Path::AckersChanged);
+            cluster.throttle_disk(sick, slowness);
+            deliver_for(cluster, active, 13 * SECOND);
+            assert_eq!(cluster.count(Path::AckersChanged), changes + 1);
+            cure(cluster, sick);
+            if is_needed {
+                cluster.kill(well);
+                assert_delivers_within(cluster, active, 3 * SECOND);
+            } else {
+                assert!(cluster.run_until(15 * SECOND, Cluster::is_healthy));
+            }
+        });
+    }
 }
