@@ -52,4 +52,9 @@ An earlier draft asked only that two of the new three *answer the fence*. A depo
 again, and committed beside the new active.
 
 The model has one move. Chains of moves, seeding and deletion are in the simulation (`--example moving`: five nodes, about
-seven finished moves a run). It catches a finish before verification at seed 0, and a deletion on a restored record within 200 seeds.
+seven finished moves a run). Within the 200 seeds of its test it catches a finish before verification, and a deletion on a restored record.
+Its first 1,500 seeds found three faults:
+
+- Two passives whose disks lied handed the database back to C, which handed over again: 2,111 epochs, and no finish. A working active now shuns C for a while.
+- D verified before a new active had told it what was committed, and so checked older pages than it should have. It waits for that.
+- After a restore, a recalled placement waited for D, which runs no copy until a record names it. After 3 s the placement is now claimed, even if nobody can activate yet.

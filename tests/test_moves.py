@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from harness.case import ClusterCase, FaultCase
+from harness.disk import LOG_BYTES
 from harness.load import Load
 from harness.system import wait_until
 
@@ -55,6 +56,11 @@ class UnderLoad(Moves, FaultCase):
         wait_until(lambda: self.has_files(joining), "the new copy")
 
     def test_every_copy_moves_and_no_client_notices(self):
+        # More than the log holds, so that the new copies are seeded.
+        client = self.load.client(self.load.users[0], self.cluster.living())
+        for _ in range(LOG_BYTES // 4_000_000 + 2):
+            client.deliver(4_000_000)
+        client.close()
         # The active first, and in the end to a node that has had a copy before.
         for leaving in (self.active(), *self.passives()):
             joining = self.strangers()[-1]
@@ -65,6 +71,7 @@ class UnderLoad(Moves, FaultCase):
             self.await_move(leaving, joining)
             self.await_removal(leaving)
             self.run_load(1)
+        self.assertIn("is being seeded", "".join(node.logged() for node in self.cluster.nodes))
         self.check_history()
 
     def test_a_move_outlives_each_party_and_waits_for_a_disk_that_lies(self):
@@ -162,6 +169,11 @@ class Refusals(Moves, ClusterCase):
         assert_refused("has a copy", "POST", {"from": one, "to": two})
         assert_refused("has no node 9", "POST", {"from": one, "to": 9})
         assert_refused("is down", "POST", {"from": one, "to": dead.id})
+        free.fault("full", on=True)
+        wait_until(lambda: not node.status()["nodes"][free.id - 1]["disk"]["spare_bytes"], "no room")
+        assert_refused("to spare", "POST", {"from": one, "to": free.id})
+        free.fault("full", on=False)
+        wait_until(lambda: node.status()["nodes"][free.id - 1]["disk"]["spare_bytes"], "room")
         assert_refused("missing field", "POST", {"from": one}, code=400)
         assert_refused("no database 7", "POST", {"from": one, "to": free.id}, 7, 404)
         assert_refused("no move is under way", "DELETE")

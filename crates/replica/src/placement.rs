@@ -172,3 +172,59 @@ impl Assignment {
         (self.active, self.moving, self.doubted) = (self.candidate, None, true);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use candor_store::Lsn;
+
+    use super::*;
+
+    fn published(epoch: u32) -> Assignment {
+        Assignment {
+            version: 20,
+            epoch: Epoch(epoch),
+            published_epoch: Epoch(epoch),
+            placement_number: 2,
+            ..Assignment::new([1, 2, 4].map(NodeId).into())
+        }
+    }
+
+    #[test]
+    fn only_a_published_record_that_is_no_older_than_the_disks_dismisses_a_copy() {
+        let (record, gone) = (published(5), NodeId(3));
+        assert!(record.dismisses(gone, 2) && !record.dismisses(NodeId(4), 2));
+        assert!(!record.dismisses(gone, 3));
+        let claimed = Assignment {
+            epoch: Epoch(6),
+            ..record
+        };
+        assert!(!claimed.dismisses(gone, 2));
+    }
+
+    #[test]
+    fn a_copy_that_may_hold_what_the_database_gave_up_is_not_deleted() {
+        let end = |epoch, mark| {
+            let last = Lsn {
+                epoch: Epoch(epoch),
+                ..Lsn::NEVER
+            };
+            Some(LogPoint {
+                last,
+                mark,
+                ..LogPoint::GENESIS
+            })
+        };
+        let (plain, forced) = (published(5), published(5 + Epoch::TIMELINE_GAP));
+        assert!(plain.has_history_of(end(5, 20)) && plain.has_history_of(None));
+        assert!(!plain.has_history_of(end(6, 20)) && !plain.has_history_of(end(5, 21)));
+        assert!(!forced.has_history_of(end(5, 20)) && !forced.has_history_of(None));
+        assert!(forced.has_history_of(end(forced.epoch.0, 20)));
+    }
+
+    #[test]
+    fn an_order_that_arrives_after_the_record_has_changed_is_void() {
+        let (leaving, joining) = (NodeId(1), NodeId(3));
+        let order = published(5).order_move(Some(Move { leaving, joining }));
+        assert!(order.applies_to(&published(5)) && !order.applies_to(&published(5).successor()));
+    }
+}

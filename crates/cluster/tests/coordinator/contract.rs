@@ -36,6 +36,7 @@ on_both! {
     the_first_layout_stays,
     clusters_share_a_server_without_meeting,
     notes_only_rise_and_count_only_from_the_databases_nodes,
+    notes_count_from_the_present_copies_after_a_move,
     racing_notes_are_all_kept,
     notes_fit_for_the_most_databases,
     a_note_of_a_later_timeline_replaces_a_higher_one,
@@ -145,6 +146,20 @@ async fn notes_only_rise_and_count_only_from_the_databases_nodes(kind: Kind) {
         let reply = client.ask(FIRST, request.clone()).await.unwrap();
         assert_eq!(reply.noted_commit, commit_at(u64::MAX - 1));
     }
+}
+
+async fn notes_count_from_the_present_copies_after_a_move(kind: Kind) {
+    let server = Server::start(kind).await;
+    let (client, first) = (server.client(), initial(FIRST));
+    note(&client, 3, &[(FIRST, 10)]).await;
+    note(&client, 4, &[(FIRST, 20)]).await;
+    assert_eq!(noted(&client, FIRST).await, 10);
+    let mut moved = claimed(&first, 1);
+    moved.copies = [1, 2, 4].map(NodeId).into();
+    moved.ackers = vec![NodeId(4)];
+    let reply = client.ask(FIRST, swap_request(&first, &moved)).await;
+    assert_eq!(reply.unwrap().noted_commit, commit_at(20));
+    assert_eq!(noted(&client, FIRST).await, 20);
 }
 
 async fn racing_notes_are_all_kept(kind: Kind) {

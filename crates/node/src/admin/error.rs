@@ -4,6 +4,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use bytesize::ByteSize;
 use candor_cluster::CoordinatorError;
 use candor_disk::DatabaseId;
 use candor_mail::{Address, BadAddress, Refusal};
@@ -47,6 +48,12 @@ pub enum ApiError {
     Move(DatabaseId, MoveRefusal),
     #[error("node {0} is down, so it cannot take a copy. Nothing was changed")]
     TargetDown(NodeId),
+    #[error("node {node} has {spare} to spare, and the copy needs {needed}. Nothing was changed")]
+    TargetFull {
+        node: NodeId,
+        spare: ByteSize,
+        needed: ByteSize,
+    },
     #[error("{0}. Nothing was changed")]
     CannotForce(String),
     #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
@@ -81,6 +88,7 @@ impl IntoResponse for ApiError {
             Self::UserExists(_)
             | Self::Move(..)
             | Self::TargetDown(_)
+            | Self::TargetFull { .. }
             | Self::NoSuccessor(_)
             | Self::CannotForce(_)
             | Self::HonestDisk(_) => StatusCode::CONFLICT,

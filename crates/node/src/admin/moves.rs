@@ -3,7 +3,11 @@
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
+use bytesize::ByteSize;
+use candor_disk::DatabaseId;
+use candor_host::Host;
 use candor_replica::{Move, NodeId};
+use candor_store::PAGE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -26,14 +30,31 @@ pub(super) async fn begin(
     let (host, database) = (admin.host(), admin.database(id)?);
     let MoveCopy { from, to } = parse_body(&body)?;
     let is_new = host.layout().nodes.contains(&to) && !host.hosts(database).contains(&to);
-    if is_new && !host.is_up(to) {
-        return Err(ApiError::TargetDown(to));
+    if is_new {
+        check_target(host, database, to).await?;
     }
     let (leaving, joining) = (from, to);
     let begun = host.move_copy(database, Move { leaving, joining }).await;
     begun.map_err(|refusal| ApiError::Move(database, refusal))?;
     let survey = Survey::of_database(host, database).await;
     Ok(Json(survey.describe(host, database)))
+}
+
+async fn check_target(host: &Host, database: DatabaseId, node: NodeId) -> Result<(), ApiError> {
+    let report = host.report(node).await.ok_or(ApiError::TargetDown(node))?;
+    let survey = Survey::of_database(host, database).await;
+    let pages = survey
+        .open_copies(database)
+        .map(|(_, copy)| copy.scrubbed.1);
+    let needed = u64::from(pages.max().unwrap_or(0)) * PAGE_BYTES as u64 + host.layout().log_bytes;
+    match report.space.filter(|space| space.spare_bytes < needed) {
+        Some(space) => Err(ApiError::TargetFull {
+            node,
+            spare: ByteSize(space.spare_bytes),
+            needed: ByteSize(needed),
+        }),
+        None => Ok(()),
+    }
 }
 
 /// Answers once the move can no longer finish.

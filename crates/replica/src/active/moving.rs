@@ -13,7 +13,7 @@ use std::time::Duration;
 use candor_store::Position;
 use candor_store::sabotage::Sabotage;
 
-use super::{Active, Feed};
+use super::{Active, Feed, HAND_OVER_EVERY};
 use crate::context::Context;
 use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Proof};
 
@@ -127,7 +127,8 @@ impl Active {
     pub(super) fn shunned_successor(&self, cx: &Context) -> Option<NodeId> {
         let may_finish =
             self.assignment.closing.is_some() || cx.since(self.began) < ABSENT_COPY_TIMEOUT;
-        let works = cx.disk_works() && self.alone_since.is_none();
+        let is_stranded = (self.alone_since).is_some_and(|it| cx.since(it) >= HAND_OVER_EVERY);
+        let works = cx.disk_works() && !is_stranded;
         (self.assignment.moving.map(|it| it.leaving)).filter(|_| may_finish && works)
     }
 

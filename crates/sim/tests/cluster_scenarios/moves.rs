@@ -122,3 +122,30 @@ fn the_copies_recall_two_moves_that_the_coordinator_forgot_while_all_were_down()
         assert_eq!(Vec::from_iter(kept), [other, NEW, OTHER_NEW]);
     });
 }
+
+#[test]
+fn passives_whose_disks_lie_do_not_hand_back_to_the_copy_that_is_leaving() {
+    moving(|cluster, [active, one, other]| {
+        super::storms::keep_lying(cluster, &[one, other]);
+        let lies = |it: &Cluster, node| it.status(node).unwrap().disk_lies;
+        assert!(cluster.run_until(60 * SECOND, |it| lies(it, one) && lies(it, other)));
+        move_copy(cluster, active, NEW);
+        assert!(cluster.count(Path::Activation) <= 3);
+    });
+}
+
+#[test]
+fn a_node_that_only_a_forgotten_placement_names_starts_its_copy_again() {
+    moving(|cluster, [active, leaving, staying]| {
+        cluster.back_up_coordinator();
+        cluster.begin_move(leaving, NEW);
+        await_closing(cluster);
+        cluster.wipe_disk(NEW);
+        cluster.run_for(SECOND);
+        cluster.kill(active);
+        cluster.restore_coordinator();
+        cluster.start(active);
+        cluster.start(NEW);
+        assert_delivers_within(cluster, staying, 8 * SECOND);
+    });
+}

@@ -219,7 +219,7 @@ fn a_passive_that_returns_with_rotten_index_pages_catches_up_without_a_stall() {
     }
 }
 
-fn keep_lying(cluster: &mut Cluster, nodes: &[NodeId]) {
+pub(super) fn keep_lying(cluster: &mut Cluster, nodes: &[NodeId]) {
     cluster.set_repair(RepairSettings {
         scrub_every: 5 * SECOND,
         ..RepairSettings::default()
