@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -16,12 +17,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connections::Door;
 use super::meter;
 use crate::cluster::{Cluster, PASSWORD, Site, user_address};
-use crate::load::UserId;
 
 /// A server that uses less of a core than this, for a whole second, has no work left.
 const IDLE_CORES: f64 = 0.1;
 const STOP_PATIENCE: Duration = Duration::from_secs(120);
 const STOP_POLL: Duration = Duration::from_millis(50);
+const LOOKUPS_AT_ONCE: usize = 32;
 const MIN_FREE_BYTES: u64 = 2 << 30;
 
 #[derive(clap::Args)]
@@ -254,18 +255,14 @@ pub struct Home {
 
 /// For each user.
 pub async fn homes(cluster: &Cluster, users: usize) -> anyhow::Result<Vec<Home>> {
-    let (admin, mut homes) = (cluster.admin(1), Vec::new());
-    let databases = admin.status().await?.databases;
-    for user in (0..users).map(UserId) {
-        let database = admin.database_of(&user_address(user.0)).await?;
-        let active = databases
-            .iter()
-            .find(|it| it.id == database)
-            .and_then(|it| it.active);
-        homes.push(Home {
-            database,
-            node: active.context("a database has no active copy")?,
-        });
-    }
-    Ok(homes)
+    let admin = cluster.admin(1);
+    let databases = &admin.status().await?.databases;
+    let home = async |user| {
+        let database = admin.database_of(&user_address(user)).await?;
+        let status = databases.iter().find(|it| it.id == database);
+        let node = (status.and_then(|it| it.active)).context("a database has no active copy")?;
+        Ok(Home { database, node })
+    };
+    let homes = stream::iter(0..users).map(home);
+    homes.buffered(LOOKUPS_AT_ONCE).try_collect().await
 }
