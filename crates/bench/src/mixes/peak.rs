@@ -155,7 +155,7 @@ pub async fn run(options: Options) -> anyhow::Result<bool> {
     for sample in &record.samples {
         let (node, database) = (sample.user.0 % nodes + 1, homes[sample.user.0].database);
         let (kind, ms) = (sample.kind, sample.latency().as_secs_f64() * 1e3);
-        let fields = format_args!("{ms:.1} {kind:?} {node} {database}");
+        let fields = format_args!("{ms:.1} {kind:?} {node} {database} {}", sample.bytes);
         recorder.write("wait", sample.intended, fields)?;
     }
     recorder.file.lock().flush()?;
