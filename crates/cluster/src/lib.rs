@@ -10,7 +10,9 @@ mod links;
 mod storage_secret;
 
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
-pub use coordinator::{BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError};
+pub use coordinator::{
+    BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, Orders, PlannerLease,
+};
 pub use crowd::{Crowd, Origin};
 pub use first_racks::FirstRacks;
 pub use layout::{Layout, LayoutError};

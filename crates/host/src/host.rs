@@ -212,6 +212,11 @@ impl Host {
         &self.0.layout
     }
 
+    /// All of the cluster's, in the order of their ids.
+    pub fn nodes(&self) -> Arc<[NodeId]> {
+        self.layout().nodes.as_slice().into()
+    }
+
     /// Whether a copy here knows of a commit, which takes other nodes with the same layout.
     pub fn has_commit(&self) -> bool {
         let has_commit = |it: &Database| it.replica().store().known_commit() > Position::START;

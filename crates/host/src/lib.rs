@@ -21,6 +21,7 @@ mod relays;
 mod router;
 mod set_aside;
 mod space;
+mod stepping_down;
 mod wire;
 
 pub use admission::{LoadReport, Pass};

@@ -7,6 +7,7 @@ mod config;
 mod dev;
 mod drill;
 mod files;
+mod fleet;
 mod login;
 mod output;
 mod process;

@@ -126,9 +126,13 @@ impl StopSignals {
     }
 
     pub async fn received(&mut self) {
+        self.next().await;
+    }
+
+    pub async fn next(&mut self) -> SignalKind {
         tokio::select! {
-            _ = self.interrupt.recv() => {}
-            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => SignalKind::interrupt(),
+            _ = self.terminate.recv() => SignalKind::terminate(),
         }
     }
 }

@@ -13,6 +13,6 @@ mod tally;
 
 pub use first::{ROUNDS, first_placement, first_placement_in_rounds};
 pub use fleet::{COPIES, Database, Fleet, Health, Node, Policy, RackId};
-pub use plan::{Obstacle, Plan, PlannedMove, Reason, plan};
+pub use plan::{ABSENT_TARGET_TIMEOUT, Obstacle, Plan, PlannedMove, Reason, plan};
 pub use refusals::{DrainRefusal, StopRisk, check_drain, stop_risks};
 pub use tally::MAX_PARTNERS;

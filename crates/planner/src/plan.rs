@@ -10,8 +10,8 @@ use crate::tally::{Placed, Shortage, Tally};
 use crate::{Database, Fleet, Health, Policy, rebalance};
 
 /// Long enough for a restart of the node that a copy is moving to.
-const ABSENT_TARGET_TIMEOUT: Duration = Duration::from_secs(120);
-/// Much has failed if more nodes are down than this, and than a quarter of all.
+pub const ABSENT_TARGET_TIMEOUT: Duration = Duration::from_secs(120);
+/// Much has failed if more nodes are unwell than this, and than a quarter of all.
 const FEW_NODES: usize = 2;
 /// Then it is probably the network, and rebuilds wait this many times as long.
 const HOLD_BACK_FACTOR: u32 = 6;
@@ -112,7 +112,9 @@ impl<'a> Planner<'a> {
     fn new(fleet: &'a Fleet, policy: &Policy) -> Self {
         let tally = Tally::new(fleet);
         let is_missed = |&node: &usize| {
-            !tally.node(node).is_up() && !tally.node(node).is_draining && tally.copies[node] > 0
+            tally.node(node).health != Health::Well
+                && !tally.node(node).is_draining
+                && tally.copies[node] > 0
         };
         let missed = (0..fleet.nodes.len()).filter(is_missed).count();
         let mut planner = Self {

@@ -1,4 +1,4 @@
-//! Evens out the copies, and then the actives. It waits while any database is short of a copy.
+//! Evens out the copies, and then the actives. It waits while a node with copies is down.
 
 use std::cmp::Reverse;
 
@@ -6,12 +6,13 @@ use candor_disk::DatabaseId;
 
 use crate::actives::even_out;
 use crate::plan::{Planner, Reason};
-use crate::{COPIES, Database};
 
 pub(crate) fn plan(planner: &mut Planner) {
     let fleet = planner.tally.fleet;
-    let is_whole = |it: &Database| it.active.is_some() && it.healthy_copies() == COPIES;
-    if !fleet.databases.iter().all(is_whole) {
+    let mut nodes = fleet.nodes.iter().zip(&planner.tally.copies);
+    if nodes.any(|(node, &copies)| !node.is_up() && copies > 0)
+        || fleet.databases.iter().any(|it| it.active.is_none())
+    {
         return;
     }
     let mut has_moved: Vec<_> = (fleet.databases.iter().map(|it| it.moving.is_some())).collect();

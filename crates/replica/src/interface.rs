@@ -44,6 +44,8 @@ pub enum Input {
     Switchover {
         to: NodeId,
     },
+    /// The node is about to stop, so an active hands over. The preferred copy stays the same.
+    StepDown,
     /// Records the preferred copy, which takes over in its own time. Only the active acts on it.
     Prefer(NodeId),
     /// [`crate::Health`] names other suspects.

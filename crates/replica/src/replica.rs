@@ -123,6 +123,7 @@ impl Replica {
                 cx.recall_placement(&placement);
                 cx.saved_placement = placement.number;
             }
+            Input::StepDown => self.role.step_down(cx),
             Input::Switchover { to } => {
                 if let Role::Active(active) = &mut self.role {
                     active.hand_over(cx, to, true);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::passive::Passive;
+use crate::roles::Role;
 use crate::space::is_ample;
 use crate::{Assignment, NodeId, Notice};
 
@@ -19,6 +20,14 @@ pub(crate) struct Succession {
     /// Since when the leader has been due to be replaced.
     suspected_since: Option<Duration>,
     tried_at: Option<Duration>,
+}
+
+impl Role {
+    pub fn step_down(&mut self, cx: &mut Context) {
+        if let Self::Active(active) = self {
+            active.seek_successor(cx, |ack| ack.disk_works);
+        }
+    }
 }
 
 impl Passive {

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::backend::{Backend, Entry, HEARTBEAT, Swap, Transaction, Values};
 use super::health::{Access, Health};
 use super::records::{Commits, Keys, Record};
-use super::{CoordinatorAddress, CoordinatorError};
+use super::{CoordinatorAddress, CoordinatorError, Orders};
 use crate::Layout;
 
 /// For a whole call, however many round trips it takes.
@@ -33,6 +33,7 @@ struct Shared {
     keys: Keys,
     health: Mutex<Health>,
     watch_began: watch::Sender<()>,
+    orders: watch::Sender<Orders>,
 }
 
 impl Coordinator {
@@ -44,6 +45,7 @@ impl Coordinator {
             layout,
             health: Mutex::default(),
             watch_began: watch::Sender::new(()),
+            orders: watch::Sender::default(),
         })))
     }
 
@@ -226,6 +228,15 @@ impl Coordinator {
     /// that is gone shows in no watch.
     pub fn fresh_starts(&self) -> watch::Receiver<()> {
         self.0.watch_began.subscribe()
+    }
+
+    /// As the watch on the nodes' records last showed them.
+    pub fn seen_orders(&self) -> watch::Receiver<Orders> {
+        self.0.orders.subscribe()
+    }
+
+    pub(super) fn note_orders(&self, orders: Orders) {
+        (self.0.orders).send_if_modified(|seen| std::mem::replace(seen, orders) != *seen);
     }
 
     /// Keys were deleted under a watch that stayed up, so this counts as a fresh start too.

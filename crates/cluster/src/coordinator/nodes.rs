@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::backend::{Entry, HEARTBEAT, PAGE_ENTRIES, Swap, Transaction};
 use super::client::PATIENCE;
 use super::records::Record;
-use super::{Coordinator, CoordinatorError};
+use super::{Coordinator, CoordinatorError, Orders};
 use crate::NodeRecord;
 
 const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
@@ -80,11 +80,20 @@ impl Coordinator {
         let prefix = self.keys().nodes();
         let opening = timeout(PATIENCE, self.backend().list_and_watch(&prefix));
         let mut watch = opening.await.map_err(CoordinatorError::unavailable)??;
+        let mut has_orders = false;
         loop {
             let entries = timeout(HEARTBEAT + PATIENCE, watch.next()).await;
             let entries = entries.map_err(CoordinatorError::unavailable)??;
             let is_last_page = entries.len() < PAGE_ENTRIES;
             for Entry { key, value } in entries {
+                if key == self.keys().orders() {
+                    has_orders = true;
+                    match Orders::decode(&key, &value) {
+                        Ok(orders) => self.note_orders(orders),
+                        Err(error) => tracing::error!(%error),
+                    }
+                    continue;
+                }
                 let node = key.strip_prefix(&prefix).and_then(|it| it.parse().ok());
                 match (node, NodeRecord::decode(&key, &value)) {
                     (Some(node), Ok(record)) => show(NodeId(node), record),
@@ -93,6 +102,9 @@ impl Coordinator {
                 }
             }
             if is_last_page {
+                if !has_orders {
+                    self.note_orders(Orders::default());
+                }
                 listed();
             }
         }

@@ -5,6 +5,8 @@
 //! /candor/<cluster id>/databases/<number>  {"format":1,"assignment":{"version":7,"epoch":2,..}}
 //! /candor/<cluster id>/commits/<node>      {"format":1,"commits":[{..,"positions":{"<database>":4096,..}}]}
 //! /candor/<cluster id>/nodes/<node>        {"format":1,"node":{"address":"10.0.0.1:11003",..}}
+//! /candor/<cluster id>/nodes/orders        {"format":1,"orders":{"draining":[4],..}}
+//! /candor/<cluster id>/planner             {"format":1,"planner":{"holder":1,"renewals":9}}
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +55,15 @@ impl Keys {
 
     pub fn node(&self, node: NodeId) -> String {
         format!("{}{node}", self.nodes())
+    }
+
+    /// Among the nodes' records, so that the watch on those brings it too.
+    pub fn orders(&self) -> String {
+        format!("{}orders", self.nodes())
+    }
+
+    pub fn planner(&self) -> String {
+        format!("{}/planner", self.prefix)
     }
 
     pub fn databases(&self) -> String {

@@ -54,6 +54,10 @@ pub enum ApiError {
         spare: ByteSize,
         needed: ByteSize,
     },
+    #[error("node {0} cannot be drained: {1}. Nothing was changed")]
+    CannotDrain(NodeId, candor_planner::DrainRefusal),
+    #[error("{0}. Nothing was changed")]
+    Misplaced(String),
     #[error("{0}. Nothing was changed")]
     CannotForce(String),
     #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
@@ -90,6 +94,8 @@ impl IntoResponse for ApiError {
             | Self::TargetDown(_)
             | Self::TargetFull { .. }
             | Self::NoSuccessor(_)
+            | Self::CannotDrain(..)
+            | Self::Misplaced(_)
             | Self::CannotForce(_)
             | Self::HonestDisk(_) => StatusCode::CONFLICT,
             Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {

@@ -35,6 +35,12 @@ impl From<Suspect> for SuspicionStatus {
 /// the load balancer. Suspicion cannot do that, since it takes two votes and a node has one.
 pub(super) async fn readiness(State(admin): Shared) -> (StatusCode, String) {
     let host = admin.host();
+    if admin.shutdown.has_begun() {
+        return (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "this node is stopping\n".into(),
+        );
+    }
     if let Some(suspect) = host.suspects().get(&host.me()) {
         let reason = format!("this node is suspected: {}\n", suspect.evidence);
         return (StatusCode::SERVICE_UNAVAILABLE, reason);

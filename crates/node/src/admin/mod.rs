@@ -5,6 +5,7 @@ pub mod archive;
 pub mod chores;
 mod error;
 pub mod faults;
+pub mod fleet;
 pub mod force;
 pub mod health;
 pub mod import;
@@ -34,9 +35,12 @@ use candor_cluster::Coordinator;
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_protocol::Transport;
+use candor_protocol::lmtp::Shutdown;
+use candor_replica::NodeId;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 
+use crate::fleet::Overseer;
 use crate::login::Passwords;
 use crate::server::{Certificates, Connections, HostService};
 use error::ApiError;
@@ -47,7 +51,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Admin {
     pub service: HostService,
     pub coordinator: Coordinator,
-    pub racks: std::collections::BTreeMap<candor_replica::NodeId, String>,
+    pub overseer: Overseer,
+    pub shutdown: Shutdown,
     pub passwords: Passwords,
     /// Hashes compare in constant time, whatever the lengths of the tokens.
     pub token_hash: blake3::Hash,
@@ -95,6 +100,7 @@ impl Admin {
             .route("/v1/users/{address}/transfer", post(transfer::call))
             .route("/v1/users/{address}/restore", post(user_restore::run))
             .route("/v1/test-users", ensure)
+            .merge(fleet::routes())
             .route_layer(middleware::from_fn_with_state(admin.clone(), authorize))
             .route("/metrics", get(metrics::scrape))
             .route("/healthz", get(async || "ok\n"))
@@ -113,10 +119,18 @@ impl Admin {
         }
     }
 
+    fn node(&self, id: u32) -> Result<NodeId, ApiError> {
+        match self.host().nodes().contains(&NodeId(id)) {
+            true => Ok(NodeId(id)),
+            false => Err(ApiError::NoSuchNode(NodeId(id))),
+        }
+    }
+
     async fn status(&self) -> ClusterStatus {
         let (host, layout) = (self.host(), self.host().layout());
         let survey = Survey::take(host, &layout.nodes).await;
         let databases = layout.database_ids().map(|id| survey.describe(host, id));
+        let draining = self.coordinator.seen_orders().borrow().draining.clone();
         let mut suspects = host.suspects();
         ClusterStatus {
             page_bytes: candor_store::PAGE_BYTES,
@@ -127,7 +141,8 @@ impl Admin {
                 .nodes
                 .iter()
                 .map(|&id| NodeStatus {
-                    rack: self.racks[&id].clone(),
+                    rack: self.overseer.rack_of(id),
+                    draining: draining.contains(&id),
                     ..survey.node(id, suspects.remove(&id))
                 })
                 .collect(),

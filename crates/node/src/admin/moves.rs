@@ -33,6 +33,16 @@ pub(super) async fn begin(
     if is_new {
         check_target(host, database, to).await?;
     }
+    // The planner would undo these.
+    let rack_of = |node| admin.overseer.rack_of(node);
+    let mut staying = host.copies(database).into_iter().filter(|&it| it != from);
+    if is_new && let Some(other) = staying.find(|&it| rack_of(it) == rack_of(to)) {
+        let why = format!("node {to} is in the same rack as the copy on node {other}");
+        return Err(ApiError::Misplaced(why));
+    }
+    if is_new && (admin.coordinator.seen_orders().borrow().draining).contains(&to) {
+        return Err(ApiError::Misplaced(format!("node {to} is draining")));
+    }
     let (leaving, joining) = (from, to);
     let begun = host.move_copy(database, Move { leaving, joining }).await;
     begun.map_err(|refusal| ApiError::Move(database, refusal))?;

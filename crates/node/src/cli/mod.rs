@@ -7,6 +7,7 @@ pub mod client;
 mod database;
 mod disks;
 mod fault;
+mod fleet;
 mod import;
 mod incidents;
 mod init;
@@ -59,7 +60,7 @@ enum Command {
     Init(init::Options),
     /// Issue or renew a node's certificate
     Certify(certify::Options),
-    /// Run one node, or say that one has moved
+    /// Run one node, or manage the nodes
     #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
     Node {
         /// A file that `candor init` wrote
@@ -76,6 +77,16 @@ enum Command {
         #[command(flatten)]
         target: Target,
     },
+    /// Show each node's rack and load, and the copies that are moving
+    Fleet {
+        /// Print the admin API's answer instead of a table
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Even out the copies and the actives over the nodes, while mail flows
+    Rebalance(fleet::Order),
     /// List the faults that the disks were caught in, and how each was repaired
     #[command(after_help = incidents::KINDS)]
     Incidents {
@@ -171,6 +182,8 @@ impl Command {
             } => command.run().await,
             Self::Node { .. } => unreachable!("a node makes its own runtime"),
             Self::Status { json, target } => status::run(&target.client()?, json).await,
+            Self::Fleet { json, target } => fleet::show(&target.client()?, json).await,
+            Self::Rebalance(order) => order.rebalance().await,
             Self::Incidents {
                 limit,
                 json,

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 use reqwest::Method;
 
 use super::client::Client;
 use crate::admin::moves::MoveCopy;
-use crate::admin::status::{ClusterStatus, DatabaseStatus};
+use crate::admin::status::{ClusterStatus, DatabaseStatus, MoveStatus};
 use crate::process::say;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
@@ -75,19 +76,18 @@ impl Arguments {
 
 /// Also for `candor status`.
 pub fn note(database: &DatabaseStatus) -> Option<String> {
-    let moving = database.moving.as_ref()?;
-    let problem = moving
-        .problem
-        .as_ref()
-        .map(|it| format!(" It waits: {it}."));
-    Some(format!(
-        "Database {} is moving from node {} to node {}: {}, {} of {} pages.{}",
-        database.id,
+    Some(describe(database.id, database.moving.as_ref()?))
+}
+
+pub fn describe(database: DatabaseId, moving: &MoveStatus) -> String {
+    let problem = (moving.problem.as_ref()).map(|it| format!(" It waits: {it}."));
+    format!(
+        "Database {database} is moving from node {} to node {}: {}, {} of {} pages.{}",
         moving.from,
         moving.to,
         moving.stage,
         moving.pages_done,
         moving.pages,
         problem.unwrap_or_default()
-    ))
+    )
 }

@@ -8,12 +8,27 @@ use candor_tls::Connector;
 use reqwest::Method;
 
 use super::client::Target;
+use super::fleet;
 use crate::admin::nodes::Move;
 use crate::config::{Config, CoordinatorChoice};
 use crate::process::say;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Move every copy off a node, while mail flows. For a dead node, rebuild its copies now
+    Drain {
+        /// The node's number
+        node: u32,
+        #[command(flatten)]
+        order: fleet::Order,
+    },
+    /// Say whether every database would go on without a node. Exits with 1 if not
+    SafeToStop {
+        /// The node's number
+        node: u32,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Let a node run at a new address, and shut out any process of it at the old one
     ///
     /// With --config, this writes to the coordinator that the file names, and needs no running node.
@@ -30,20 +45,29 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self::Moved { node, to, target } = self;
-        let (path, request) = (["nodes", &node.to_string(), "moved"], Move { to });
-        match target.config() {
-            // The nodes that a config lists may all have moved. In a clone's config they may also
-            // be the original's, which would record the move in the wrong coordinator.
-            Some(file) => record_directly(&Config::load(file)?, NodeId(node), request).await?,
-            None => drop((target.client()?.change(Method::POST, &path, &request)).await?),
+        match self {
+            Self::Drain { node, order } => order.drain(NodeId(node)).await,
+            Self::SafeToStop { node, target } => {
+                fleet::safe_to_stop(&target.client()?, NodeId(node)).await
+            }
+            Self::Moved { node, to, target } => moved(node, to, target).await,
         }
-        say(format_args!(
-            "node {node} may now run only at {to}. Start it there. If its name does not follow \
-             it, correct its entry in every config, and run `candor certify` for it"
-        ));
-        Ok(())
     }
+}
+
+async fn moved(node: u32, to: SocketAddr, target: Target) -> anyhow::Result<()> {
+    let (path, request) = (["nodes", &node.to_string(), "moved"], Move { to });
+    match target.config() {
+        // The nodes that a config lists may all have moved. In a clone's config they may also
+        // be the original's, which would record the move in the wrong coordinator.
+        Some(file) => record_directly(&Config::load(file)?, NodeId(node), request).await?,
+        None => drop((target.client()?.change(Method::POST, &path, &request)).await?),
+    }
+    say(format_args!(
+        "node {node} may now run only at {to}. Start it there. If its name does not follow \
+             it, correct its entry in every config, and run `candor certify` for it"
+    ));
+    Ok(())
 }
 
 async fn record_directly(config: &Config, node: NodeId, request: Move) -> anyhow::Result<()> {

@@ -25,6 +25,7 @@ pub fn render(status: &ClusterStatus) -> String {
     let nodes: Vec<_> = (status.nodes.iter())
         .map(|node| match (node.up, &node.suspected) {
             (_, Some(_)) => format!("{} SUSPECTED", node.id),
+            (true, None) if node.draining => format!("{} draining", node.id),
             (true, None) => format!("{} up", node.id),
             (false, None) => format!("{} DOWN", node.id),
         })

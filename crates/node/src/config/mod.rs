@@ -117,13 +117,6 @@ pub struct Member {
     pub rack: Option<String>,
 }
 
-impl Member {
-    /// A name that a config cannot give, if the node is its own rack.
-    pub fn rack_name(&self, id: NodeId) -> String {
-        (self.rack.clone()).unwrap_or_else(|| format!("node {id}"))
-    }
-}
-
 impl Config {
     pub fn cache_bytes(&self) -> usize {
         usize::try_from(self.cache_mib * MIB).unwrap_or(usize::MAX)

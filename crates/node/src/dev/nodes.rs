@@ -101,7 +101,8 @@ impl Nodes {
 
 async fn stop(mut child: Child) {
     if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
-        let _ = kill_process(pid, Signal::TERM);
+        // All the nodes stop, so there is nobody to hand over to.
+        let _ = kill_process(pid, Signal::INT);
         // A stopped process handles no signal until it runs again.
         let _ = kill_process(pid, Signal::CONT);
     }

@@ -15,6 +15,7 @@ use super::tls::NodeTls;
 use crate::admin::faults::Injector;
 use crate::admin::{self, Admin};
 use crate::config::Config;
+use crate::fleet::Overseer;
 use crate::login::{Authorities, Gate, Passwords, start_keepers};
 
 /// For all the messages on their way in, however many and large they are.
@@ -86,6 +87,7 @@ impl Doors {
         service: HostService,
         coordinator: Coordinator,
         injector: Option<Injector>,
+        shutdown: &lmtp::Shutdown,
     ) -> anyhow::Result<()> {
         let passwords = Passwords::start(start_keepers(&service.host, &config.cluster.secret().0))?;
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
@@ -93,10 +95,13 @@ impl Doors {
 
         let admin = Admin {
             service: service.clone(),
+            overseer: Overseer::start(
+                service.host.clone(),
+                coordinator.clone(),
+                config.cluster.clone(),
+            ),
+            shutdown: shutdown.clone(),
             coordinator,
-            racks: (config.cluster.members.iter())
-                .map(|(&id, it)| (id, it.rack_name(id)))
-                .collect(),
             injector: injector.map(Arc::new),
             passwords: passwords.clone(),
             token_hash: blake3::hash(config.cluster.keys.admin_token.as_bytes()),
@@ -128,6 +133,7 @@ impl Doors {
             max_message_bytes,
             requires_tls: security.lmtp_requires_tls,
             delimiters: config.delivery.delimiters.clone().into(),
+            shutdown: shutdown.clone(),
             detail_folders: config.delivery.detail_folders,
             ..Default::default()
         });

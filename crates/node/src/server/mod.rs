@@ -11,6 +11,7 @@ mod mounts;
 mod proxy;
 mod seldom;
 mod service;
+mod shutdown;
 mod stream;
 mod tls;
 
@@ -32,6 +33,7 @@ pub use data_folder::DataFolder;
 use doors::Doors;
 use floor::Floor;
 use mounts::Mounts;
+use shutdown::Shutdown;
 use tls::NodeTls;
 
 pub use listener::{Connections, bind};
@@ -52,12 +54,10 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let runtime = floor.runtime()?;
     let outcome = runtime.block_on(async {
         let mut signals = StopSignals::catch()?;
+        let shutdown = Shutdown::default();
         tokio::select! {
-            () = signals.received() => {
-                tracing::info!("stopping on a signal");
-                Ok(())
-            }
-            failure = serve(config, floor) => failure.map(|never| match never {}),
+            () = shutdown.after(&mut signals) => Ok(()),
+            failure = serve(config, floor, &shutdown) => failure.map(|never| match never {}),
         }
     });
     // All that was acknowledged is on disk, so there is nothing to wait for.
@@ -65,7 +65,11 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     outcome
 }
 
-async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> {
+async fn serve(
+    config: Config,
+    floor: Arc<Floor>,
+    shutdown: &Shutdown,
+) -> anyhow::Result<Infallible> {
     let tls = NodeTls::start(&config)?;
     let archive = match &config.archive {
         Some(table) => Some((table.history(&config.cluster)?, table.settings())),
@@ -139,7 +143,9 @@ async fn serve(config: Config, floor: Arc<Floor>) -> anyhow::Result<Infallible> 
         },
         coordinator.clone(),
         injector,
+        &shutdown.lmtp,
     )?;
+    shutdown.host.get_or_init(|| host.clone());
     tracing::info!(
         node = %config.node,
         version = env!("CARGO_PKG_VERSION"),

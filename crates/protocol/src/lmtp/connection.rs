@@ -23,6 +23,8 @@ pub(super) enum Ending {
     TimedOut,
     #[error("the client made too many errors")]
     TooManyErrors,
+    #[error("the node is stopping")]
+    ShuttingDown,
     #[error(transparent)]
     Broken(#[from] io::Error),
 }

@@ -6,6 +6,7 @@ mod data;
 mod recipient;
 mod reply;
 mod session;
+mod shutdown;
 mod trace;
 
 use std::net::SocketAddr;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use crate::intake::Budget;
 use crate::{MailService, Transport};
+pub use shutdown::Shutdown;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -34,6 +36,7 @@ pub struct Settings {
     pub message_timeout: Duration,
     /// For the client to take our replies.
     pub write_timeout: Duration,
+    pub shutdown: Shutdown,
 }
 
 impl Default for Settings {
@@ -48,6 +51,7 @@ impl Default for Settings {
             idle_timeout: Duration::from_secs(5 * 60),
             message_timeout: Duration::from_secs(30 * 60),
             write_timeout: Duration::from_secs(60),
+            shutdown: Shutdown::default(),
         }
     }
 }

@@ -14,6 +14,7 @@ impl Reply {
     pub const CANNOT_VERIFY: Self = Self("252 2.5.0 Use RCPT to find out");
     pub const SEND_MESSAGE: Self = Self("354 Send the message, then a dot on a line of its own");
 
+    pub const SHUTTING_DOWN: Self = Self("421 4.3.2 This node is stopping; try another");
     pub const TIMED_OUT: Self = Self("421 4.4.2 Waited too long; closing");
     pub const TOO_MANY_ERRORS: Self = Self("421 4.7.0 Too many errors; closing");
     pub const TRY_AGAIN: Self = Self("451 4.3.0 The mailbox is not available just now; try again");

@@ -14,6 +14,7 @@ use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
 use super::recipient::{Recipient, likely_account};
 use super::reply::Reply;
+use super::shutdown::Delivery;
 use super::trace::{HostName, Trace};
 use crate::intake::{Budget, Intake, Target};
 use crate::{MailService, Pass, Tls, Transport};
@@ -45,6 +46,7 @@ struct Transaction {
     recipients: Vec<Recipient>,
     /// For each accepted RCPT, its place in `recipients`.
     accepted: Vec<usize>,
+    _delivery: Delivery,
     /// It is asked for at RCPT, so that a busy server is not sent the message.
     pass: Option<Pass>,
 }
@@ -92,6 +94,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         };
         self.reply(match ending {
             Ending::Quit => Reply::BYE,
+            Ending::ShuttingDown => Reply::SHUTTING_DOWN,
             Ending::TimedOut => Reply::TIMED_OUT,
             Ending::TooManyErrors => Reply::TOO_MANY_ERRORS,
             Ending::Closed | Ending::Broken(_) => return ending,
@@ -110,7 +113,10 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let reply = match line.and_then(command::parse) {
             Err(reply) => reply,
             Ok(Command::Hello { name }) => self.hello(name),
-            Ok(Command::Mail { sender, size }) => self.mail(sender, size),
+            Ok(Command::Mail { sender, size }) => match self.settings.shutdown.admit() {
+                Some(delivery) => self.mail(sender, size, delivery),
+                None => return Err(Ending::ShuttingDown),
+            },
             Ok(Command::Recipient(address)) => {
                 self.recipients(address).await;
                 return Ok(());
@@ -178,7 +184,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         self.settings.requires_tls && self.connection.tls() != Tls::Active
     }
 
-    fn mail(&mut self, sender: &[u8], size: Option<u64>) -> Reply {
+    fn mail(&mut self, sender: &[u8], size: Option<u64>, delivery: Delivery) -> Reply {
         if self.client.is_none() {
             return Reply::NEED_LHLO;
         }
@@ -196,6 +202,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
             message_bytes: size.unwrap_or(0),
             recipients: Vec::new(),
             accepted: Vec::new(),
+            _delivery: delivery,
             pass: None,
         });
         Reply::SENDER_OK

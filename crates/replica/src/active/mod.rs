@@ -318,7 +318,7 @@ impl Active {
         cx.store.keep_in_memory_from(everywhere);
     }
 
-    fn seek_successor(&mut self, cx: &mut Context, will_do: impl Fn(Ack) -> bool) {
+    pub fn seek_successor(&mut self, cx: &mut Context, will_do: impl Fn(Ack) -> bool) {
         if let Some(node) = self.next_successor(cx, will_do) {
             cx.notice(Notice::HandingOver(node));
             self.hand_over(cx, node, false);

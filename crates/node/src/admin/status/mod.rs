@@ -35,6 +35,8 @@ pub struct NodeStatus {
     pub id: NodeId,
     pub up: bool,
     pub rack: String,
+    /// It is to have no copy. `GET /v1/fleet` shows how far that is.
+    pub draining: bool,
     /// How reads, and so all checks, reach its disk. Set while it is up.
     pub read_path: Option<ReadPath>,
     /// Absent if the node is down, or its disk does not tell its size.

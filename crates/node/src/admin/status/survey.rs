@@ -43,10 +43,15 @@ impl Survey {
             id,
             up,
             rack: String::new(),
+            draining: false,
             read_path,
             disk,
             suspected: suspect.map(Into::into),
         }
+    }
+
+    pub fn report(&self, node: NodeId) -> Option<&NodeReport> {
+        self.0.get(&node)
     }
 
     pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {

@@ -1,0 +1,106 @@
+//! What operators want of the fleet, and which node plans for it. Mail needs neither record.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use candor_replica::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::backend::{Swap, Transaction};
+use super::client::PATIENCE;
+use super::records::Record;
+use super::{Coordinator, CoordinatorError};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Orders {
+    /// The nodes that are to have no copy.
+    pub draining: BTreeSet<NodeId>,
+    /// Ends by itself, once copies and actives are even.
+    pub rebalancing: bool,
+}
+
+/// Others take it over once they have seen it stand still, so no clocks are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannerLease {
+    pub holder: NodeId,
+    pub renewals: u64,
+}
+
+impl Record for Orders {
+    const NAME: &str = "orders";
+}
+
+impl Record for PlannerLease {
+    const NAME: &str = "planner";
+}
+
+impl Coordinator {
+    /// Linearizable. [`Self::seen_orders`] costs nothing, but may be late.
+    pub async fn orders(&self) -> Result<Orders, CoordinatorError> {
+        let (orders, _) = self.transact_record(self.keys().orders(), None).await?;
+        Ok(orders.unwrap_or_default())
+    }
+
+    /// Applies `change` to the present orders, and again if another node was quicker. A swap whose
+    /// answer is lost may be made twice, so a second application must change nothing.
+    pub async fn change_orders<E: From<CoordinatorError>>(
+        &self,
+        mut change: impl FnMut(&mut Orders) -> Result<(), E>,
+    ) -> Result<Orders, E> {
+        let (deadline, mut swap) = (Instant::now() + 2 * PATIENCE, None);
+        while Instant::now() < deadline {
+            let (stored, bytes) = self.transact_record(self.keys().orders(), swap).await?;
+            let stored: Orders = stored.unwrap_or_default();
+            let mut wanted = stored.clone();
+            change(&mut wanted)?;
+            if wanted == stored {
+                return Ok(stored);
+            }
+            swap = Some((bytes, wanted));
+        }
+        Err(CoordinatorError::unavailable("others keep changing the fleet's orders").into())
+    }
+
+    /// Takes or renews the lease, if `may` allows that for the present one. Returns the lease as it
+    /// is afterwards.
+    pub async fn claim_planner_lease(
+        &self,
+        me: NodeId,
+        may: impl FnOnce(Option<PlannerLease>) -> bool,
+    ) -> Result<Option<PlannerLease>, CoordinatorError> {
+        let key = self.keys().planner();
+        let (stored, bytes) = self.transact_record(key.clone(), None).await?;
+        if !may(stored) {
+            return Ok(stored);
+        }
+        let new = PlannerLease {
+            holder: me,
+            renewals: stored.map_or(0, |it| it.renewals.wrapping_add(1)),
+        };
+        Ok(self.transact_record(key, Some((bytes, new))).await?.0)
+    }
+
+    pub async fn planner_lease(&self) -> Result<Option<PlannerLease>, CoordinatorError> {
+        Ok(self.transact_record(self.keys().planner(), None).await?.0)
+    }
+
+    /// The record after the swap, with the bytes that the next swap must expect.
+    async fn transact_record<R: Record>(
+        &self,
+        key: String,
+        swap: Option<(Option<Bytes>, R)>,
+    ) -> Result<(Option<R>, Option<Bytes>), CoordinatorError> {
+        let swap = swap.map(|(expected, new)| Swap {
+            key: key.clone(),
+            expected,
+            new: new.encode(),
+        });
+        let gets = vec![key.clone()];
+        let (transaction, deadline) = (Transaction { swap, gets }, Instant::now() + PATIENCE);
+        let bytes = self.transact(&transaction, deadline).await?.remove(0);
+        let record = bytes.as_ref().map(|it| R::decode(&key, it)).transpose()?;
+        Ok((record, bytes))
+    }
+}

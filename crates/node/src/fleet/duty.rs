@@ -1,0 +1,161 @@
+//! Elects one planner while there is something to plan, and has it give its orders.
+//!
+//! The planner remembers nothing: each round starts from the records, so another node can go on at
+//! any point. Two at once would only exceed the caps, since each order is a swap of one record.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use candor_cluster::{CoordinatorError, Orders, PlannerLease};
+use candor_disk::DatabaseId;
+use candor_planner::{ABSENT_TARGET_TIMEOUT, COPIES, Health, Plan, PlannedMove, Reason};
+use candor_replica::{Move, NodeId};
+use futures_util::future::{join, join_all};
+use tokio::time::{sleep, timeout};
+
+use super::Overseer;
+
+/// The nodes with the lowest ids that are up.
+const CANDIDATES: usize = 3;
+const MIN_ROUND: Duration = Duration::from_secs(1);
+/// A round asks every node, so larger fleets have longer rounds.
+const ROUND_PER_NODE: Duration = Duration::from_millis(20);
+/// Longer than a round whose survey and orders both run into their timeouts.
+const LEASE_ROUNDS: u32 = 5;
+const ORDER_ROUNDS: u32 = 2;
+const DISK_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+/// Each is a write to the coordinator.
+const PREFERENCES_PER_ROUND: usize = 128;
+
+struct Duty {
+    overseer: Overseer,
+    /// The lease as last seen, and since when it has been so.
+    lease: Option<(Option<PlannerLease>, Instant)>,
+    surveyed_at: Instant,
+}
+
+pub(super) async fn run(overseer: Overseer) {
+    let mut duty = Duty {
+        overseer,
+        lease: None,
+        surveyed_at: Instant::now(),
+    };
+    loop {
+        sleep(duty.round()).await;
+        duty.overseer.note_links();
+        if duty.rank().is_some()
+            && let Err(error) = duty.serve().await
+        {
+            tracing::debug!(%error, "cannot plan");
+        }
+    }
+}
+
+impl Duty {
+    fn round(&self) -> Duration {
+        MIN_ROUND.max(ROUND_PER_NODE * self.overseer.0.host.nodes().len() as u32)
+    }
+
+    /// Among the candidates.
+    fn rank(&self) -> Option<usize> {
+        let (host, nodes) = (&self.overseer.0.host, self.overseer.0.host.nodes());
+        let mut lowest = nodes.iter().filter(|&&it| host.is_up(it)).take(CANDIDATES);
+        lowest.position(|&node| node == host.me())
+    }
+
+    async fn serve(&mut self) -> Result<(), CoordinatorError> {
+        let overseer = self.overseer.clone();
+        let (host, coordinator) = (&overseer.0.host, &overseer.0.coordinator);
+        let seen = coordinator.seen_orders().borrow().clone();
+        // Only a survey shows a bad disk. With three nodes its copies would have nowhere to go.
+        let interval = DISK_SURVEY_INTERVAL.min(overseer.rebuild_after() / 2);
+        if host.nodes().len() > COPIES && self.surveyed_at.elapsed() >= interval {
+            self.surveyed_at = Instant::now();
+            overseer.observe(seen.clone()).await;
+        }
+        if self.may_have_work(&seen) && self.hold_lease().await? {
+            let plan = overseer.observe(coordinator.orders().await?).await.plan;
+            self.surveyed_at = Instant::now();
+            self.carry_out(&plan).await?;
+        }
+        Ok(())
+    }
+
+    /// From what this node knows already, so that a fleet at rest costs the coordinator nothing.
+    fn may_have_work(&self, orders: &Orders) -> bool {
+        let (overseer, host) = (&self.overseer, &self.overseer.0.host);
+        let grace = ABSENT_TARGET_TIMEOUT.min(overseer.rebuild_after());
+        let is_unwanted = |node: &NodeId| match overseer.health_of(*node) {
+            Health::Down(time) | Health::BadDisk(time) if time >= grace => true,
+            _ => orders.draining.contains(node),
+        };
+        let is_misplaced = |id| {
+            let hosts = host.hosts(id);
+            let racks = hosts.iter().take(COPIES).map(|&it| overseer.rack_of(it));
+            hosts.iter().any(is_unwanted) || BTreeSet::from_iter(racks).len() < COPIES
+        };
+        orders.rebalancing
+            || (host.nodes().len() > COPIES && host.layout().database_ids().any(is_misplaced))
+    }
+
+    async fn hold_lease(&mut self) -> Result<bool, CoordinatorError> {
+        let (me, term) = (self.overseer.0.host.me(), self.round() * LEASE_ROUNDS);
+        let last = self.lease;
+        let has_lapsed = |lease| last.is_some_and(|(it, at)| it == lease && at.elapsed() >= term);
+        let may = |lease: Option<PlannerLease>| {
+            has_lapsed(lease) || lease.map_or(self.rank() == Some(0), |it| it.holder == me)
+        };
+        let coordinator = &self.overseer.0.coordinator;
+        let lease = coordinator.claim_planner_lease(me, may).await?;
+        if last.is_none_or(|(it, _)| it != lease) {
+            self.lease = Some((lease, Instant::now()));
+        }
+        let is_mine = lease.is_some_and(|it| it.holder == me);
+        if is_mine && (last.and_then(|(it, _)| it)).is_none_or(|it| it.holder != me) {
+            tracing::info!("this node now plans for the fleet");
+        }
+        Ok(is_mine)
+    }
+
+    async fn carry_out(&self, plan: &Plan) -> Result<(), CoordinatorError> {
+        let (host, coordinator) = (&self.overseer.0.host, &self.overseer.0.coordinator);
+        // Once empty, a bad disk would look like a good one, and get copies again.
+        let bad = plan.begin.iter().filter(|it| it.reason == Reason::BadDisk);
+        let bad = BTreeSet::from_iter(bad.map(|it| it.from));
+        if plan.is_balanced || !bad.is_empty() {
+            let change = |orders: &mut Orders| {
+                orders.rebalancing &= !plan.is_balanced;
+                orders.draining.extend(&bad);
+                Ok::<_, CoordinatorError>(())
+            };
+            coordinator.change_orders(change).await?;
+        }
+        for &(database, node) in plan.prefer.iter().take(PREFERENCES_PER_ROUND) {
+            host.prefer(database, node);
+        }
+        let begin = async |it: &PlannedMove| {
+            let (database, leaving, joining, reason) = (it.database, it.from, it.to, it.reason);
+            tracing::info!(
+                ?reason,
+                "database {database}: moving its copy on node {leaving} to node {joining}"
+            );
+            if let Err(refusal) = host.move_copy(database, Move { leaving, joining }).await {
+                tracing::warn!("database {database}: {refusal}");
+            }
+        };
+        let cancel = async |&database: &DatabaseId| {
+            tracing::info!(
+                "database {database}: cancelling a move that cannot finish, or can wait"
+            );
+            _ = host.cancel_move(database).await;
+        };
+        let cap = self.overseer.policy().moves_in_fleet as usize;
+        let orders = join(
+            join_all(plan.begin.iter().map(begin)),
+            join_all(plan.cancel.iter().take(cap).map(cancel)),
+        );
+        // The next round sees which orders were recorded, and repeats the others.
+        _ = timeout(self.round() * ORDER_ROUNDS, orders).await;
+        Ok(())
+    }
+}

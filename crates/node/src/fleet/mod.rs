@@ -1,0 +1,57 @@
+//! Runs `candor_planner` on the living cluster: `docs/fleet.md`. Mail never waits for any of it.
+
+mod duty;
+mod observe;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use candor_cluster::Coordinator;
+use candor_host::Host;
+use candor_planner::Policy;
+use candor_replica::NodeId;
+use parking_lot::Mutex;
+
+use crate::config::Cluster;
+pub use observe::Observation;
+
+/// Every node has one, so that any can answer an operator, or take over the planning.
+#[derive(Clone)]
+pub struct Overseer(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    coordinator: Coordinator,
+    cluster: Cluster,
+    down_since: Mutex<BTreeMap<NodeId, Instant>>,
+    bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Overseer {
+    pub fn start(host: Host, coordinator: Coordinator, cluster: Cluster) -> Self {
+        let overseer = Self(Arc::new(Shared {
+            host,
+            coordinator,
+            cluster,
+            down_since: Mutex::default(),
+            bad_disk_since: Mutex::default(),
+        }));
+        tokio::spawn(duty::run(overseer.clone()));
+        overseer
+    }
+
+    /// A node without one is its own rack, under a name that no config can give.
+    pub fn rack_of(&self, node: NodeId) -> String {
+        let member = self.0.cluster.members.get(&node);
+        (member.and_then(|it| it.rack.clone())).unwrap_or_else(|| format!("node {node}"))
+    }
+
+    pub fn policy(&self) -> Policy {
+        Policy::new(self.0.host.nodes().len(), self.rebuild_after())
+    }
+
+    fn rebuild_after(&self) -> Duration {
+        Duration::from_secs(self.0.cluster.fleet.rebuild_after_seconds.into())
+    }
+}
