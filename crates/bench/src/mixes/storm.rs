@@ -64,9 +64,11 @@ pub struct Outcome {
     /// Of all saving and opening in the struck databases, during the storm.
     pub databases_p99_ms: f64,
     pub worst_second_p99_ms: f64,
-    /// Of the opens of mail that was not lost, in any database, during the storm.
+    /// Of the opens of older mail in the struck databases. Their index pages may be lost too.
     pub unaffected_p50_ms: f64,
     pub unaffected_p99_ms: f64,
+    /// Of the opens in the other databases.
+    pub elsewhere_p99_ms: f64,
     /// Absent if the window ended first.
     pub repaired_seconds: Option<f64>,
 }
@@ -170,7 +172,8 @@ impl<'a> Storm<'a> {
             seconds.entry(second).or_default().push(sample);
         }
         let second_p99s = (seconds.values()).map(|it| saving_and_opening_p99(it.iter().copied()));
-        let unaffected = during
+        let elsewhere = during.filter(|it| it.opened.is_some() && !self.is_struck[it.user.0]);
+        let unaffected = (struck.clone())
             .filter(|it| (it.opened).is_some_and(|uid| !self.doomed[it.user.0].contains(&uid)));
         let unaffected = Latencies::new(unaffected.map(Sample::latency));
         Outcome {
@@ -178,6 +181,7 @@ impl<'a> Storm<'a> {
             worst_second_p99_ms: second_p99s.fold(f64::NAN, f64::max),
             unaffected_p50_ms: unaffected.quantile(0.5),
             unaffected_p99_ms: unaffected.quantile(0.99),
+            elsewhere_p99_ms: Latencies::new(elsewhere.map(Sample::latency)).quantile(0.99),
             lost_pages: loss.pages,
             affected_reads: affected.len(),
             affected_p99_ms: p99(&affected),

@@ -39,7 +39,10 @@ struct Request {
 #[derive(Default)]
 pub(crate) struct Fetcher {
     requests: BTreeMap<ReadId, Request>,
+    /// Of a peer, or of this disk.
     asked: BTreeSet<PageId>,
+    /// Of the log. A batch takes hundreds of reads in a row, so a reader's page is asked of a peer too.
+    rebuilding: BTreeSet<PageId>,
     attempts: Attempts,
     /// The background pass over the pending pages.
     cursor: PageId,
@@ -85,9 +88,16 @@ impl Fetcher {
         let Request { pages, grant, .. } = self.requests.remove(&id).expect("just seen");
         grant.finish(cx.now, lag);
         for page in &pages {
-            self.asked.remove(page);
+            self.asked_of(from).remove(page);
         }
         pages
+    }
+
+    fn asked_of(&mut self, supplier: Supplier) -> &mut BTreeSet<PageId> {
+        match supplier {
+            Supplier::Log => &mut self.rebuilding,
+            Supplier::Disk | Supplier::Peer(_) => &mut self.asked,
+        }
     }
 
     /// No images at all means that the peer could not look.
@@ -214,7 +224,15 @@ impl Fetcher {
     }
 
     fn is_free(&self, cx: &Context, page: PageId) -> bool {
-        !self.asked.contains(&page) && !self.attempts.is_resting(page, cx.now)
+        !self.rebuilding.contains(&page) && self.is_free_for_reader(cx, page)
+    }
+
+    fn is_free_for_reader(&self, cx: &Context, page: PageId) -> bool {
+        let is_untried =
+            |peer| cx.up.contains(&peer) && self.attempts.may_try(page, Supplier::Peer(peer));
+        !self.asked.contains(&page)
+            && !self.attempts.is_resting(page, cx.now)
+            && (!self.rebuilding.contains(&page) || cx.peers().into_iter().any(is_untried))
     }
 
     fn is_due(&self, cx: &Context, page: PageId) -> bool {
@@ -239,7 +257,7 @@ impl Fetcher {
                 continue;
             }
             for page in body {
-                if self.is_free(cx, page) && !pages.contains(&page) {
+                if self.is_free_for_reader(cx, page) && !pages.contains(&page) {
                     pages.push(page);
                 }
             }
@@ -355,6 +373,7 @@ impl Fetcher {
         for (place, &supplier) in suppliers.iter().enumerate() {
             let mut pages = pages.clone();
             pages.retain(|&page| can_try(&self.attempts, cx, page, supplier));
+            pages.retain(|page| supplier != Supplier::Log || !self.rebuilding.contains(page));
             let is_a_choice = !pages.is_empty();
             if self.send(cx, supplier, pages, urgency) {
                 return true;
@@ -426,7 +445,7 @@ impl Fetcher {
                 (self.turn, self.asked_a_peer) = (self.turn + 1, true);
             }
         }
-        self.asked.extend(&pages);
+        self.asked_of(supplier).extend(&pages);
         let request = Request {
             supplier,
             pages,
