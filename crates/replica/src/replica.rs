@@ -56,6 +56,7 @@ impl Replica {
         match input {
             Input::Io(id, result) => {
                 cx.io_started.remove(&id);
+                self.repair.hedges.io_ended(cx, id);
                 if let Some((_, write)) = cx.log_write.take_if(|(of, _)| *of == id) {
                     write.end(now);
                 }
@@ -145,7 +146,7 @@ impl Replica {
     }
 
     fn receive(&mut self, from: NodeId, message: Message) {
-        let cx = &mut self.cx;
+        let (cx, repair) = (&mut self.cx, &mut self.repair);
         // After an epoch was used twice, a version here may name other bytes than at the peer.
         let is_misleading = matches!(&self.role, Role::Passive(passive) if passive.has_diverged);
         match message {
@@ -155,20 +156,16 @@ impl Replica {
             }
             Message::FetchOldLog { .. } if is_misleading => {}
             Message::FetchPages { id, pages, through } => {
-                self.repair.source.asked(cx, from, id, pages, through)
+                repair.source.asked(cx, from, id, pages, through)
             }
-            Message::Pages { id, images, lag } => {
-                self.repair.fetcher.peer_answered(cx, from, id, images, lag);
-            }
+            Message::Pages { id, images, lag } => repair.peer_answered(cx, from, id, images, lag),
             Message::OldLog {
                 from: at,
                 records,
                 boundary,
             } => {
                 let records = cx.parse(records).collect();
-                self.repair
-                    .log_patrol
-                    .peer_answered(cx, from, at, records, boundary);
+                (repair.log_patrol).peer_answered(cx, from, at, records, boundary);
             }
             message => self.role.receive(cx, from, message),
         }
@@ -203,7 +200,8 @@ impl Replica {
     }
 
     fn advance(&mut self) {
-        if self.repair.advance(&mut self.cx) {
+        let is_active = matches!(self.role, Role::Active(_));
+        if self.repair.advance(&mut self.cx, is_active) {
             // A passive can supply only the versions that it knows to be committed.
             self.tell_commit();
         }
@@ -223,6 +221,7 @@ impl Replica {
         match event {
             Event::Io(id, request) => {
                 cx.io_started.insert(id, cx.now);
+                self.repair.hedges.io_began(cx, id, &request);
                 if let Request::Write { file, .. } = request
                     && file.kind == FileKind::Log
                     && cx.log_write.is_none()
@@ -303,11 +302,10 @@ impl Replica {
         self.role.check_invariants(&self.cx);
     }
 
-    /// When to poll again, if the next tick may be too late. An alarm that is set while another is
-    /// pending is no earlier than that one.
+    /// When to poll again, if the next tick may be too late.
     pub fn alarm(&self) -> Option<Duration> {
         match &self.role {
-            Role::Active(active) => active.alarm,
+            Role::Active(active) => self.repair.hedges.alarm_or(active.alarm),
             _ => None,
         }
     }

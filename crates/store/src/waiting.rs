@@ -100,6 +100,14 @@ impl Waiting {
         }
     }
 
+    pub fn awaits_reads(&self) -> bool {
+        !self.for_page.is_empty()
+    }
+
+    pub fn awaits_read_of(&self, page: PageId) -> bool {
+        self.for_page.contains_key(&page)
+    }
+
     pub fn page_healed(&mut self, page: PageId, out: &mut Outbox) {
         let jobs = (page, JobId(0))..=(page, JobId(u64::MAX));
         for (_, job) in self.for_repair.extract_if(jobs, |_| true) {

@@ -22,6 +22,7 @@ use crate::load::UserId;
 /// Not node 1, which we ask for checkpoints.
 const VICTIM: u32 = 2;
 const SHARE_OF_WRITES: f64 = 0.01;
+const SHARE_OF_SLOW_CALLS: f64 = 0.02;
 const BACK_LIMIT_MS: f64 = 2000.0;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -32,6 +33,8 @@ pub enum Fault {
     Storm,
     /// The same run as a storm's, but the pages are not lost
     NoStorm,
+    /// On one node, 2% of the calls to page files take 50 to 100 ms
+    SlowPages,
     /// One node is killed, a third of the way through
     Kill,
 }
@@ -48,6 +51,10 @@ pub enum Outcome {
     },
     Storm(storm::Outcome),
     NoStorm(storm::Outcome),
+    /// Of the databases that were active on the node.
+    SlowPages {
+        affected_p99_ms: f64,
+    },
     /// Until each of the node's databases had saved a delivery that was due after the kill.
     Kill {
         back_ms: f64,
@@ -59,7 +66,8 @@ impl Outcome {
         match self {
             Self::Lies {
                 affected_p99_ms, ..
-            } => *affected_p99_ms <= P99_LIMIT_MS,
+            }
+            | Self::SlowPages { affected_p99_ms } => *affected_p99_ms <= P99_LIMIT_MS,
             Self::Storm(storm) => storm.is_within_limit(),
             Self::NoStorm(_) => true,
             Self::Kill { back_ms } => *back_ms <= BACK_LIMIT_MS,
@@ -71,6 +79,7 @@ enum Plan<'a> {
     Lies,
     Storm(Storm<'a>),
     NoStorm(Storm<'a>),
+    SlowPages,
     Kill,
 }
 
@@ -95,6 +104,7 @@ impl<'a> Trouble<'a> {
         ensure!(!databases.is_empty(), "node {VICTIM} is active for nobody");
         let plan = match fault {
             Fault::Lies => Plan::Lies,
+            Fault::SlowPages => Plan::SlowPages,
             Fault::Kill => Plan::Kill,
             Fault::Storm | Fault::NoStorm => {
                 let is_struck = |user: UserId| homes[user.0].node == VICTIM;
@@ -132,6 +142,14 @@ impl<'a> Trouble<'a> {
                 let outcome = storm.outcome(&loss, &record.samples);
                 Ok((record, Outcome::NoStorm(outcome)))
             }
+            Plan::SlowPages => {
+                let rates = json!({"stall": SHARE_OF_SLOW_CALLS});
+                let order = json!({"action": "rates", "rates": rates, "files": ["pages"]});
+                self.cluster.admin(VICTIM).fault(order).await?;
+                let record = load.await?;
+                let affected_p99_ms = self.victims_p99_ms(&record);
+                Ok((record, Outcome::SlowPages { affected_p99_ms }))
+            }
             Plan::Kill => {
                 let kill = async {
                     sleep(window / 3).await;
@@ -155,14 +173,19 @@ impl<'a> Trouble<'a> {
         let lies = victim.ledger().await?.injected.values().sum();
         ensure!(lies > 0, "the disk never lied");
         let status = victim.status().await?;
-        let on_victim = (record.samples.iter()).filter(|it| self.homes[it.user.0].node == VICTIM);
         let outcome = Outcome::Lies {
             lies,
             pages_repaired: status.copies().map(|it| it.pages_repaired).sum(),
-            affected_p99_ms: saving_and_opening_p99(on_victim)
+            affected_p99_ms: self
+                .victims_p99_ms(&record)
                 .max(saving_and_opening_p99(record.samples.iter())),
         };
         Ok((record, outcome))
+    }
+
+    fn victims_p99_ms(&self, record: &Record) -> f64 {
+        let is_on_victim = |sample: &&Sample| self.homes[sample.user.0].node == VICTIM;
+        saving_and_opening_p99(record.samples.iter().filter(is_on_victim))
     }
 
     fn back_ms(&self, killed: Instant, samples: &[Sample]) -> f64 {

@@ -122,6 +122,16 @@ const COPY_COUNTERS: &[CopyFigure] = &[
     ("pages_detected", "Bad pages found", |copy| {
         copy.counts.pages_detected
     }),
+    (
+        "hedged_reads",
+        "Late reads for which a peer was asked too",
+        |copy| copy.counts.hedged_reads,
+    ),
+    (
+        "hedged_pages",
+        "Pages of late reads that a peer supplied first",
+        |copy| copy.counts.hedged_pages,
+    ),
     ("pages_repaired", "Bad pages repaired", |copy| {
         copy.counts.pages_repaired
     }),

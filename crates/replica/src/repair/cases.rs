@@ -57,6 +57,11 @@ pub struct RepairCounts {
     pub log_holes_found: u64,
     pub log_holes_filled: u64,
     pub scrub_passes: u64,
+    /// Late reads for which a peer was asked too, and the pages that a peer supplied first.
+    #[serde(default)]
+    pub hedged_reads: u64,
+    #[serde(default)]
+    pub hedged_pages: u64,
 }
 
 struct Case {

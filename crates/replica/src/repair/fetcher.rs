@@ -15,9 +15,9 @@ use candor_store::{Damage, PageId, Patched, ReadId, claimed_version};
 
 use super::attempts::Attempts;
 use super::pacer::{Grant, Supplier, Urgency};
-use super::{BATCH_PAGES, RepairSource, SourceFailure};
+use super::{BATCH_PAGES, RepairSource, SourceFailure, fetch_pages};
+use crate::NodeId;
 use crate::context::Context;
-use crate::{Message, NodeId};
 
 /// The pacer usually allows far fewer.
 const MAX_REQUESTS: usize = 48;
@@ -39,7 +39,7 @@ struct Request {
 #[derive(Default)]
 pub(crate) struct Fetcher {
     requests: BTreeMap<ReadId, Request>,
-    /// Of a peer, or of this disk.
+    /// Of a peer, the archive or this disk.
     asked: BTreeSet<PageId>,
     /// Of the log. A batch takes hundreds of reads in a row, so a reader's page is asked of a peer too.
     rebuilding: BTreeSet<PageId>,
@@ -96,7 +96,7 @@ impl Fetcher {
     fn asked_of(&mut self, supplier: Supplier) -> &mut BTreeSet<PageId> {
         match supplier {
             Supplier::Log => &mut self.rebuilding,
-            Supplier::Disk | Supplier::Peer(_) => &mut self.asked,
+            Supplier::Disk | Supplier::Peer(_) | Supplier::Archive => &mut self.asked,
         }
     }
 
@@ -432,16 +432,7 @@ impl Fetcher {
             }
             Supplier::Archive => archive::request(cx, id, &pages),
             Supplier::Peer(node) => {
-                let newest = pages
-                    .iter()
-                    .map(|&page| cx.store.version(page).position)
-                    .max();
-                let fetch = Message::FetchPages {
-                    id: id.0,
-                    pages: pages.clone(),
-                    through: newest.unwrap_or_default() + 1,
-                };
-                cx.send(node, fetch);
+                cx.send(node, fetch_pages(cx, id.0, &pages));
                 (self.turn, self.asked_a_peer) = (self.turn + 1, true);
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! - `patrol` looks for bad pages, and `log_patrol` for holes in the log, which it also fills.
 //! - `fetcher` gets each pending page from a peer or from the log; `source` supplies the peers'.
+//! - `hedge` asks a peer for a page that this disk is merely late with.
 //! - `retention` keeps the log beyond the ring for as long as repair may need it.
 //! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail.
 //! - `cases` turns what happened to each faulty page into a record.
@@ -11,6 +12,7 @@
 mod attempts;
 mod cases;
 mod fetcher;
+mod hedge;
 mod log_patrol;
 mod pacer;
 mod pass;
@@ -19,11 +21,15 @@ mod retention;
 mod scrub_queue;
 mod source;
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use candor_store::{CheckReport, Finding, PageFault, PageId, Position};
 
 pub(crate) use cases::Cases;
 pub use cases::{Incident, RepairCounts, RepairSource, SourceFailure};
 use fetcher::Fetcher;
+use hedge::Hedges;
 use log_patrol::LogPatrol;
 pub use pacer::{Pacer, RepairSettings};
 use patrol::Patrol;
@@ -31,12 +37,24 @@ use retention::Retention;
 use source::Source;
 
 use crate::context::Context;
+use crate::{Message, NodeId};
 
 /// The most pages in one request.
 const BATCH_PAGES: usize = 32;
 
+/// The peer answers once it has applied the log through the pages' present versions.
+fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
+    let positions = pages.iter().map(|&page| cx.store.version(page).position);
+    Message::FetchPages {
+        id,
+        pages: pages.to_vec(),
+        through: positions.max().unwrap_or_default() + 1,
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Repair {
+    pub hedges: Hedges,
     pub fetcher: Fetcher,
     pub source: Source,
     pub patrol: Patrol,
@@ -65,7 +83,24 @@ impl Repair {
     }
 
     /// Returns whether it asked a peer for pages.
-    pub fn advance(&mut self, cx: &mut Context) -> bool {
+    pub fn advance(&mut self, cx: &mut Context, is_active: bool) -> bool {
+        self.hedges.advance(cx, is_active) | self.advance_repairs(cx)
+    }
+
+    pub fn peer_answered(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        id: u64,
+        images: Vec<Option<Bytes>>,
+        lag: Duration,
+    ) {
+        if let Some(images) = self.hedges.answered(cx, id, images) {
+            self.fetcher.peer_answered(cx, from, id, images, lag);
+        }
+    }
+
+    fn advance_repairs(&mut self, cx: &mut Context) -> bool {
         if self.is_asleep && !cx.store.needs_last_block() {
             return false;
         }

@@ -13,6 +13,7 @@ use candor_store::SegmentBytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::hedge::HedgeBudget;
 use super::scrub_queue::{ScrubQueue, Turn};
 use crate::{Health, NodeId, SpaceGauge};
 
@@ -106,6 +107,7 @@ struct State {
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
     scrubbing: ScrubQueue,
+    hedging: HedgeBudget,
     space: SpaceGauge,
     health: Health,
     segment_bytes: BTreeMap<DatabaseId, SegmentBytes>,
@@ -203,6 +205,10 @@ impl Pacer {
         let rate = state.settings.scrub_bytes_a_second;
         state.scrubbing.earn(rate, now);
         state.scrubbing.admit(turn, bytes)
+    }
+
+    pub(super) fn hedging<T>(&self, work: impl FnOnce(&mut HedgeBudget) -> T) -> T {
+        work(&mut self.0.lock().hedging)
     }
 
     pub(crate) fn note_segment_bytes(&self, database: DatabaseId, bytes: SegmentBytes) {

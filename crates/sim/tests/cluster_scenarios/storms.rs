@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use candor_disk::{Fault, FaultRates, FileKind, Filter, Rule};
+use candor_disk::{Fault, FaultRates, FileKind, Filter, Operation, Rule};
 use candor_replica::{NodeId, RepairSettings};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::PageId;
@@ -65,6 +65,24 @@ fn a_waiting_reader_passes_the_queue_of_bad_pages() {
             repaired >= 30 && pending(cluster) > 200,
             "{repaired} went first"
         );
+    });
+}
+
+#[test]
+fn a_reader_does_not_wait_for_a_rebuild_from_the_log() {
+    scenario(|cluster, [active, ..]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        lose_writes(cluster, &[active], |it| deliver_long(it, COLD..COLD + 2));
+        cluster.drop_page_cache(active);
+        let stall = Rule::stall(cluster.file(FileKind::Log), Operation::Read, SECOND);
+        cluster.disk(active).script(stall.times(100));
+        cluster.read_inbox(active, COLD).unwrap();
+        cluster.run_for(SECOND / 2);
+        assert!(cluster.status(active).unwrap().pages_pending > 0);
+        assert!(cluster.read_inbox(active, COLD + 1).unwrap() < PROMPT);
+        cluster.disk(active).clear_script();
+        assert_mended_within(cluster, &[active], 20 * SECOND);
     });
 }
 

@@ -196,6 +196,14 @@ impl Pager {
         Patched::Repaired
     }
 
+    /// Caches an image of a page that is not known to be bad, if it is the current version.
+    pub fn admit(&self, page: PageId, bytes: &[u8]) -> Option<VerifiedPage> {
+        page::identify(bytes, self.config.identity, page).ok()?;
+        let image = VerifiedPage::check(Buffer::padded(bytes), self.wanted(page)).ok()?;
+        self.cache.insert(page, image.clone());
+        Some(image)
+    }
+
     fn hold_back(&mut self, page: PageId, found: Lsn, image: Buffer) -> Patched {
         let has_room = self.damaged_bytes + PAGE_BYTES <= self.config.backlog_bytes;
         // A version from a timeline that was given up has a later position, but an earlier epoch.

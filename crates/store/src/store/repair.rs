@@ -111,6 +111,26 @@ impl Store {
         self.pager.patch(page, image, &mut self.out)
     }
 
+    /// Whether any job waits for a page from the disk.
+    pub fn awaits_reads(&self) -> bool {
+        self.waiting.awaits_reads()
+    }
+
+    pub fn awaits_read_of(&self, page: PageId) -> bool {
+        self.waiting.awaits_read_of(page)
+    }
+
+    /// Offers an image, from any source, to the jobs that wait for that page from the disk.
+    /// Returns whether they took it. The read goes on, and nothing is concluded about the disk.
+    pub fn supply(&mut self, page: PageId, image: &[u8]) -> bool {
+        let is_wanted = self.has_pages() && self.awaits_read_of(page);
+        let image = is_wanted.then(|| self.pager.admit(page, image)).flatten();
+        if let Some(image) = &image {
+            self.waiting.page_loaded(page, Some(image), &mut self.out);
+        }
+        image.is_some()
+    }
+
     /// No record before this can be in the ring. A rebuild checks each record and its result, so
     /// it needs no known boundary, and may look further back than [`Store::log_start`].
     pub fn rebuild_start(&self) -> Position {

@@ -67,6 +67,33 @@ fn wrong_patches_are_refused_and_change_nothing() {
 }
 
 #[test]
+fn a_late_read_takes_only_the_current_image_from_elsewhere_and_is_still_checked() {
+    let mut node = Node::leader();
+    node.make_stale(3, 1);
+    node.cache.clear();
+    let read = |node: &mut Node| node.read(JOB, |pages| pages.read(PAGE).copied());
+    assert_eq!(read(&mut node).err(), Some(Interrupt::Wait));
+    let late = node.settle_but(|_| true);
+    let (mut peer, mut behind) = (node.peer(), Node::leader());
+    let (right, mut corrupt) = (peer.image(3), peer.image(3));
+    corrupt[5000] ^= 1;
+    let expected = *peer.get(3).unwrap();
+    peer.open_epoch(2);
+    peer.edit(3, 2);
+    let (older, newer, other) = (behind.image(3), peer.image(3), peer.image(4));
+    for wrong in [older, newer, other, corrupt, right[..9000].to_vec()] {
+        assert!(!node.supply(PAGE, &wrong));
+    }
+    assert!(node.supply(PAGE, &right));
+    assert_eq!(read(&mut node), Ok(expected));
+    assert!(node.faults().is_empty() && node.unconfirmed().is_empty());
+
+    node.release(late);
+    node.settle();
+    assert_eq!(node.faults().len(), 1);
+}
+
+#[test]
 fn a_newer_patch_is_held_back_until_the_log_confirms_it() {
     let (mut follower, mut leader) = damaged_follower();
     leader.edit(3, 2);
