@@ -17,6 +17,8 @@ use crate::NodeId;
 /// A node has this many partners on each side, however large the cluster is.
 const PARTNERS_EACH_WAY: usize = 3;
 const NOTICEABLE_WAIT_MS: u32 = 40;
+/// A timer misses only the rest of a pause. With 10 ms in every 100, a busy tick is just 40 ms late.
+const NOTICEABLE_LATENESS_MS: u32 = 35;
 const NOTICEABLE_LOST_PER_THOUSAND: u32 = 20;
 const NOTICEABLE_BAD_PAGES: u32 = 1_000;
 const TIMES_WORSE_THAN_PEERS: u32 = 4;
@@ -290,7 +292,8 @@ fn noticeable(symptom: Symptom) -> u32 {
     match symptom {
         Symptom::BadPages => NOTICEABLE_BAD_PAGES,
         Symptom::PacketLoss => NOTICEABLE_LOST_PER_THOUSAND,
-        Symptom::Processor | Symptom::Link | Symptom::Disk => NOTICEABLE_WAIT_MS,
+        Symptom::Processor => NOTICEABLE_LATENESS_MS,
+        Symptom::Link | Symptom::Disk => NOTICEABLE_WAIT_MS,
     }
 }
 
