@@ -4,6 +4,8 @@ import time
 
 from harness.case import FaultCase
 from harness.load import Load
+from harness.network import lose
+from harness.network_case import NetworkCase
 from harness.system import wait_until
 
 
@@ -68,4 +70,16 @@ class SlowDisks(FaultCase):
         self.assertEqual((answer["preferred"], answer["active"]), (wanted, database["active"]))
         for node in self.cluster.nodes:
             node.fault("clear")
+        self.check_history()
+
+
+class LossyLinks(NetworkCase):
+    def test_the_actives_leave_a_node_that_loses_one_packet_in_twenty(self):
+        sick = self.busiest_node()
+        others = self.cluster.others(sick)
+        loss = self.network.cut_one_way([sick], others, lose(5))
+        wait_until(lambda: suspects(others[0]) == {sick.id: "packet_loss"}, "the loss to be named")
+        wait_until(lambda: not self.cluster.active_on(sick), "the actives to leave")
+        self.run_load(1)
+        self.assertGreater(loss.heal(), 0)
         self.check_history()
