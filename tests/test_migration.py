@@ -279,3 +279,6 @@ class MigrationFaults(MigrationCase):
         before = everything(self.here(address(3)))
         self.assert_fails("would both be", *self.arguments(dovecot, address(3)), "--source-user", USER)
         self.assertEqual(everything(self.here(address(3))), before)
+        excluded = ["--exclude", "Entwu&Awg-rfe", "--exclude", "Work"]
+        [report] = self.migrate(*self.arguments(dovecot, address(3)), "--source-user", USER, *excluded)
+        self.assertEqual((report["folders"], len(report["left_out"])), (6, 3))

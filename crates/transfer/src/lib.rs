@@ -20,4 +20,6 @@ pub use compare::{Comparison, Difference, Strictness, compare};
 pub use error::{Error, Result};
 pub use pass::{Outcome, Pass};
 pub use pump::{Progress, Sink, pump};
-pub use source::{Listing, MAX_MESSAGE_BYTES, Mail, Source, SourceFolder, Summary, Survey};
+pub use source::{
+    Excluded, Listing, MAX_MESSAGE_BYTES, Mail, Source, SourceFolder, Summary, Survey,
+};

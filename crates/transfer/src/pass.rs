@@ -3,9 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{
-    Answer, Change, FolderOrigin, ListedName, ModSeq, Phase, Step, TransferId, Uses,
-};
+use candor_mail::{Answer, Change, FolderOrigin, ListedName, ModSeq, Phase, Step, Uses};
 use candor_mail::{FolderId, Packed, Uid, Update};
 use candor_protocol::MailService;
 
@@ -54,10 +52,7 @@ impl Pass<'_> {
         source: &mut impl Source,
         account: &Account<S>,
     ) -> Result<Outcome> {
-        let steps = &Steps {
-            account: account.clone(),
-            transfer: TransferId(getrandom::u64().expect("the system has random numbers")),
-        };
+        let steps = &Steps::new(account);
         let here = account.names().await?;
         let survey = source.survey().await?;
         let here = account.origins(&folder_names(&here)).await?;
@@ -71,7 +66,7 @@ impl Pass<'_> {
         // New folders are closed before any is filled. A missing one would look deleted to a client.
         for folder in &mut plan.folders {
             let name = folder.source.name.clone();
-            (close_if_new(steps, folder).await).map_err(Error::in_folder(&name))?;
+            (close_unless_whole(steps, folder).await).map_err(Error::in_folder(&name))?;
         }
         // Before the copying, or a folder that was renamed would count twice against the quota.
         for here in &plan.deletions {
@@ -106,7 +101,9 @@ impl Pass<'_> {
         };
         let delta = match delta.await {
             Err(Error::Diverged(_)) if self.may_replace => {
-                discard(steps, &here).await?;
+                // A transfer can't discard what it has begun, or a repeated step would.
+                discard(&Steps::new(&steps.account), &here).await?;
+                folder.here = (steps.account.origins(&[here.folder.name.clone()]).await?).pop();
                 begin(steps, folder).await?;
                 self.delta(&listing, &[], Uid(1))?
             }
@@ -236,10 +233,11 @@ pub(crate) fn check_expunged(listing: &Listing, missing: &[Summary]) -> Result<(
     }
 }
 
-async fn close_if_new<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result<()> {
+async fn close_unless_whole<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result<()> {
     match &folder.here {
         Some(here) if folder.must_discard => discard(steps, here).await?,
-        Some(here) if here.transfer.is_some() => return Ok(()),
+        // One that is closed is taken over now, so that no late step changes it after it is listed.
+        Some(here) if here.transfer.is_some_and(|it| it.phase == Phase::Whole) => return Ok(()),
         _ => {}
     }
     begin(steps, folder).await

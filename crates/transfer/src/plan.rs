@@ -109,7 +109,7 @@ fn name_clashes(folders: &[SourceFolder]) -> Vec<String> {
     for folder in folders {
         if let Some(other) = first.insert(folder.name.as_str(), &folder.source_name) {
             clashes.push(format!(
-                "the source's folders {other:?} and {:?} would both be {:?} here; rename one",
+                "the source's folders {other:?} and {:?} would both be {:?} here; rename or --exclude one",
                 folder.source_name, folder.name
             ));
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use candor_mail::{Flags, InternalDate, ModSeq, Uid, UidValidity, Uses};
+use candor_mail::{Flags, InternalDate, ModSeq, SEPARATOR, Uid, UidValidity, Uses};
 use candor_protocol::imap::spelling::is_atom_byte;
 
 use crate::Result;
@@ -71,6 +71,20 @@ pub struct Summary {
 pub struct Mail {
     pub summary: Summary,
     pub content: Bytes,
+}
+
+/// Folders that a source passes over, with all under them. Each may be named as either side spells it.
+#[derive(Clone, Debug, Default)]
+pub struct Excluded(pub Vec<String>);
+
+impl Excluded {
+    pub(crate) fn covers(&self, name: &str, source_name: &str) -> bool {
+        self.0.iter().any(|excluded| {
+            let rest = name.strip_prefix(excluded.as_str());
+            excluded == source_name
+                || rest.is_some_and(|it| it.is_empty() || it.starts_with(SEPARATOR))
+        })
+    }
 }
 
 impl Listing {

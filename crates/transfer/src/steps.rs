@@ -19,7 +19,7 @@ const STEPS_AT_ONCE: usize = 8;
 #[derive(Clone)]
 pub(crate) struct Steps<S> {
     pub account: Account<S>,
-    pub transfer: TransferId,
+    transfer: TransferId,
 }
 
 pub(crate) struct ClosedFolder<'s, S> {
@@ -28,6 +28,13 @@ pub(crate) struct ClosedFolder<'s, S> {
 }
 
 impl<S: MailService> Steps<S> {
+    pub fn new(account: &Account<S>) -> Self {
+        Self {
+            account: account.clone(),
+            transfer: TransferId(getrandom::u64().expect("the system has random numbers")),
+        }
+    }
+
     pub async fn take(&self, step: Step) -> Result<Answer> {
         let transfer = self.transfer;
         self.account

@@ -215,6 +215,50 @@ proptest! {
     }
 }
 
+/// While it lists a folder, a step of an earlier pass arrives.
+struct Haunted(Account<Store>, Store, Option<Change>);
+
+impl Source for Haunted {
+    async fn survey(&mut self) -> Result<candor_transfer::Survey> {
+        self.0.survey().await
+    }
+
+    async fn list(&mut self, folder: &candor_transfer::SourceFolder) -> Result<Listing> {
+        if let Some(late) = self.2.take() {
+            assert!(self.1.ask(Operation::Change(late)).is_err());
+        }
+        self.0.list(folder).await
+    }
+
+    async fn read(
+        &mut self,
+        wanted: &[candor_transfer::Summary],
+    ) -> Result<Vec<candor_transfer::Mail>> {
+        self.0.read(wanted).await
+    }
+}
+
+#[tokio::test]
+async fn a_dead_pass_is_shut_out_before_the_next_one_looks() {
+    let (source, target) = (Store::new(), Store::new());
+    source.append(INBOX, 10, Vec::new());
+    target.changes_left.store(3, Relaxed);
+    pass(&mut source.account(), &target).await.unwrap_err();
+    let names = vec![INBOX.into()];
+    let Ok(Answer::Origins(origins)) = target.ask(Operation::Query(Query::Origins { names }))
+    else {
+        panic!("there is no INBOX");
+    };
+    let (folder, uids) = (origins[0].folder.id, vec![candor_mail::Uid(1)]);
+    let late = Change::Transfer {
+        transfer: origins[0].transfer.unwrap().id,
+        step: candor_mail::Step::Remove { folder, uids },
+    };
+    target.changes_left.store(i64::MAX, Relaxed);
+    let mut haunted = Haunted(source.account(), target.clone(), Some(late));
+    assert_eq!(pass(&mut haunted, &target).await.unwrap().copied, 0);
+}
+
 #[tokio::test]
 async fn a_comparison_tells_a_wrong_copy_from_a_newer_original() {
     let (source, target, other) = (Store::new(), Store::new(), Store::new());

@@ -36,6 +36,10 @@ impl ImapSource {
                 (survey.left_out).insert(format!("the shared folders under {prefix:?}"));
                 continue;
             }
+            if self.excluded.covers(&listed.name, &source_name) {
+                (survey.left_out).insert(format!("folder {source_name:?}, as asked"));
+                continue;
+            }
             let opened = self.examine(&source_name).await;
             survey.folders.push(SourceFolder {
                 uid_validity: opened.map_err(Error::in_folder(&listed.name))?.uid_validity,
@@ -45,7 +49,9 @@ impl ImapSource {
             });
         }
         for (source_name, listed) in self.list_names("LSUB", "").await? {
-            if prefix_of(&source_name).is_none() {
+            if prefix_of(&source_name).is_none()
+                && !self.excluded.covers(&listed.name, &source_name)
+            {
                 survey.subscriptions.insert(listed.name);
             }
         }

@@ -8,7 +8,7 @@ mod response;
 
 use candor_mail::UidValidity;
 
-use crate::{Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
+use crate::{Excluded, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
 use connection::Connection;
 pub use connection::Stream;
 use login::Capabilities;
@@ -17,6 +17,7 @@ pub use login::{Credentials, Security, Server};
 pub struct ImapSource {
     /// Otherwise a message that is shorter than it was listed counts as cut off.
     pub has_inexact_sizes: bool,
+    pub excluded: Excluded,
     connection: Connection,
     offered: Capabilities,
     /// Of the folder that is open.
@@ -40,6 +41,7 @@ impl ImapSource {
         login::log_in(&mut connection, &offered, credentials).await?;
         Ok(Self {
             has_inexact_sizes: false,
+            excluded: Excluded::default(),
             offered: login::capabilities(&mut connection).await?,
             connection,
             validity: UidValidity(0),

@@ -13,7 +13,8 @@ use super::format::{self, KEYWORDS, Keywords, SUBSCRIPTIONS, UID_LIST, UidList, 
 use crate::pump::off_thread;
 use crate::source::MAX_NAMES;
 use crate::{
-    Error, Listing, MAX_MESSAGE_BYTES, Mail, Result, Source, SourceFolder, Summary, Survey,
+    Error, Excluded, Listing, MAX_MESSAGE_BYTES, Mail, Result, Source, SourceFolder, Summary,
+    Survey,
 };
 
 /// For a folder that Dovecot has never opened, so that no client knows it.
@@ -31,6 +32,7 @@ const NOT_PLAIN: [&[u8]; 6] = [
 ];
 
 pub struct MaildirSource {
+    pub excluded: Excluded,
     root: PathBuf,
     /// Of the folder that was listed last.
     files: Arc<BTreeMap<Uid, PathBuf>>,
@@ -39,6 +41,7 @@ pub struct MaildirSource {
 impl MaildirSource {
     pub fn new(root: PathBuf) -> Self {
         Self {
+            excluded: Excluded::default(),
             root,
             files: Arc::default(),
         }
@@ -47,8 +50,8 @@ impl MaildirSource {
 
 impl Source for MaildirSource {
     async fn survey(&mut self) -> Result<Survey> {
-        let root = self.root.clone();
-        off_thread(move || survey(&root)).await
+        let (root, excluded) = (self.root.clone(), self.excluded.clone());
+        off_thread(move || survey(&root, &excluded)).await
     }
 
     async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
@@ -64,7 +67,7 @@ impl Source for MaildirSource {
     }
 }
 
-fn survey(root: &Path) -> Result<Survey> {
+fn survey(root: &Path, excluded: &Excluded) -> Result<Survey> {
     let mut found = Vec::new();
     if is_folder(root) {
         found.push((INBOX.to_owned(), String::new()));
@@ -96,6 +99,10 @@ fn survey(root: &Path) -> Result<Survey> {
     let mut survey = Survey::default();
     found.sort();
     for (name, source_name) in found {
+        if excluded.covers(&name, &source_name) {
+            (survey.left_out).insert(format!("folder {source_name:?}, as asked"));
+            continue;
+        }
         survey.folders.push(SourceFolder {
             uid_validity: uid_list(&root.join(&source_name))?.validity,
             uses: Uses::NONE,
@@ -108,6 +115,7 @@ fn survey(root: &Path) -> Result<Survey> {
     }
     let subscriptions = read_text(&root.join(SUBSCRIPTIONS))?.unwrap_or_default();
     survey.subscriptions = format::parse_subscriptions(&subscriptions);
+    (survey.subscriptions).retain(|name| !excluded.covers(name, name));
     Ok(survey)
 }
 

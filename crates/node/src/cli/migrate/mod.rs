@@ -14,7 +14,9 @@ use bytesize::ByteSize;
 use candor_mail::{Address, ModSeq};
 use candor_transfer::imap::{Credentials, ImapSource};
 use candor_transfer::maildir::MaildirSource;
-use candor_transfer::{Account, Comparison, Outcome, Pass, Progress, Source, Strictness, compare};
+use candor_transfer::{
+    Account, Comparison, Excluded, Outcome, Pass, Progress, Source, Strictness, compare,
+};
 use tokio::task::JoinSet;
 
 use super::client::Target;
@@ -63,6 +65,9 @@ pub struct Options {
     /// Take messages that are shorter than the source lists them, as some servers only estimate
     #[arg(long)]
     inexact_sizes: bool,
+    /// Leave out this folder and those under it. It may be given several times
+    #[arg(long, value_name = "FOLDER")]
+    exclude: Vec<String>,
     /// How many accounts at once
     #[arg(long, value_name = "N", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
@@ -194,10 +199,12 @@ impl Migration {
         entry: &Entry,
         account: Account<Remote>,
     ) -> candor_transfer::Result<(Outcome, Comparison)> {
+        let excluded = Excluded(self.options.exclude.clone());
         let server = match &self.origin {
             Origin::Imap(server) => server,
             Origin::Maildir(pattern) => {
                 let mut source = MaildirSource::new(entry.maildir(pattern));
+                source.excluded = excluded;
                 return self.copy(&mut source, account).await;
             }
         };
@@ -208,6 +215,7 @@ impl Migration {
             password: password.cloned().unwrap_or_default(),
         };
         let mut source = ImapSource::connect(server, &credentials).await?;
+        source.excluded = excluded;
         source.has_inexact_sizes = self.options.inexact_sizes;
         let both = self.copy(&mut source, account).await?;
         source.log_out().await;
