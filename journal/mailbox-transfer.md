@@ -38,8 +38,9 @@ an app that remembers Dovecot's.
 `MailService`, so a node can run the same pass between two databases, and the property test does so between two stores.
 
 **Speed.** `tests/measure-migration`: three nodes, Dovecot and the command shared one disk and 32 cores with other work.
-From IMAP, 225 MB/s (75 a node) at a load average of 29, and 125 to 139 (42 to 46) at 54 to 63. From Maildirs, 282, and 155 to 194.
-A gigabyte costs the three nodes 7 to 11 s of CPU together, and the command 5.
+With 1.5 GB in 24 accounts, three rounds at a load average of 40 to 48 gave 213 to 260 MB/s from IMAP (71 to 87 a node, against a target
+of 50), and 225 to 274 from Maildirs. Two at a load of 54 to 63 gave 125 to 139 (42 to 46 a node), and 155 to 194.
+A gigabyte costs the three nodes 6.5 to 9 s of CPU together, and the command 5.
 
 **Still needed for the others.**
 - *Slots:* a last pass must be under a second, so it needs a listing by MODSEQ, and a source that refuses changes meanwhile. Bodies are
@@ -49,4 +50,5 @@ A gigabyte costs the three nodes 7 to 11 s of CPU together, and the command 5.
 **Wrong guesses.**
 - That a UID with another date is another message. Dovecot gave one date for mail from 1965 at first, and another when asked again.
   Now the bytes decide.
+- That a pass could list a closed folder first, and take it over afterwards. A dead pass's late step fits in between.
 - That an edit which leaves a folder's counters alone has nothing to write. With a kept MODSEQ, one message can become seen and another unseen.

@@ -103,7 +103,8 @@ impl Pass<'_> {
             Err(Error::Diverged(_)) if self.may_replace => {
                 // A transfer can't discard what it has begun, or a repeated step would.
                 discard(&Steps::new(&steps.account), &here).await?;
-                folder.here = (steps.account.origins(&[here.folder.name.clone()]).await?).pop();
+                let name = std::slice::from_ref(&here.folder.name);
+                folder.here = steps.account.origins(name).await?.pop();
                 begin(steps, folder).await?;
                 self.delta(&listing, &[], Uid(1))?
             }

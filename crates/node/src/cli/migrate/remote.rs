@@ -1,6 +1,7 @@
 //! The cluster's mail, through the admin API.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use candor_mail::{Address, Answer, Refusal, Reply, Request};
 use candor_protocol::MailService;
@@ -14,11 +15,16 @@ use crate::cli::client::{Client, Rejection};
 static REQUESTS: Semaphore = Semaphore::const_new(64);
 
 #[derive(Clone)]
-pub struct Remote(Arc<Client>);
+pub struct Remote {
+    client: Arc<Client>,
+    /// The place of the node that is asked first. It moves on when that one fails.
+    turn: Arc<AtomicUsize>,
+}
 
 /// Accounts with different `turn`s prefer different nodes.
 pub fn account(client: &Client, turn: usize, address: Address) -> Account<Remote> {
-    Account::new(Remote(Arc::new(client.starting_at(turn))), address)
+    let (client, turn) = (Arc::new(client.starting_at(turn)), Arc::default());
+    Account::new(Remote { client, turn }, address)
 }
 
 impl MailService for Remote {
@@ -26,10 +32,15 @@ impl MailService for Remote {
         let body = postcard::to_stdvec(&request.operation).expect("a call can be encoded");
         let path = ["users", request.account.as_str(), "transfer"];
         let _permit = REQUESTS.acquire().await;
-        let answer = self.0.exchange(&path, MEDIA_TYPE, body).await;
+        let turn = self.turn.load(Relaxed);
+        let client = self.client.starting_at(turn);
+        let answer = client.exchange(&path, MEDIA_TYPE, body).await;
         let answer = answer.map_err(|error| match error.downcast::<Rejection>() {
             Ok(it) if it.code.is_client_error() => Refusal::Invalid(it.to_string()),
-            _ => Refusal::Unavailable,
+            _ => {
+                self.turn.fetch_max(turn + 1, Relaxed);
+                Refusal::Unavailable
+            }
         })?;
         let answer: Result<Answer, Refusal> = postcard::from_bytes(&answer)
             .map_err(|_| Refusal::Invalid("the node's answer can't be decoded".into()))?;
