@@ -13,6 +13,9 @@ use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
 use crate::model::{self, Stop};
 use crate::{Call, Change, CommitPoint, Operation, Refusal, Reply, Step};
 
+/// For a change in a long queue of its own account. It leaves most of the client's time for the work.
+const MAX_WAIT_TO_BEGIN: Duration = Duration::from_secs(2);
+
 pub(super) struct Job {
     pub ticket: Ticket,
     pub call: Call,
@@ -21,6 +24,7 @@ pub(super) struct Job {
     has_begun: bool,
     share: Share,
     proof: Option<Proof>,
+    arrived: Duration,
     pub progressed: Duration,
     pub awaited_repair: Option<PageId>,
     pub change_bytes: usize,
@@ -60,6 +64,7 @@ impl Job {
             has_begun: false,
             share: Share::ToAsk,
             proof,
+            arrived: now,
             progressed: now,
             awaited_repair: None,
             change_bytes,
@@ -94,6 +99,21 @@ impl Database {
                 job.share = Share::Due;
                 return Some(id);
             }
+        }
+    }
+
+    /// Any of these changes may be a long one. If the oldest always went next, each would end only
+    /// after its client had given up, and the account would get nothing for its share.
+    pub(super) fn refuse_stale_changes(&mut self, now: Duration) {
+        let is_stale = |job: &Job| {
+            let operation = &job.call.request.operation;
+            matches!(operation, Operation::Change(change) if change.is_destructive())
+                && !job.has_begun
+                && now > job.arrived + MAX_WAIT_TO_BEGIN
+        };
+        let waiting = self.shares.in_long_queues();
+        for id in Vec::from_iter(waiting.filter(|id| self.jobs.get(id).is_some_and(is_stale))) {
+            self.finish(id, Err(Refusal::Unavailable));
         }
     }
 
@@ -185,15 +205,19 @@ impl Database {
         };
         let must_record = awaits_commit && matches!(job.stage, Stage::Run) && job.call.id.is_retry;
         let is_step = matches!(next, Ok(Stage::Resume));
-        let mut cost = cost::ATTEMPT + cost::of_log(self.replica.store().end().position - end);
-        cost += match &next {
+        let logging = cost::of_log(self.replica.store().end().position - end);
+        let reading = match &next {
             Ok(Stage::Answered(result)) => {
                 (**result).as_ref().map_or(Duration::ZERO, cost::of_reply)
             }
             Err(Stop::Interrupted(Interrupt::Wait)) if has_waited => cost::DEPOSIT,
             _ => cost::of_step(self.stride) * u32::from(is_step),
         };
-        self.shares.charge(account, cost, now.monotonic);
+        if is_step {
+            self.shares.use_up_credit(account, now.monotonic);
+        }
+        self.shares
+            .charge(account, cost::ATTEMPT + logging.max(reading), now.monotonic);
         if matches!(next, Err(Stop::Interrupted(_))) {
             job.share = Share::Granted;
         }

@@ -276,6 +276,7 @@ impl Database {
             let is_live = |id: &JobId| self.jobs.contains_key(id) || self.upkeep.has_job(*id);
             self.awaiting_commit.retain(|(_, id)| is_live(id));
         }
+        self.refuse_stale_changes(now);
         self.late_changes.tick(now);
         self.tick_upkeep(now);
     }

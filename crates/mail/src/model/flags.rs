@@ -1,6 +1,7 @@
 //! Checking flags, and editing them.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +44,7 @@ impl Edit {
         };
         if self.kind != FlagEdit::Add {
             let (named, keeps_named) = (folded(keywords), self.kind == FlagEdit::Replace);
-            (new.keywords).retain(|it| named.contains(&it.to_ascii_lowercase()) == keeps_named);
+            (new.keywords).retain(|it| named.contains(&*fold(it)) == keeps_named);
         }
         if self.kind != FlagEdit::Remove {
             add_keywords(&mut new.keywords, keywords);
@@ -75,14 +76,21 @@ pub(super) fn check_size(flags: &Flags) -> Result<()> {
 
 pub(super) fn add_keywords<'k>(list: &mut Vec<String>, more: impl IntoIterator<Item = &'k String>) {
     let mut known = None;
-    for keyword in more {
-        let known = known.get_or_insert_with(|| folded(list));
-        if known.insert(keyword.to_ascii_lowercase()) {
-            list.push(keyword.clone());
-        }
-    }
+    let is_new = |it: &&'k String| known.get_or_insert_with(|| folded(list)).insert(fold(it));
+    let new = Vec::from_iter(more.into_iter().filter(is_new).cloned());
+    list.extend(new);
 }
 
-fn folded(keywords: &[String]) -> BTreeSet<String> {
-    keywords.iter().map(|it| it.to_ascii_lowercase()).collect()
+fn folded(keywords: &[String]) -> HashSet<Cow<'_, str>> {
+    keywords.iter().map(|it| fold(it)).collect()
+}
+
+fn fold(keyword: &str) -> Cow<'_, str> {
+    // Without an early end, so that the compiler looks at many bytes at once.
+    match (keyword.bytes()).fold(false, |has_capital, it| {
+        has_capital | it.is_ascii_uppercase()
+    }) {
+        true => keyword.to_ascii_lowercase().into(),
+        false => keyword.into(),
+    }
 }

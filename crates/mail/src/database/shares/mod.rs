@@ -26,6 +26,7 @@ const PARTS_FOR_A_CROWD: u32 = 8;
 /// However many accounts and databases share those parts.
 const MAX_PARTS: u32 = 16;
 const FEW_CALLS: usize = 4;
+const LONG_QUEUE_CALLS: usize = 32;
 const FORGET_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,6 +78,14 @@ impl Shares {
         self.queues.values().flatten().copied()
     }
 
+    pub fn in_long_queues(&self) -> impl Iterator<Item = JobId> {
+        let long = self
+            .queues
+            .values()
+            .filter(|it| it.len() > LONG_QUEUE_CALLS);
+        long.flatten().copied()
+    }
+
     /// Whether the job may run now. If not, [`Self::next`] will give it back.
     pub fn admits(&mut self, job: JobId, account: AccountKey, claim: Claim, now: Duration) -> bool {
         let (debt, limit) = (self.debt(account, now), self.node.max_debt());
@@ -122,6 +131,12 @@ impl Shares {
             self.queues.remove(&account);
         }
         job
+    }
+
+    /// After a step of a long change, whose next ones would otherwise all follow at once.
+    pub fn use_up_credit(&mut self, account: AccountKey, now: Duration) {
+        let amount = self.debt(account, now).max(self.node.max_debt());
+        self.debts.insert(account, Debt { amount, as_of: now });
     }
 
     pub fn charge(&mut self, account: AccountKey, cost: Duration, now: Duration) {

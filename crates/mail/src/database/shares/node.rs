@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::AccountKey;
 
-/// About two pieces of a long message, or four steps of a long change.
+/// About two pieces of a long message, or five full replies.
 const USUAL_MAX_DEBT: Duration = Duration::from_millis(16);
 /// A modest account is protected for this long after its last call.
 const MODEST_MEMORY: Duration = Duration::from_secs(2);
