@@ -58,9 +58,10 @@ impl SharedAdmission {
         loop {
             while !self.admission.lock().is_crowded() {
                 self.crowded.notified().await;
+                ticks.reset();
             }
-            ticks.tick().await;
-            self.update(Admission::tick);
+            let due = ticks.tick().await;
+            self.update(|admission, now| admission.tick(now, due.elapsed()));
         }
     }
 
@@ -104,8 +105,25 @@ impl Host {
             return Ok(Pass(shared.clone(), pass));
         }
         let verdict = verdict.expect("it waits, since it has no pass");
-        let pass = verdict.await.or(Err(Refusal::Busy))?;
-        Ok(Pass(shared.clone(), pass))
+        if let Ok(pass) = verdict.await {
+            return Ok(Pass(shared.clone(), pass));
+        }
+        let delay = shared.admission.lock().refusal_delay();
+        if !delay.is_zero() {
+            // Boxed, because an idle session is as large as its largest future.
+            Box::pin(tokio::time::sleep(delay)).await;
+        }
+        Err(Refusal::Busy)
+    }
+
+    /// Whether a client that has just connected may stay.
+    pub fn takes_connection(&self) -> bool {
+        self.0.admission.admission.lock().takes_connection()
+    }
+
+    /// Whether the node is overloaded, and its own processor is among the causes.
+    pub fn is_short_of_time(&self) -> bool {
+        self.0.admission.admission.lock().is_short_of_time()
     }
 
     pub fn load(&self) -> LoadReport {

@@ -1,11 +1,14 @@
 //! TLS 1.2 and 1.3 for a port whose clients show no certificate.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::ServerConfig;
 use rustls::sign::SingleCertAndKey;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use crate::handshakes::Handshakes;
@@ -13,11 +16,14 @@ use crate::material::{Material, provider};
 use crate::reload::Loaded;
 use crate::{PairFiles, Reload, TlsError};
 
+const HURRIED_TIME_LIMIT: Duration = Duration::from_millis(250);
+
 #[derive(Clone)]
 pub struct Acceptor {
     config: Arc<dyn Fn() -> Arc<ServerConfig> + Send + Sync>,
     files: Arc<dyn Reload>,
     handshakes: Arc<Handshakes>,
+    is_hurried: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Acceptor {
@@ -37,6 +43,7 @@ impl Acceptor {
             files: loaded.clone(),
             config: Arc::new(move || pick(&loaded.get()).clone()),
             handshakes: Arc::new(Handshakes::start(threads)?),
+            is_hurried: Arc::new(|| false),
         })
     }
 
@@ -48,6 +55,12 @@ impl Acceptor {
         })
     }
 
+    /// While `is_hurried` says so, a handshake that is not quick is given up.
+    pub fn hurried_when(self, is_hurried: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        let is_hurried = Arc::new(is_hurried);
+        Self { is_hurried, ..self }
+    }
+
     pub fn files(&self) -> Arc<dyn Reload> {
         self.files.clone()
     }
@@ -57,7 +70,14 @@ impl Acceptor {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        self.handshakes.accept((self.config)(), stream).await
+        let mut handshake = pin!(self.handshakes.accept((self.config)(), stream));
+        loop {
+            match timeout(HURRIED_TIME_LIMIT, &mut handshake).await {
+                Ok(result) => return result,
+                Err(elapsed) if (self.is_hurried)() => return Err(elapsed.into()),
+                Err(_) => {}
+            }
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::target::{Target, unless_refused};
+use super::target::{Target, unless_refused, unless_turned_away};
 use crate::load::Arrivals;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -226,7 +226,7 @@ impl People {
         let idle = self.senders[node].lock().pop();
         let sender = match idle {
             Some(sender) => Some(sender),
-            None => unless_refused(self.target.sender(node).await)?,
+            None => unless_turned_away(self.target.sender(node).await)?,
         };
         let Some(mut sender) = sender else {
             return Ok(Outcome::Refused);
@@ -261,7 +261,7 @@ impl People {
         let idle = person.sessions.lock().pop();
         let session = match idle {
             Some(session) => Some(session),
-            None => unless_refused(self.target.session(node, &person.address).await)?,
+            None => unless_turned_away(self.target.session(node, &person.address).await)?,
         };
         let Some(mut session) = session else {
             return Ok(Outcome::Refused);

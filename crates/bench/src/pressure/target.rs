@@ -64,6 +64,14 @@ impl Target {
     }
 }
 
+/// For a new connection. A TLS port that is full closes it without a word.
+pub fn unless_turned_away<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(error) if error.is::<std::io::Error>() => Ok(None),
+        result => unless_refused(result),
+    }
+}
+
 /// `None` if the server said "try again".
 pub fn unless_refused<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
     let is_refusal = |text: &str| text.contains("[UNAVAILABLE]") || text.contains("answered: 4");

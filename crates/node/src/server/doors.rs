@@ -7,6 +7,7 @@ use candor_cluster::{Coordinator, Crowd};
 use candor_disk::FileKind;
 use candor_protocol::intake::Budget;
 use candor_protocol::{imap, lmtp, sasl};
+use candor_tls::Acceptor;
 
 use super::HostService;
 use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, SaslEntrance};
@@ -54,6 +55,7 @@ impl Doors {
                 limit,
                 refusal,
                 connections: Connections::default(),
+                has_time: Box::new(|| true),
             })
         };
         let listen = config.listen;
@@ -81,7 +83,7 @@ impl Doors {
     }
 
     pub fn open(
-        self,
+        mut self,
         config: &Config,
         tls: NodeTls,
         service: HostService,
@@ -90,6 +92,18 @@ impl Doors {
         shutdown: &lmtp::Shutdown,
     ) -> anyhow::Result<()> {
         let passwords = Passwords::start(start_keepers(&service.host, &config.cluster.secret().0))?;
+        for door in [&mut self.imap, &mut self.lmtp]
+            .into_iter()
+            .chain(&mut self.imaps)
+        {
+            let host = service.host.clone();
+            door.has_time = Box::new(move || host.takes_connection());
+        }
+        let hurried = |acceptor: Acceptor| {
+            let host = service.host.clone();
+            acceptor.hurried_when(move || host.is_short_of_time())
+        };
+        let (imap_tls, lmtp_tls) = (tls.imap.map(hurried), tls.lmtp.map(hurried));
         let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
         let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
 
@@ -140,7 +154,7 @@ impl Doors {
         let entrance = Arc::new(LmtpEntrance {
             proxies: config.proxies.lmtp_proxies.clone(),
             networks: security.lmtp_networks.clone(),
-            tls: tls.lmtp,
+            tls: lmtp_tls,
         });
         let shared = (entrance, settings, service.clone(), budget.clone());
         tokio::spawn(self.lmtp.serve(move |stream, peer| {
@@ -175,7 +189,7 @@ impl Doors {
         let entrance = Arc::new(ImapEntrance {
             proxies: config.proxies.imap_proxies.clone(),
             gate,
-            tls: tls.imap,
+            tls: imap_tls,
         });
         let shared = (entrance, settings, service, budget);
         let imaps = self.imaps.map(|door| (door, true));

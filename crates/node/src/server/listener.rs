@@ -39,6 +39,8 @@ pub struct Door {
     /// What a client over the limit is told, in its own protocol.
     pub refusal: &'static str,
     pub connections: Connections,
+    /// Says whether the node has time for another client.
+    pub has_time: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 pub async fn bind(address: SocketAddr, purpose: &str) -> anyhow::Result<TcpListener> {
@@ -93,7 +95,7 @@ impl Door {
                     continue;
                 }
             };
-            if self.connections.open.get().unsigned_abs() >= self.limit {
+            if self.connections.open.get().unsigned_abs() >= self.limit || !(self.has_time)() {
                 self.connections.refused.inc();
                 // A new socket has room for one line, so this neither waits nor needs a task.
                 let _ = rustix::io::write(&stream, self.refusal.as_bytes());
@@ -155,6 +157,7 @@ mod tests {
             limit: 1,
             refusal: "busy",
             connections: connections.clone(),
+            has_time: Box::new(|| true),
         };
         tokio::spawn(door.serve(|mut stream, _| async move {
             stream.write_all(b"open").await?;

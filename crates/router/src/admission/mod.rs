@@ -14,6 +14,7 @@
 //! | has a window that is still opening, or far over its target | nothing yet |
 //! | is none of these for 200 ms | overload |
 
+mod processor;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use candor_mail::AccountKey;
 use candor_replica::NodeId;
 
+use processor::Processor;
 pub use queue::Cause;
 use queue::{OVERLOAD_MEMORY, Queue, Waiter};
 use window::Window;
@@ -73,6 +75,7 @@ pub struct Admission<T> {
     evidence: Option<(Duration, usize)>,
     overloaded_until: Duration,
     grace_ends: Duration,
+    processor: Processor,
     verdicts: Vec<(T, Result<Pass, Cause>)>,
 }
 
@@ -89,6 +92,7 @@ impl<T> Default for Admission<T> {
             evidence: None,
             overloaded_until: Duration::ZERO,
             grace_ends: Duration::ZERO,
+            processor: Processor::default(),
             verdicts: Vec::new(),
         }
     }
@@ -101,6 +105,20 @@ impl<T> Admission<T> {
 
     pub fn waiting(&self) -> usize {
         self.waiting
+    }
+
+    pub fn is_short_of_time(&self) -> bool {
+        self.processor.is_short
+    }
+
+    /// Whether a client that has just connected may stay.
+    pub fn takes_connection(&mut self) -> bool {
+        self.processor.takes_connection()
+    }
+
+    /// How long to wait before telling a client of a refusal.
+    pub fn refusal_delay(&self) -> Duration {
+        self.processor.refusal_delay
     }
 
     /// For operations that have waited. Any of the other methods may leave some.
@@ -159,16 +177,19 @@ impl<T> Admission<T> {
             }
             return;
         }
+        self.processor.count(false);
         let is_wanted = self.waiters_for(active, is_change).next().is_some();
         (self.queue((database, is_change))).note_answer(now);
         let window = self.window(active, is_change);
-        window.note_delay(delay, pass.is_greedy, is_wanted);
+        window.note_delay(now, delay, pass.is_greedy, is_wanted);
         self.fill(now, active, is_change);
     }
 
-    pub fn tick(&mut self, now: Duration) {
+    /// `lateness` is how long ago it was due.
+    pub fn tick(&mut self, now: Duration, lateness: Duration) {
+        self.processor.tick(lateness, now < self.overloaded_until);
         self.expire_passes(now);
-        let has_queue = self.windows.values().any(Window::keeps_a_queue);
+        let has_queue = self.processor.is_short || self.windows.values().any(Window::keeps_a_queue);
         for window in self.windows.values_mut() {
             window.tick(now, now < self.overloaded_until, has_queue);
         }
@@ -185,6 +206,7 @@ impl<T> Admission<T> {
                     self.overloaded_until = now + OVERLOAD_MEMORY;
                 }
                 self.waiting -= 1;
+                self.processor.count(true);
                 self.verdicts.push((token, Err(cause)));
             }
             if self.queue(key).is_empty() {
@@ -194,6 +216,9 @@ impl<T> Admission<T> {
         self.is_crowded &= self.waiting > 0
             || self.passes.len() > CROWD_OPERATIONS / 2
             || now < self.overloaded_until;
+        if !self.is_crowded {
+            self.processor = Processor::default();
+        }
     }
 
     fn weigh_evidence(&mut self, now: Duration) {

@@ -30,6 +30,7 @@ struct World {
     /// Databases are active on each in turn.
     servers: [Server; 2],
     now_ms: u64,
+    lateness: Duration,
     begun: u64,
     under_way: usize,
     /// With the milliseconds that each took.
@@ -88,7 +89,7 @@ impl World {
                 }
             }
             if self.admission.is_crowded() && now_ms % ADMISSION_TICK.as_millis() as u64 == 0 {
-                self.admission.tick(now);
+                self.admission.tick(now, self.lateness);
             }
             for (operation, verdict) in self.admission.take_verdicts() {
                 match verdict {
@@ -174,6 +175,19 @@ fn a_closed_loop_is_not_refused_while_it_is_small_or_its_queue_is_short() {
             (world.under_way..clients).for_each(|_| world.begin(None, None));
         });
         world.assert_all_get_served();
+    }
+}
+
+#[test]
+fn only_an_overloaded_node_that_is_short_of_time_turns_connections_away_and_delays_refusals() {
+    for (times, lateness_ms, is_short) in [(5, 10, true), (5, 1, false), (0, 10, false)] {
+        let mut world = World::calm();
+        world.lateness = Duration::from_millis(lateness_ms);
+        world.servers[0].is_paused = times == 0;
+        world.offer(2000, (times * 2 * CAPACITY).max(CAPACITY));
+        assert!(world.admission.is_crowded() && world.admission.takes_connection());
+        assert_eq!(world.admission.takes_connection(), !is_short);
+        assert_eq!(world.admission.refusal_delay().is_zero(), !is_short);
     }
 }
 

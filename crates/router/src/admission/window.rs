@@ -21,6 +21,9 @@ const PRESENT_OPERATIONS: f64 = 16.0;
 const CALM_OPERATIONS: f64 = 256.0;
 /// In targets. One long command says little about the queue.
 const MAX_COUNTED_DELAY: f64 = 4.0;
+/// In targets. A few very late operations must outweigh many quick ones, which may have come from
+/// the cache while the others queued for the disk.
+const MAX_PENALISED_DELAY: f64 = 12.0;
 /// In targets. Below it, the window is still opening. Above it, something has stalled.
 const SETTLED_DELAY: std::ops::Range<f64> = 0.7..3.0;
 /// The time constants of the two rates of answers that are compared.
@@ -118,7 +121,7 @@ impl Window {
     }
 
     /// A greedy account may be slow because the active holds it back, so it never shrinks the window.
-    pub fn note_delay(&mut self, delay: Duration, is_greedy: bool, is_wanted: bool) {
+    pub fn note_delay(&mut self, now: Duration, delay: Duration, is_greedy: bool, is_wanted: bool) {
         if self.calm_delay.is_none() {
             // The very first answer has waited behind no other.
             self.note_calm_delay(delay);
@@ -132,8 +135,9 @@ impl Window {
         if is_greedy {
             return;
         }
-        if targets > 1.0 {
-            self.size = (self.size - GAIN * (1.0 - 1.0 / targets)).max(MIN_OPERATIONS);
+        if targets > 1.0 && !self.has_slumped(now) {
+            let excess = (delay.as_secs_f64() / self.target).min(MAX_PENALISED_DELAY) - 1.0;
+            self.size = (self.size - GAIN * excess).max(MIN_OPERATIONS);
         }
         self.delay += (targets * self.target - self.delay) / PRESENT_OPERATIONS;
         let is_late = self.size < MIN_OPERATIONS + 1.0 && self.delay > self.target;
