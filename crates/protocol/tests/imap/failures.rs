@@ -68,7 +68,10 @@ async fn a_busy_server_makes_no_call_asks_for_no_message_and_keeps_the_session()
     ] {
         client.check(command, &["a NO [UNAVAILABLE]"]).await;
     }
-    let closed = ["* OK [CLOSED]", "a NO [UNAVAILABLE]"];
+    let closed = [
+        "* OK [CLOSED] The previous folder is closed",
+        "a NO [UNAVAILABLE]",
+    ];
     client.check("SELECT INBOX", &closed).await;
     assert!(world.take_calls().is_empty());
     world.is_busy.store(false, Relaxed);

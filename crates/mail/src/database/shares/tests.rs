@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use crate::model::tests::support::*;
 use crate::testing::trio::Trio;
-use crate::{Call, Operation, PIECE_BYTES, Query};
+use crate::{Call, Change, INBOX, Operation, PIECE_BYTES, Query, Refusal};
 
 const FLOOD_MESSAGES: usize = 12;
 
@@ -41,4 +41,25 @@ fn a_flood_waits_for_its_share_while_a_neighbour_is_served_at_once() {
 fn an_account_that_is_alone_waits_for_nothing() {
     let (mut trio, calls) = flood(false);
     assert_eq!(take_saved(&mut trio, &calls), FLOOD_MESSAGES);
+}
+
+#[test]
+fn a_destructive_change_far_back_in_its_accounts_queue_is_refused_early_and_mail_is_not() {
+    let (mut trio, _) = flood(true);
+    let name = INBOX.into();
+    let large = || append(message(PIECE_BYTES / 2));
+    let changes = (0..100)
+        .map(|_| large())
+        .chain([Change::Subscribe { name }]);
+    let calls = Vec::from_iter(changes.map(|it| trio.new_call(ANN, Operation::Change(it))));
+    trio.submit_together(&Vec::from_iter(&calls));
+    for _ in 0..3 {
+        trio.ask(BOB, Query::Account).unwrap();
+        trio.run_for(Duration::from_secs(1));
+    }
+    let (late, mail) = calls.split_last().unwrap();
+    assert_eq!(trio.take_answer(late), Some(Err(Refusal::Unavailable)));
+    trio.run_for(Duration::from_secs(5));
+    assert_eq!(take_saved(&mut trio, mail), mail.len());
+    assert_eq!(trio.take_answer(late), None);
 }
