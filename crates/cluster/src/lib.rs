@@ -7,6 +7,7 @@ mod destination;
 mod first_racks;
 mod layout;
 mod links;
+mod membership;
 mod storage_secret;
 
 pub use admission::{Applicant, NodeRecord, Process, Refusal, Roster};
@@ -20,6 +21,7 @@ pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
     after_ready_tasks, certified_name,
 };
+pub use membership::{Member, Membership};
 pub use storage_secret::StorageSecret;
 
 #[cfg(feature = "fuzzing")]

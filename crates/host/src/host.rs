@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
@@ -19,6 +19,7 @@ use candor_replica::{
 };
 use candor_router::Route;
 use candor_store::{PageCache, Position};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -90,6 +91,7 @@ pub struct Host(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     me: NodeId,
     layout: Layout,
+    pub nodes: RwLock<Arc<[NodeId]>>,
     pub storage_secret: StorageSecret,
     started: Instant,
     pub identify_folder: IdentifyFolder,
@@ -132,9 +134,11 @@ impl Host {
             mut peers,
             ..
         } = settings;
+        let nodes: BTreeSet<_> = (layout.nodes.iter().chain(peers.keys()).copied()).collect();
+        let nodes: Arc<[_]> = nodes.into_iter().collect();
         peers.remove(&me);
         let (run, pacer) = (crate::random(), Pacer::default());
-        pacer.health().start(me, &layout.nodes, Duration::ZERO);
+        pacer.health().start(me, &nodes, Duration::ZERO);
         let host = Self(Arc::new(Shared {
             me,
             storage_secret: settings.storage_secret,
@@ -167,7 +171,8 @@ impl Host {
                 .database_ids()
                 .map(|id| SharedRoute::new(Route::new(me, run, layout.copies(id))))
                 .collect(),
-            questions: OpenQuestions::new(&layout.nodes),
+            questions: OpenQuestions::new(&nodes),
+            nodes: RwLock::new(nodes),
             keeper: OnceLock::new(),
             debts: Debts::default(),
             foreign_copies: AtomicUsize::new(0),
@@ -210,11 +215,6 @@ impl Host {
 
     pub fn layout(&self) -> &Layout {
         &self.0.layout
-    }
-
-    /// All of the cluster's, in the order of their ids.
-    pub fn nodes(&self) -> Arc<[NodeId]> {
-        self.layout().nodes.as_slice().into()
     }
 
     /// Whether a copy here knows of a commit, which takes other nodes with the same layout.

@@ -13,6 +13,7 @@ mod host;
 mod incidents;
 mod keeper;
 mod lifecycle;
+mod members;
 mod moving;
 mod peers;
 mod placements;

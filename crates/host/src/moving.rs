@@ -40,9 +40,8 @@ impl Host {
 
     /// Returns once the coordinator's record has the move. The active then carries it out.
     pub async fn move_copy(&self, database: DatabaseId, wanted: Move) -> Result<(), MoveRefusal> {
-        let mut nodes = [wanted.leaving, wanted.joining].into_iter();
-        if let Some(node) = nodes.find(|node| !self.layout().nodes.contains(node)) {
-            return Err(MoveRefusal::UnknownNode(node));
+        if !self.nodes().contains(&wanted.joining) {
+            return Err(MoveRefusal::UnknownNode(wanted.joining));
         }
         let mut was_ordered = false;
         self.order_move(database, Some(wanted), |record| {

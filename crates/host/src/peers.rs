@@ -1,6 +1,7 @@
 //! Questions and responses between nodes, and handing what arrives to the right copy.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use candor_disk::DatabaseId;
 use candor_mail::{Call, Operation};
 use candor_replica::{Input, NodeId};
 use candor_router::CALL_TIMEOUT;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -24,9 +25,11 @@ pub(crate) enum Asker {
     Peer(NodeId, u64),
 }
 
+type Open = Arc<Mutex<FxHashMap<u64, oneshot::Sender<Response>>>>;
+
 /// The questions that this node has out with others.
 pub(crate) struct OpenQuestions {
-    by_node: BTreeMap<NodeId, Mutex<FxHashMap<u64, oneshot::Sender<Response>>>>,
+    by_node: RwLock<BTreeMap<NodeId, Open>>,
     next: AtomicU64,
     relays: Relays,
 }
@@ -34,16 +37,24 @@ pub(crate) struct OpenQuestions {
 impl OpenQuestions {
     pub fn new(nodes: &[NodeId]) -> Self {
         Self {
-            by_node: nodes.iter().map(|&node| (node, Mutex::default())).collect(),
+            by_node: RwLock::new(nodes.iter().map(|&node| (node, Open::default())).collect()),
             // A peer may still owe responses to this node's last run. They must match nothing.
             next: AtomicU64::new(crate::random()),
             relays: Relays::new(),
         }
     }
 
+    pub fn add_node(&self, node: NodeId) {
+        self.by_node.write().entry(node).or_default();
+    }
+
+    fn of(&self, node: NodeId) -> Option<Open> {
+        self.by_node.read().get(&node).cloned()
+    }
+
     /// Ends the wait for every response from `node`.
     pub fn give_up_on(&self, node: NodeId) {
-        if let Some(open) = self.by_node.get(&node) {
+        if let Some(open) = self.of(node) {
             open.lock().clear();
         }
     }
@@ -87,10 +98,10 @@ impl Host {
             }
             return receiver.await.unwrap_or(Response::Nothing);
         }
-        let Some(open) = self.0.questions.by_node.get(&node) else {
+        let Some(open) = self.0.questions.of(node) else {
             return Response::Nothing;
         };
-        let asked = Asked(open, self.0.questions.next.fetch_add(1, Ordering::Relaxed));
+        let asked = Asked(&open, self.0.questions.next.fetch_add(1, Ordering::Relaxed));
         open.lock().insert(asked.1, sender);
         if !self.send(node, Frame::Ask(asked.1, question)) {
             return Response::Nothing;
@@ -135,7 +146,7 @@ impl Host {
             }
             Question::Relay(to, database, call, interest) => {
                 if let (Some(_), &Asker::Peer(from, _)) = (interest, &asker)
-                    && self.0.questions.by_node.contains_key(&to)
+                    && self.0.questions.of(to).is_some()
                 {
                     self.0.debts.note_relay(from, to);
                 }
@@ -211,7 +222,7 @@ impl LinkHandler for Host {
                     self.sort(question, frame.len(), Asker::Peer(node, id))
                 }
                 Ok(Frame::Respond(id, response)) => {
-                    let open = self.0.questions.by_node.get(&node);
+                    let open = self.0.questions.of(node);
                     if let Some(sender) = open.and_then(|open| open.lock().remove(&id)) {
                         drop(sender.send(response));
                     }

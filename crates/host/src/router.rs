@@ -146,7 +146,7 @@ impl Host {
                 () = tokio::time::sleep_until(started + pending.call.wake_at()) => Event::Timer,
             };
             let links = Links {
-                nodes: &self.layout().nodes,
+                nodes: &self.nodes(),
                 is_up: &|node| self.is_up(node),
                 is_suspect: &|node| self.is_suspect(node),
             };

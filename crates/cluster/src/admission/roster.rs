@@ -1,6 +1,6 @@
 //! What this process knows of who is admitted: itself, and its peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -50,6 +50,7 @@ struct Shared {
     /// As last seen, and not the highest seen: a wiped coordinator counts from 1 again.
     recorded: watch::Sender<BTreeMap<NodeId, Credential>>,
     is_listed: AtomicBool,
+    removed: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl Roster {
@@ -79,9 +80,11 @@ impl Roster {
     /// admitted yet may link from the recorded address, so that a node which restarts while the
     /// coordinator is down can still pass requests on.
     pub fn allows(&self, node: NodeId, shown: Credential) -> bool {
-        self.recorded(node).is_none_or(|recorded| {
-            recorded.names(shown) || (shown.generation == 0 && shown.address == recorded.address)
-        })
+        !self.is_removed(node)
+            && self.recorded(node).is_none_or(|recorded| {
+                recorded.names(shown)
+                    || (shown.generation == 0 && shown.address == recorded.address)
+            })
     }
 
     /// Ends once `allows` no longer holds. But a process that has been named outlasts an older
@@ -97,6 +100,20 @@ impl Roster {
             }
             changes.changed().await.expect("`self` has the sender");
         }
+    }
+
+    /// No process is ever allowed as that node again.
+    pub fn note_removal(&self, node: NodeId) {
+        self.0.removed.send_if_modified(|it| it.insert(node));
+    }
+
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.0.removed.borrow().contains(&node)
+    }
+
+    pub(crate) async fn await_removal(&self, node: NodeId) {
+        let mut removed = self.0.removed.subscribe();
+        drop(removed.wait_for(|it| it.contains(&node)).await);
     }
 
     pub(super) fn changes(&self) -> watch::Receiver<BTreeMap<NodeId, Credential>> {

@@ -1,4 +1,4 @@
-//! What operators want of the fleet, and which node plans for it. Mail needs neither record.
+//! What operators want of the fleet, and which node plans for it.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ use super::backend::{Swap, Transaction};
 use super::client::PATIENCE;
 use super::records::Record;
 use super::{Coordinator, CoordinatorError};
+use crate::Membership;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -19,6 +20,7 @@ pub struct Orders {
     pub draining: BTreeSet<NodeId>,
     /// Ends by itself, once copies and actives are even.
     pub rebalancing: bool,
+    pub members: Membership,
 }
 
 /// Others take it over once they have seen it stand still, so no clocks are compared.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_replica::NodeId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -30,7 +30,7 @@ pub struct Arrival {
     pub stream: Wire,
 }
 
-type Inboxes = BTreeMap<NodeId, (Arc<Peer>, mpsc::Sender<Arrival>)>;
+pub(super) type Inboxes = Arc<RwLock<BTreeMap<NodeId, (Arc<Peer>, mpsc::Sender<Arrival>)>>>;
 
 struct Port {
     identity: Arc<Identity>,
@@ -45,7 +45,7 @@ pub(super) async fn serve(
     tls: Option<PeerTls>,
     inboxes: Inboxes,
 ) {
-    let pending = Crowd::new(SPARE_HANDSHAKES + 3 * inboxes.len());
+    let pending = Crowd::new(SPARE_HANDSHAKES + 3 * inboxes.read().len());
     let port = Arc::new(Port {
         identity,
         tls,
@@ -73,12 +73,12 @@ pub(super) async fn serve(
 impl Port {
     async fn admit(&self, stream: TcpStream) -> Result<(), HandshakeError> {
         let mut stream = Wire::accept(stream, self.tls.as_ref()).await?;
-        let is_peer = |node| self.inboxes.contains_key(&node);
+        let is_peer = |node| self.inboxes.read().contains_key(&node);
         let caller = handshake::accept(&mut stream.stream(), &self.identity, is_peer).await?;
         if !stream.may_be(caller.node, self.tls.as_ref()) {
             return Err(HandshakeError::Certificate(caller.node));
         }
-        let (peer, inbox) = &self.inboxes[&caller.node];
+        let (peer, inbox) = self.inboxes.read()[&caller.node].clone();
         let terms = peer.agree_on_terms(stream.stream(), caller.run).await?;
         super::trial::accept(stream.stream()).await?;
         // This fails only as the runtime shuts down.

@@ -72,6 +72,7 @@ impl Peer {
             () = self.roster.await_replacement(self.node, terms.credential) => {
                 "that process is no longer the registered one"
             }
+            () = self.roster.await_removal(self.node) => "it has been removed from the cluster",
             () = self.roster.await_admission(), if terms.ends_at_admission => {
                 "this process is now registered, and shows that on a new link"
             }

@@ -74,7 +74,10 @@ pub trait LinkHandler: Send + Sync + 'static {
 pub struct Links {
     identity: Arc<Identity>,
     tls: Option<PeerTls>,
-    peers: Arc<BTreeMap<NodeId, Arc<Peer>>>,
+    roster: Roster,
+    /// Entries are never taken out. The roster shuts out a node that was removed.
+    peers: Arc<RwLock<BTreeMap<NodeId, Arc<Peer>>>>,
+    inboxes: accept::Inboxes,
 }
 
 struct Peer {
@@ -89,28 +92,31 @@ struct Peer {
     roster: Roster,
 }
 
+impl Peer {
+    fn new(node: NodeId, address: String, roster: &Roster) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            address: Destination::new(address),
+            queues: RwLock::default(),
+            sockets: Mutex::default(),
+            linked: Mutex::default(),
+            roster: roster.clone(),
+        })
+    }
+}
+
 impl Links {
     pub fn new(settings: LinkSettings) -> Links {
         let others = settings
             .peers
             .into_iter()
             .filter(|(node, _)| *node != settings.me);
-        let peers = others.map(|(node, address)| {
-            let (address, queues) = (Destination::new(address), RwLock::new(None));
-            (
-                node,
-                Arc::new(Peer {
-                    node,
-                    address,
-                    queues,
-                    sockets: Mutex::default(),
-                    linked: Mutex::default(),
-                    roster: settings.roster.clone(),
-                }),
-            )
-        });
+        let peers =
+            others.map(|(node, address)| (node, Peer::new(node, address, &settings.roster)));
         Links {
-            peers: Arc::new(peers.collect()),
+            peers: Arc::new(RwLock::new(peers.collect())),
+            inboxes: Arc::default(),
+            roster: settings.roster,
             tls: settings.tls,
             identity: Arc::new(Identity {
                 node: settings.me,
@@ -124,20 +130,34 @@ impl Links {
     /// Starts to accept and to dial. Call it once, inside the tokio runtime that is to carry the
     /// links; they last as long as it does.
     pub fn start(&self, listener: TcpListener, handler: Arc<dyn LinkHandler>) {
-        let mut inboxes = BTreeMap::new();
-        for (&node, peer) in self.peers.iter() {
-            let (inbox, arrivals) = mpsc::channel(WAITING_CONNECTIONS);
-            inboxes.insert(node, (peer.clone(), inbox));
-            let task = PeerTask {
-                identity: self.identity.clone(),
-                tls: self.tls.clone(),
-                peer: peer.clone(),
-                handler: handler.clone(),
-            };
-            tokio::spawn(task.run(arrivals));
+        for peer in self.peers.read().values() {
+            self.start_task(peer.clone(), handler.clone());
         }
         let (identity, tls) = (self.identity.clone(), self.tls.clone());
-        tokio::spawn(accept::serve(listener, identity, tls, inboxes));
+        tokio::spawn(accept::serve(listener, identity, tls, self.inboxes.clone()));
+    }
+
+    /// Call it after [`Self::start`], in the same runtime. A known peer keeps its address.
+    pub fn add_peer(&self, node: NodeId, address: String, handler: Arc<dyn LinkHandler>) {
+        let mut peers = self.peers.write();
+        if node != self.identity.node && !peers.contains_key(&node) {
+            let peer = Peer::new(node, address, &self.roster);
+            peers.insert(node, peer.clone());
+            self.start_task(peer, handler);
+        }
+    }
+
+    fn start_task(&self, peer: Arc<Peer>, handler: Arc<dyn LinkHandler>) {
+        let (inbox, arrivals) = mpsc::channel(WAITING_CONNECTIONS);
+        (self.inboxes.write()).insert(peer.node, (peer.clone(), inbox));
+        let task = PeerTask {
+            identity: self.identity.clone(),
+            tls: self.tls.clone(),
+            peer,
+            handler,
+            is_carrying: false.into(),
+        };
+        tokio::spawn(task.run(arrivals));
     }
 
     /// Queues a frame, from any thread, without waiting.
@@ -149,7 +169,7 @@ impl Links {
     }
 
     pub fn send_parts(&self, to: NodeId, lane: Lane, frame: Parts) -> bool {
-        self.peers.get(&to).is_some_and(|peer| {
+        self.peers.read().get(&to).is_some_and(|peer| {
             let queues = peer.queues.read();
             queues
                 .as_ref()
@@ -159,12 +179,13 @@ impl Links {
 
     /// `None` while the link is down. The counts stay zero if the kernel does not tell them.
     pub fn packets(&self, node: NodeId) -> Option<PacketCounts> {
-        let sockets = self.peers.get(&node)?.sockets.lock().upgrade()?;
+        let sockets = self.peers.read().get(&node)?.sockets.lock().upgrade()?;
         Some(losses::count_packets(&sockets).unwrap_or_default())
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
         self.peers
+            .read()
             .get(&node)
             .is_some_and(|peer| peer.queues.read().is_some())
     }

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::mpsc::Receiver;
@@ -43,10 +44,26 @@ pub struct PeerTask {
     pub tls: Option<PeerTls>,
     pub peer: Arc<Peer>,
     pub handler: Arc<dyn LinkHandler>,
+    /// From `up` until after `down`.
+    pub is_carrying: AtomicBool,
 }
 
 impl PeerTask {
+    /// Ends once the peer has been removed from the cluster, and its link is down.
     pub async fn run(self, arrivals: Receiver<Arrival>) {
+        let removal = async {
+            self.peer.roster.await_removal(self.peer.node).await;
+            while self.is_carrying.load(Ordering::Relaxed) {
+                sleep(FIRST_RETRY).await;
+            }
+        };
+        tokio::select! {
+            () = self.keep_linking(arrivals) => {}
+            () = removal => {}
+        }
+    }
+
+    async fn keep_linking(&self, arrivals: Receiver<Arrival>) {
         if self.identity.node < self.peer.node {
             self.keep_dialling(arrivals).await;
         } else {
@@ -154,6 +171,7 @@ impl PeerTask {
     /// gives a value.
     async fn carry<T>(&self, streams: Streams, replaced: impl Future<Output = T>) -> Option<T> {
         let node = self.peer.node;
+        self.is_carrying.store(true, Ordering::Relaxed);
         let [log, calls, bulk] = Lane::ALL.map(|_| frame_queue());
         *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
         *self.peer.linked.lock() = Some((streams.run, streams.terms.credential));
@@ -192,6 +210,7 @@ impl PeerTask {
         tasks.shutdown().await;
         tracing::warn!("the link to node {node} is down: {reason}");
         self.handler.down(node);
+        self.is_carrying.store(false, Ordering::Relaxed);
         replacement
     }
 }

@@ -96,7 +96,7 @@ impl Host {
     }
 
     pub(crate) fn tell_everyone(&self, word: Word) {
-        for &node in &self.layout().nodes {
+        for &node in self.nodes().iter() {
             self.tell(Recipient::direct(node), word);
         }
     }

@@ -46,7 +46,7 @@ pub(super) async fn status(host: &Host) -> Option<ArchiveStatus> {
     let url = host.archive()?.0.bucket().url();
     let ask = async |&node: &NodeId| (node, host.archive_status(node).await);
     let mut databases = BTreeMap::new();
-    for (uploader, told) in join_all(host.layout().nodes.iter().map(ask)).await {
+    for (uploader, told) in join_all(host.nodes().iter().map(ask)).await {
         for (id, status) in told {
             let archived = Archived {
                 id,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::extract::{Path, State};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use candor_cluster::Orders;
 use candor_disk::DatabaseId;
@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::status::MoveStatus;
-use super::{Admin, ApiError, Shared};
+use super::{Admin, ApiError, Shared, members};
 use crate::fleet::Observation;
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +69,8 @@ pub(super) fn routes() -> Router<std::sync::Arc<Admin>> {
     Router::new()
         .route("/v1/fleet", get(show))
         .route("/v1/rebalance", post(start).delete(stop))
+        .route("/v1/nodes", post(members::add))
+        .route("/v1/nodes/{id}", delete(members::remove))
         .route("/v1/nodes/{id}/drain", post(drain).delete(cancel_drain))
         .route("/v1/nodes/{id}/safe-to-stop", get(safe_to_stop))
 }

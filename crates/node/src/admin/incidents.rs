@@ -37,7 +37,7 @@ pub async fn list(State(admin): Shared, Query(query): Query<IncidentQuery>) -> J
     let limit = limit.min(MAX_INCIDENTS);
     let ask = async |&node: &NodeId| (node, host.incidents(node, limit).await);
     let mut all = Incidents::default();
-    for (node, extract) in join_all(host.layout().nodes.iter().map(ask)).await {
+    for (node, extract) in join_all(host.nodes().iter().map(ask)).await {
         let Some(extract) = extract else {
             all.unanswered.push(node);
             continue;

@@ -223,7 +223,7 @@ fn add_links(registry: &mut Registry, admin: &Admin) {
         refused(&labels, connections.refused.get());
     }
     let up = gauges(registry, "peer_up", "Whether this node hears that one");
-    for &node in &admin.host().layout().nodes {
+    for &node in admin.host().nodes().iter() {
         let labels = vec![("peer", node.to_string())];
         up(&labels, admin.host().is_up(node).into());
     }

@@ -10,6 +10,7 @@ pub mod force;
 pub mod health;
 pub mod import;
 pub mod incidents;
+pub mod members;
 mod metrics;
 pub mod moves;
 pub mod nodes;
@@ -128,7 +129,8 @@ impl Admin {
 
     async fn status(&self) -> ClusterStatus {
         let (host, layout) = (self.host(), self.host().layout());
-        let survey = Survey::take(host, &layout.nodes).await;
+        let nodes = host.nodes();
+        let survey = Survey::take(host, &nodes).await;
         let databases = layout.database_ids().map(|id| survey.describe(host, id));
         let draining = self.coordinator.seen_orders().borrow().draining.clone();
         let mut suspects = host.suspects();
@@ -137,8 +139,7 @@ impl Admin {
             answered_by: host.me(),
             coordinator_reachable: self.coordinator.is_reachable(),
             coordinator_problem: self.coordinator.write_problem(),
-            nodes: layout
-                .nodes
+            nodes: nodes
                 .iter()
                 .map(|&id| NodeStatus {
                     rack: self.overseer.rack_of(id),

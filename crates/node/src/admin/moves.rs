@@ -29,7 +29,7 @@ pub(super) async fn begin(
 ) -> Result<Json<DatabaseStatus>, ApiError> {
     let (host, database) = (admin.host(), admin.database(id)?);
     let MoveCopy { from, to } = parse_body(&body)?;
-    let is_new = host.layout().nodes.contains(&to) && !host.hosts(database).contains(&to);
+    let is_new = host.nodes().contains(&to) && !host.hosts(database).contains(&to);
     if is_new {
         check_target(host, database, to).await?;
     }

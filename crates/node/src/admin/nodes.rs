@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_cluster::{Coordinator, Layout};
+use candor_cluster::Coordinator;
 use candor_replica::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +23,10 @@ impl Move {
     pub async fn record(
         self,
         node: NodeId,
-        layout: &Layout,
+        nodes: &[NodeId],
         coordinator: &Coordinator,
     ) -> Result<(), ApiError> {
-        if !layout.nodes.contains(&node) {
+        if !nodes.contains(&node) {
             return Err(ApiError::NoSuchNode(node));
         }
         if self.to.ip().is_unspecified() || self.to.port() == 0 {
@@ -42,9 +42,9 @@ pub(super) async fn moved(
     Path(id): Path<u32>,
     body: Bytes,
 ) -> Result<Json<Move>, ApiError> {
-    let (request, layout): (Move, _) = (parse_body(&body)?, admin.host().layout());
+    let (request, nodes): (Move, _) = (parse_body(&body)?, admin.host().nodes());
     request
-        .record(NodeId(id), layout, &admin.coordinator)
+        .record(NodeId(id), &nodes, &admin.coordinator)
         .await?;
     Ok(Json(request))
 }

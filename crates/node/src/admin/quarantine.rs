@@ -39,7 +39,7 @@ pub struct Page {
 
 pub async fn show(State(admin): Shared) -> Json<Quarantine> {
     let layout = admin.host().layout();
-    let survey = Survey::take(admin.host(), &layout.nodes).await;
+    let survey = Survey::take(admin.host(), &admin.host().nodes()).await;
     let mut quarantine = Quarantine::default();
     for database in layout.database_ids() {
         if let Some(report) = survey.quarantine(database) {

@@ -72,6 +72,10 @@ impl Target {
         self.config.as_deref()
     }
 
+    pub fn dir(&self) -> Option<&Path> {
+        self.dir.as_deref()
+    }
+
     pub fn client(&self) -> anyhow::Result<Client> {
         if let Some(file) = &self.config {
             let Config {

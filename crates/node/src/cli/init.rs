@@ -54,9 +54,9 @@ pub struct Options {
 }
 
 #[derive(Clone)]
-struct Host {
+pub struct Host {
     name: String,
-    listen: Listen,
+    pub listen: Listen,
     rack: Option<String>,
 }
 
@@ -85,6 +85,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         log_mib: LOG_MIB,
         first_racks: number_racks(racks),
         fleet: options.fleet,
+        added: Default::default(),
         coordinator: CoordinatorChoice::Etcd(etcd),
         members: (hosts.iter().map(|(id, host)| (*id, host.member()))).collect(),
     };
@@ -146,7 +147,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 }
 
 impl Host {
-    fn member(&self) -> Member {
+    pub fn member(&self) -> Member {
         Member {
             rack: self.rack.clone(),
             peer: format!("{}:{}", self.name, self.listen.peer.port()),
@@ -160,7 +161,7 @@ impl Host {
     }
 }
 
-fn parse_host(text: &str) -> Result<Host, String> {
+pub fn parse_host(text: &str) -> Result<Host, String> {
     let (text, rack) = match text.split_once('=') {
         Some((text, rack)) => (text, Some(check_rack_name(rack)?)),
         None => (text, None),

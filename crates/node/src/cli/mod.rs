@@ -11,6 +11,7 @@ mod fleet;
 mod import;
 mod incidents;
 mod init;
+mod members;
 mod migrate;
 mod moves;
 mod node;

@@ -8,13 +8,22 @@ use candor_tls::Connector;
 use reqwest::Method;
 
 use super::client::Target;
-use super::fleet;
+use super::{fleet, members};
 use crate::admin::nodes::Move;
 use crate::config::{Config, CoordinatorChoice};
 use crate::process::say;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Add a node to the running cluster, and write its configuration and certificates
+    Add(Box<members::Add>),
+    /// Take a drained node out of the cluster, for good
+    Remove {
+        /// The node's number
+        node: u32,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Move every copy off a node, while mail flows. For a dead node, rebuild its copies now
     Drain {
         /// The node's number
@@ -46,6 +55,8 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Add(add) => add.run().await,
+            Self::Remove { node, target } => members::remove(&target.client()?, NodeId(node)).await,
             Self::Drain { node, order } => order.drain(NodeId(node)).await,
             Self::SafeToStop { node, target } => {
                 fleet::safe_to_stop(&target.client()?, NodeId(node)).await
@@ -77,7 +88,10 @@ async fn record_directly(config: &Config, node: NodeId, request: Move) -> anyhow
     };
     let tls = files.map(|files| Connector::load(files.ca, files.own));
     let address = config.cluster.coordinator_address(tls.transpose()?);
-    let layout = config.cluster.layout();
-    let coordinator = Coordinator::new(address, layout.clone())?;
-    Ok(request.record(node, &layout, &coordinator).await?)
+    let coordinator = Coordinator::new(address, config.cluster.layout())?;
+    let mut nodes = Vec::from_iter(config.cluster.members.keys().copied());
+    if !nodes.contains(&node) {
+        nodes.extend(coordinator.orders().await?.members.added.keys());
+    }
+    Ok(request.record(node, &nodes, &coordinator).await?)
 }

@@ -1,10 +1,11 @@
-//! Racks, and when a dead node's copies are rebuilt.
+//! Addresses and racks of nodes, and when a dead node's copies are rebuilt.
 
 use std::collections::BTreeMap;
 
 use candor_cluster::FirstRacks;
 use serde::Deserialize;
 
+const MAX_HOST_BYTES: usize = 255;
 const MAX_RACK_NAME_BYTES: usize = 64;
 /// Longer than a reboot, since a rebuild copies terabytes.
 const DEFAULT_REBUILD_AFTER_SECONDS: u32 = 1800;
@@ -35,6 +36,14 @@ impl FleetSettings {
             self.rebuild_after_seconds
         )
     }
+}
+
+pub fn check_host_and_port(address: &str) -> Result<(), &'static str> {
+    let is_sound = address.rsplit_once(':').is_some_and(|(host, port)| {
+        let is_host = (1..=MAX_HOST_BYTES).contains(&host.len()) && !host.contains(['/', ' ']);
+        is_host && port.parse::<u16>().is_ok_and(|port| port > 0)
+    });
+    is_sound.then_some(()).ok_or("expected host:port")
 }
 
 pub fn check_rack_name(name: &str) -> Result<String, String> {

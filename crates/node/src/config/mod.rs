@@ -13,7 +13,7 @@ mod security;
 mod tests;
 mod write;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
@@ -27,9 +27,10 @@ use crate::process::random_bytes;
 pub use accounts::{Delivery, Logins};
 pub use archive::{Archive, ArchiveOptions, check_archive_url, read_archive_key};
 pub use auth::Auth;
+pub use candor_cluster::Member;
 pub use candor_planner::COPIES;
 pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
-pub use fleet::{FleetSettings, check_rack_name, number_racks};
+pub use fleet::{FleetSettings, check_host_and_port, check_rack_name, number_racks};
 pub use proxies::Proxies;
 pub use repair::RepairTable;
 pub use security::{Network, NodeFiles, Security, TlsFiles};
@@ -89,6 +90,8 @@ pub struct Cluster {
     pub fleet: FleetSettings,
     pub coordinator: CoordinatorChoice,
     pub members: BTreeMap<NodeId, Member>,
+    /// The members that joined later, and so are no part of the layout.
+    pub added: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -106,15 +109,6 @@ pub struct Keys {
 pub enum CoordinatorChoice {
     Etcd(Etcd),
     BuiltIn(String),
-}
-
-/// Where others reach a node, as `host:port`.
-#[derive(Clone, PartialEq)]
-pub struct Member {
-    pub peer: String,
-    pub admin: String,
-    /// Without one, the node is a rack of its own.
-    pub rack: Option<String>,
 }
 
 impl Config {
@@ -154,7 +148,9 @@ impl Cluster {
         Layout {
             cluster_id: self.keys.cluster_id,
             secret_fingerprint: self.storage_secret().fingerprint(),
-            nodes: self.members.keys().copied().collect(),
+            nodes: (self.members.keys().copied())
+                .filter(|it| !self.added.contains(it))
+                .collect(),
             racks: self.first_racks.clone(),
             databases: self.databases,
             log_bytes: self.log_mib * MIB,

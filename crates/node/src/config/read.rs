@@ -113,6 +113,8 @@ struct NodeTable {
     peer: Spanned<String>,
     admin: Spanned<String>,
     rack: Option<Spanned<String>>,
+    #[serde(default)]
+    added: bool,
 }
 
 impl Config {
@@ -153,6 +155,9 @@ impl Document {
             fleet: self.fleet,
             coordinator: coordinator(&self.coordinator, folder)?,
             members: members(&self.nodes)?,
+            added: (self.nodes.get_ref().iter().filter(|it| it.added))
+                .map(|it| NodeId(*it.id.get_ref()))
+                .collect(),
         };
         (cluster.layout().validate()).or_else(|error| match error {
             LayoutError::DatabaseCount(_) => refuse(&self.cluster.databases, error),
@@ -310,7 +315,8 @@ fn members(tables: &Spanned<Vec<NodeTable>>) -> Result<BTreeMap<NodeId, Member>,
             peer: host_and_port(&table.peer)?,
             admin: host_and_port(&table.admin)?,
         };
-        if members.values().any(|other| other.peer == member.peer) {
+        // A node that was added may have the address of one that was removed.
+        if !table.added && members.values().any(|other| other.peer == member.peer) {
             return refuse(&table.peer, "another node has this address");
         }
         let id = NodeId(*table.id.get_ref());
@@ -322,14 +328,8 @@ fn members(tables: &Spanned<Vec<NodeTable>>) -> Result<BTreeMap<NodeId, Member>,
 }
 
 fn host_and_port(value: &Spanned<String>) -> Result<String, Mistake> {
-    let is_sound = (value.get_ref().rsplit_once(':')).is_some_and(|(host, port)| {
-        let is_host = !host.is_empty() && !host.contains(['/', ' ']);
-        is_host && port.parse::<u16>().is_ok_and(|port| port > 0)
-    });
-    match is_sound {
-        true => Ok(value.get_ref().clone()),
-        false => refuse(value, "expected host:port"),
-    }
+    check_host_and_port(value.get_ref()).or_else(|why| refuse(value, why))?;
+    Ok(value.get_ref().clone())
 }
 
 fn hexadecimal<const N: usize>(value: &Spanned<String>) -> Result<[u8; N], Mistake> {

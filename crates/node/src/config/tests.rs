@@ -69,6 +69,7 @@ fn example() -> Config {
             },
             coordinator: CoordinatorChoice::Etcd(etcd.unwrap()),
             members: (1..=3).map(|id| (NodeId(id), member(id))).collect(),
+            added: Default::default(),
         },
     }
 }

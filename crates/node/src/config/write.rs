@@ -65,7 +65,7 @@ kept_log_percent = {kept_log_percent}
 # All that follows is the same on every node.
 
 [cluster]
-# These, and the ids of the nodes, are fixed once the cluster has started.
+# These, and the ids of the first nodes, are fixed once the cluster has started.
 id = "{id}"
 databases = {databases}
 log_mib = {log_mib}
@@ -118,6 +118,7 @@ admin_token = {admin_token}
         for (id, member) in &cluster.members {
             let (peer, admin) = (quoted(&member.peer), quoted(&member.admin));
             text += &format!("\n[[nodes]]\nid = {id}\npeer = {peer}\nadmin = {admin}\n");
+            text.extend(cluster.added.get(id).map(|_| "added = true\n"));
             text.extend(
                 member
                     .rack

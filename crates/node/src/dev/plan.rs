@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use candor_archive::Bucket;
+use candor_cluster::Membership;
 use candor_replica::{NodeId, RepairSettings};
 use candor_tls::PairFiles;
 
@@ -17,6 +18,7 @@ use crate::config::{
     Security, TlsFiles, number_racks,
 };
 use crate::files::{self, FolderLock};
+use crate::server::DataFolder;
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
@@ -39,18 +41,28 @@ impl Plan {
         let identity = Identity::load_or_invent(dir, options)?;
         let (listens, last_port) = ports(options.base_port, identity.nodes, options.tls)
             .context("the nodes' ports must lie between 1 and 65535; change --base-port")?;
-        let listens = || (1..).map(NodeId).zip(listens.iter().copied());
+        let mut listens: BTreeMap<_, _> = (1..).map(NodeId).zip(listens).collect();
         let member = |id, listen: Listen| Member {
             rack: identity.rack_of(id),
             peer: listen.peer.to_string(),
             admin: listen.admin.to_string(),
         };
-        let members: BTreeMap<_, _> = listens().map(|(id, it)| (id, member(id, it))).collect();
+        let first = listens.iter().map(|(&id, &it)| (id, member(id, it)));
+        let mut members: BTreeMap<_, _> = first.collect();
+        let first_racks = number_racks(members.values().filter_map(|it| it.rack.as_ref()));
+        let mut changes = stored_membership(dir);
+        changes.added.retain(|id, _| !changes.removed.contains(id));
+        listens.retain(|id, _| !changes.removed.contains(id));
+        for (&id, member) in &changes.added {
+            listens.extend(added_listen(member, options.tls).map(|it| (id, it)));
+            members.insert(id, member.clone());
+        }
         let built_in = (options.etcd.is_empty()).then_some(SocketAddr::new(LOOPBACK, last_port));
         let cluster = Cluster {
             keys: identity.keys.clone(),
             databases: identity.databases,
-            first_racks: number_racks(members.values().filter_map(|it| it.rack.as_ref())),
+            first_racks,
+            added: changes.added.into_keys().collect(),
             fleet: options.fleet,
             log_mib: identity.log_mib,
             coordinator: match built_in {
@@ -65,7 +77,7 @@ impl Plan {
         };
         cluster.layout().validate()?;
         let archive = options.archive.table()?;
-        let nodes = listens().map(|(node, listen)| Config {
+        let nodes = listens.into_iter().map(|(node, listen)| Config {
             node,
             data_dir: node_folder(dir, node).join("data"),
             cache_mib: options.cache_mib,
@@ -143,6 +155,29 @@ impl Plan {
         }
         Ok(())
     }
+}
+
+/// What the nodes' data folders remember of `candor node add` and `remove`.
+fn stored_membership(dir: &Path) -> Membership {
+    let mut membership = Membership::default();
+    for entry in std::fs::read_dir(dir).into_iter().flatten().flatten() {
+        let data = entry.path().join("data");
+        if entry.file_name().to_string_lossy().starts_with("node") && data.is_dir() {
+            membership.merge(&DataFolder::load_members(&data));
+        }
+    }
+    membership
+}
+
+/// An added node keeps the ports that it was given. `None` if it is on another machine.
+fn added_listen(member: &Member, has_imaps: bool) -> Option<Listen> {
+    let peer: SocketAddr = member.peer.parse().ok()?;
+    let first = peer.port().checked_sub(Listen::PORTS - 1)?;
+    let imaps = SocketAddr::new(peer.ip(), peer.port().checked_add(1)?);
+    peer.ip().is_loopback().then_some(Listen {
+        imaps: has_imaps.then_some(imaps),
+        ..Listen::from_port(peer.ip(), first)?
+    })
 }
 
 fn node_folder(dir: &Path, node: NodeId) -> PathBuf {

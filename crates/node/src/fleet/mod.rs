@@ -1,17 +1,19 @@
 //! Runs `candor_planner` on the living cluster: `docs/fleet.md`. Mail never waits for any of it.
 
 mod duty;
+mod members;
 mod observe;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use candor_cluster::Coordinator;
+use candor_cluster::{Coordinator, Membership};
 use candor_host::Host;
 use candor_planner::Policy;
 use candor_replica::NodeId;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::config::Cluster;
 pub use observe::Observation;
@@ -24,16 +26,24 @@ struct Shared {
     host: Host,
     coordinator: Coordinator,
     cluster: Cluster,
+    membership: watch::Sender<Membership>,
     down_since: Mutex<BTreeMap<NodeId, Instant>>,
     bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Overseer {
     pub fn start(host: Host, coordinator: Coordinator, cluster: Cluster) -> Self {
+        let mut membership = Membership::default();
+        let added = cluster
+            .added
+            .iter()
+            .map(|id| (*id, cluster.members[id].clone()));
+        membership.added.extend(added);
         let overseer = Self(Arc::new(Shared {
             host,
             coordinator,
             cluster,
+            membership: watch::Sender::new(membership),
             down_since: Mutex::default(),
             bad_disk_since: Mutex::default(),
         }));
@@ -43,7 +53,8 @@ impl Overseer {
 
     /// A node without one is its own rack, under a name that no config can give.
     pub fn rack_of(&self, node: NodeId) -> String {
-        let member = self.0.cluster.members.get(&node);
+        let added = &self.0.membership.borrow().added;
+        let member = self.0.cluster.members.get(&node).or(added.get(&node));
         (member.and_then(|it| it.rack.clone())).unwrap_or_else(|| format!("node {node}"))
     }
 

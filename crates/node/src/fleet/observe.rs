@@ -1,7 +1,7 @@
 //! From links, reports and the coordinator's records to what the planner is told.
 
-use std::collections::BTreeMap;
-use std::time::Instant;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use candor_cluster::Orders;
 use candor_disk::DatabaseId;
@@ -41,6 +41,9 @@ impl Overseer {
     }
 
     pub(super) fn health_of(&self, node: NodeId) -> Health {
+        if self.0.membership.borrow().removed.contains(&node) {
+            return Health::Down(Duration::MAX);
+        }
         let lasted = |since: &Mutex<BTreeMap<_, Instant>>| Some(since.lock().get(&node)?.elapsed());
         let down = lasted(&self.0.down_since).map(Health::Down);
         let bad_disk = || lasted(&self.0.bad_disk_since).map(Health::BadDisk);
@@ -65,13 +68,19 @@ impl Overseer {
                 room_bytes: report.and_then(|it| Some(it.space?.spare_bytes)),
             }
         };
-        let nodes = host.nodes().iter().map(&mut describe_node).collect();
         let (mut databases, mut moves) = (Vec::new(), Vec::new());
         for id in host.layout().database_ids() {
             let (database, moving) = self.describe_database(survey, id);
             databases.push(database);
             moves.extend(moving.map(|it| (id, it)));
         }
+        // A restored coordinator may still give a copy to a node that was removed.
+        let mut named = BTreeSet::from_iter(databases.iter().flat_map(|it| it.copies));
+        named.extend(databases.iter().filter_map(|it| Some(it.moving?.1)));
+        let removed = self.membership().removed;
+        let mut ids = BTreeSet::from_iter(removed.intersection(&named).copied());
+        ids.extend(host.nodes().iter());
+        let nodes = ids.iter().map(&mut describe_node).collect();
         let fleet = Fleet {
             nodes,
             databases,

@@ -22,10 +22,10 @@ impl Peers for HostPeers {
     }
 
     fn reachable(&self) -> Vec<u32> {
-        let layout = self.0.layout();
+        let nodes = self.0.nodes();
         // A login must not wait for a slow keeper, so that one is passed over like a dead one.
         let is_well = |node| self.0.is_up(node) && !self.0.is_suspect(node);
-        let others = (layout.nodes.iter()).filter(|&&it| it != self.0.me() && is_well(it));
+        let others = nodes.iter().filter(|&&it| it != self.0.me() && is_well(it));
         others.map(|it| it.0).chain([self.me()]).collect()
     }
 

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use candor_cluster::Layout;
+use candor_cluster::{Layout, Membership};
 use candor_replica::{FolderId, NodeId};
 
 use crate::files::FolderLock;
@@ -17,6 +17,8 @@ use crate::process::random_bytes;
 const OWNER_FILE: &str = "owner";
 /// Written once a copy here has a commit. Until then a wrong config may still be corrected.
 const LAYOUT_FILE: &str = "layout";
+/// Absent until a node is added or removed.
+const MEMBERS_FILE: &str = "members";
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const READ_TRIES: usize = 5;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -153,6 +155,16 @@ impl DataFolder {
         }
     }
 
+    /// Empty if the file is lost or torn. The coordinator and the other nodes know the same.
+    pub fn load_members(path: &Path) -> Membership {
+        let text = read_checked(&path.join(MEMBERS_FILE)).ok().flatten();
+        (text.and_then(|it| serde_json::from_str(&it).ok())).unwrap_or_default()
+    }
+
+    pub fn save_members(path: &Path, members: &Membership) -> io::Result<()> {
+        write_checked(path, MEMBERS_FILE, &serde_json::to_string(members)?)
+    }
+
     /// From now on the folder refuses any other layout.
     pub fn remember(&self, layout: &Layout) -> io::Result<()> {
         write_checked(&self.path, LAYOUT_FILE, &describe(layout))
@@ -235,7 +247,7 @@ fn read_checked(path: &Path) -> io::Result<Option<String>> {
     Ok((body.filter(|body| with_checksum(body) == text)).map(str::to_owned))
 }
 
-/// In place, since an intact file is never replaced, and a torn one is written again.
+/// In place, since a torn file is written again.
 fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
     let mut file = File::create(folder.join(name))?;
     file.write_all(with_checksum(body).as_bytes())?;

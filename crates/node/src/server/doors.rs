@@ -90,7 +90,12 @@ impl Doors {
         coordinator: Coordinator,
         injector: Option<Injector>,
         shutdown: &lmtp::Shutdown,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Overseer> {
+        let overseer = Overseer::start(
+            service.host.clone(),
+            coordinator.clone(),
+            config.cluster.clone(),
+        );
         let passwords = Passwords::start(start_keepers(&service.host, &config.cluster.secret().0))?;
         for door in [&mut self.imap, &mut self.lmtp]
             .into_iter()
@@ -109,11 +114,7 @@ impl Doors {
 
         let admin = Admin {
             service: service.clone(),
-            overseer: Overseer::start(
-                service.host.clone(),
-                coordinator.clone(),
-                config.cluster.clone(),
-            ),
+            overseer: overseer.clone(),
             shutdown: shutdown.clone(),
             coordinator,
             injector: injector.map(Arc::new),
@@ -205,7 +206,7 @@ impl Doors {
                 }
             }));
         }
-        Ok(())
+        Ok(overseer)
     }
 }
 
@@ -218,7 +219,10 @@ fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
     let layout = config.cluster.layout();
     let copies = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
     let files = (copies.count() * FileKind::ALL.len()) as u64;
-    let kept = files + layout.nodes.len() as u64 * FILES_PER_PEER + ADMIN_CONNECTIONS + SPARE_FILES;
+    let kept = files
+        + config.cluster.members.len() as u64 * FILES_PER_PEER
+        + ADMIN_CONNECTIONS
+        + SPARE_FILES;
     let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
     let (room, total) = (
         open_files.unwrap_or(u64::MAX).saturating_sub(kept),

@@ -134,7 +134,7 @@ async fn serve(
     if let Some((history, settings)) = archive {
         host.start_archiving(history, settings)?;
     }
-    doors.open(
+    let overseer = doors.open(
         &config,
         tls,
         HostService {
@@ -158,6 +158,7 @@ async fn serve(
     tokio::select! {
         reason = host.fatal() => bail!(reason),
         refusal = refusal => bail!(refusal),
+        removal = overseer.follow_members(folder.path.clone()) => bail!(removal),
         mismatch = layout::keep(&host, &coordinator, &folder) => Err(mismatch.into()),
     }
 }

@@ -1,0 +1,101 @@
+//! Adds a node to the cluster, or removes one.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use candor_cluster::{Member, Orders};
+use candor_planner::COPIES;
+use candor_replica::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::{ApiError, Shared};
+use crate::config::{check_host_and_port, check_rack_name};
+
+#[derive(Serialize, Deserialize)]
+pub struct Added {
+    pub id: NodeId,
+    /// What its config must list: every node that the cluster has, or was made with.
+    pub nodes: BTreeMap<NodeId, Member>,
+}
+
+/// The same request again gives the same id, so one whose answer was lost can be repeated.
+pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>, ApiError> {
+    let (member, overseer): (Member, _) = (parse_body(&body)?, &admin.overseer);
+    for address in [&member.peer, &member.admin] {
+        check_host_and_port(address).map_err(|why| ApiError::BadRequest(why.into()))?;
+    }
+    let rack = member.rack.as_deref().map(check_rack_name);
+    rack.transpose().map_err(ApiError::BadRequest)?;
+    let mut id = NodeId(0);
+    let change = |orders: &mut Orders| {
+        overseer.learn(&orders.members);
+        orders.members.merge(&overseer.membership());
+        let mut all = orders.members.added.clone();
+        all.extend(overseer.members());
+        let mut present = (all.iter()).filter(|(id, _)| !orders.members.removed.contains(id));
+        if member.rack.is_none() && present.clone().all(|(_, it)| it.rack.is_some()) {
+            let why = "every node has a rack, so this one needs one too";
+            return Err(ApiError::Misplaced(why.into()));
+        }
+        id = match present.find(|(_, it)| it.peer == member.peer) {
+            Some((&id, it)) if *it == member && orders.members.added.contains_key(&id) => id,
+            Some((id, _)) => {
+                let why = format!("node {id} has the address {}", member.peer);
+                return Err(ApiError::Misplaced(why));
+            }
+            None => {
+                let highest = all.keys().chain(&orders.members.removed).max();
+                let next = highest.and_then(|it| it.0.checked_add(1)).map(NodeId);
+                next.ok_or_else(|| ApiError::Misplaced("no higher id is left".into()))?
+            }
+        };
+        orders.members.added.insert(id, member.clone());
+        Ok(())
+    };
+    let orders = admin.coordinator.change_orders(change).await?;
+    overseer.learn(&orders.members);
+    let (mut nodes, first) = (overseer.members(), &admin.host().layout().nodes);
+    nodes.retain(|id, _| first.contains(id) || !orders.members.removed.contains(id));
+    Ok(Json(Added { id, nodes }))
+}
+
+/// Only a node without copies can go. Its process stops once it hears of this.
+pub(super) async fn remove(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+) -> Result<Json<Orders>, ApiError> {
+    let (host, node) = (admin.host(), NodeId(id));
+    if !admin.overseer.members().contains_key(&node) {
+        return Err(ApiError::NoSuchNode(node));
+    }
+    let change = |orders: &mut Orders| {
+        orders.members.merge(&admin.overseer.membership());
+        if orders.members.removed.contains(&node) {
+            return Ok(());
+        }
+        let databases = host.layout().database_ids();
+        let copies = databases.filter(|&it| host.hosts(it).contains(&node));
+        let mut others = host.nodes().to_vec();
+        others.retain(|it| *it != node && !orders.members.removed.contains(it));
+        let why = match copies.count() {
+            _ if others.len() < COPIES => format!("a cluster needs {COPIES} nodes"),
+            // While it is not draining, the planner may be sending it a copy just now.
+            0 if orders.draining.remove(&node) => {
+                orders.members.removed.insert(node);
+                return Ok(());
+            }
+            0 => format!("node {node} may still be given copies; drain it first"),
+            copies => format!("node {node} has copies of {copies} databases; drain it first"),
+        };
+        Err(ApiError::Misplaced(why))
+    };
+    let orders = admin.coordinator.change_orders(change).await?;
+    // A node that removes itself hears of it from the coordinator, most often after this answer.
+    if node != host.me() {
+        admin.overseer.learn(&orders.members);
+    }
+    Ok(Json(orders))
+}

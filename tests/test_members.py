@@ -1,0 +1,135 @@
+"""Nodes are added to a running cluster, and removed from it."""
+
+import json
+import subprocess
+
+from harness import mail
+from harness.case import ClusterCase, FaultCase
+from harness.cluster import CANDOR, Node, candor
+from harness.etcd import Etcd
+from harness.fleet import Fleet
+from harness.imap import Imap
+from harness.lmtp import Lmtp
+from harness.load import Load
+from harness.system import claim_ports, is_running, wait_until
+
+
+class Replacement(Fleet, FaultCase):
+    uses_etcd = True
+
+    def prepare(self):
+        self.start(databases=3, racks=3, cache_mib=8).wait_healthy()
+        return Load(self.cluster)
+
+    def add(self, rack):
+        port = claim_ports()
+        self.assertIn("Node 4 is in", self.succeed("node add", f"127.0.0.1:{port}={rack}"))
+        folder = self.cluster.dir / "node4"
+        entry = {"id": 4, "pid": 0, "data_dir": folder / "data"}
+        entry["command"] = [CANDOR, "node", "--config", folder / "config.toml"]
+        for offset, name in enumerate(("imap", "lmtp", "admin", "peer")):
+            entry[name] = f"127.0.0.1:{port + offset}"
+        node = Node(entry, self.folder, self.cluster.living().token)
+        node.start()
+        self.addCleanup(node.process.wait)
+        self.addCleanup(lambda: node.process.kill())
+        return node
+
+    def node_ids(self, node):
+        return [it["id"] for it in node.status()["nodes"] if it["up"]]
+
+    def test_a_dead_server_is_replaced_under_load_and_a_wiped_coordinator_forgets_neither(self):
+        first, second, dead = self.cluster.nodes
+        self.strike(dead, dead.kill)
+        self.assert_refused("only 2 would be left", "POST", "/v1/nodes/3/drain")
+        self.assert_refused("needs 3 nodes", "DELETE", "/v1/nodes/3")
+        request = {"peer": second.entry["peer"], "admin": "a:1", "rack": "r"}
+        self.assert_refused("node 2 has the address", "POST", "/v1/nodes", request)
+        self.assert_refused("needs one too", "POST", "/v1/nodes", {"peer": "a:2", "admin": "a:1"})
+        self.assert_refused("host:port", "POST", "/v1/nodes", {"peer": "a", "admin": "a:1"}, 400)
+
+        new = self.add("rack3")
+        wait_until(lambda: self.node_ids(first) == [1, 2, 4], "a link to the new node")
+        self.assert_refused("drain it first", "DELETE", "/v1/nodes/3")
+        self.succeed("node drain", 3, "--wait")
+        self.succeed("node remove", 3)
+        self.assertEqual(list(self.racks()), [1, 2, 4])
+        self.recover_without(dead)
+
+        # Both other nodes restart with configs that know nothing of this, and so does etcd.
+        self.load.excuse(first, second)
+        wait_until(lambda: '"removed":[3]' in (second.data / "members").read_text(), "the file")
+        for node in (first, second, new):
+            node.kill()
+        self.etcd.wipe()
+        for node in (first, second, new):
+            node.start()
+        self.recover_without(dead)
+        self.assertEqual(self.node_ids(second), [1, 2, 4])
+
+        ghost = subprocess.run(dead.entry["command"], capture_output=True, text=True, timeout=20)
+        self.assertIn("has been removed", ghost.stderr)
+        # The dead node's clients go on at the new one, whose copies then serve all the mail.
+        dead.entry, dead.pid, dead.up = new.entry, new.pid, True
+        self.make_active(new, self.load.users)
+        self.check_history()
+
+
+class Dev(Fleet, ClusterCase):
+    def test_dev_resumes_with_the_nodes_that_it_has_now(self):
+        first = self.start(nodes=4, databases=4).nodes[0]
+        users = self.cluster.one_user_per_database().values()
+        for user in users:
+            first.lmtp().deliver(user, mail.message("hello"))
+        self.succeed("node add", f"127.0.0.1:{claim_ports()}")
+        self.succeed("node drain", 2, "--wait")
+        self.succeed("node remove", 2)
+        wait_until(lambda: not is_running(self.cluster.node(2).pid), "the removed node to stop")
+        self.cluster.stop()
+        self.cluster.start()
+        self.assertEqual([node.id for node in self.cluster.nodes], [1, 3, 4, 5])
+        self.succeed("rebalance", "--wait")
+        self.assertEqual(self.copies_by_node(), {1: 3, 3: 3, 4: 3, 5: 3})
+        for user in users:
+            self.assertEqual(len(self.cluster.node(5).imap(user).bodies()), 1)
+
+
+class WithCertificates(ClusterCase):
+    def run_node(self, id):
+        config = self.folder / f"node{id}.toml"
+        with open(config.with_suffix(".log"), "wb") as log:
+            node = subprocess.Popen([CANDOR, "node", "--config", config], stderr=log)
+        self.addCleanup(node.wait)
+        self.addCleanup(node.kill)
+
+    def test_a_node_joins_a_cluster_that_init_made(self):
+        etcd = Etcd(self.folder)
+        self.addCleanup(etcd.kill)
+        etcd.start()
+        port = claim_ports()
+        hosts = [f"127.0.0.1:{port + 5 * index}" for index in range(4)]
+        options = ["--etcd", etcd.url, "--data-dir", self.folder / "data", "--databases", 4]
+        out, target = ["--out", self.folder], ["--config", self.folder / "node1.toml"]
+        candor("init", *hosts[:3], *options, *out, "--allow-cleartext-passwords")
+        for id in (1, 2, 3):
+            self.run_node(id)
+
+        def actives():
+            result = candor("fleet", "--json", *target)
+            nodes = [] if result.returncode else json.loads(result.stdout)["nodes"]
+            return [node["actives"] for node in nodes if node["up"]]
+
+        wait_until(lambda: sum(actives()) == 4, "every database to be online")
+        candor("user", "add", "eve@mail.test", *target, input="secret\n")
+        Lmtp(f"127.0.0.1:{port + 1}").deliver("eve@mail.test", mail.message("hello"))
+        self.assertIn("--ca-key", candor("node", "add", hosts[3], *target, *out).stderr)
+        add = ["node", "add", hosts[3], *target, *out, "--ca-key", self.folder / "ca.key"]
+        self.assertIn("Node 4 is in", candor(*add).stdout)
+        self.assertIn("node 4 is in the cluster, but", candor(*add).stderr)
+        self.run_node(4)
+        wait_until(lambda: len(actives()) == 4, "the new node")
+        self.assertEqual(candor("rebalance", "--wait", *target).returncode, 0)
+        self.assertEqual(len(list((self.folder / "data/node4").glob("db*"))), 3)
+        session = Imap(hosts[3])
+        session.ok("LOGIN eve@mail.test secret")
+        self.assertEqual(mail.without_trace(session.bodies()[1]), mail.message("hello"))
