@@ -60,8 +60,8 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a cancelled move and a restore (c) | 1.1 M |
 | a move or a cancel with two copies absent, mail and a liar (c) | 801,000 |
 
-`cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine). Its three moves
-were searched under the first rule for moves, not the present one:
+`cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine). The four moves
+were searched later, and took 13 minutes on four cores:
 
 | scenario | states |
 |---|---|
@@ -73,12 +73,13 @@ were searched under the first rule for moves, not the present one:
 | a restore, two failovers and a liar in turn (c) | 2.0 M |
 | three failovers and a liar (c) | 4.6 M |
 | two failovers, two liars and an answering third (c) | 1.8 M |
-| a move, a restore and a restart (c) | 14.5 M |
-| a move, mail and a restore (c) | 32.3 M |
+| a move, a restore and a restart (c) | 64.0 M |
+| a cancelled move and a restore, with placements saved one by one (c) | 18.8 M |
+| a move, mail, two acker changes and a restore (c) | 108.0 M |
 | a restore, two failovers, a restart and an acker change (c) | 21.4 M |
 | a restore, two failovers, a restart and a late swap (c) | 34.9 M |
 | two deliveries, two failovers and a liar | 6.8 M |
-| a move, mail, an acker change and a liar (c) | 5.6 M |
+| a move, mail, an acker change and a liar (c) | 2.4 M |
 | two restores, two failovers and a restart (c) | 30.6 M |
 | a restore and three failovers (c) | 9.6 M |
 

@@ -19,8 +19,8 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
    - D, the active and one more old copy have saved that the move is closing. That is the other staying copy, unless it is absent for 5 s.
 5. **Or reopen**, back to step 2, if the move is cancelled or D is unfit for 5 s. Two of A, B and D must have echoed a probe
    since, and this active never finishes afterwards. The number rises by two, past a finish that some node may have seen.
-6. **A copy is deleted** only on a linearizable read of a published record that lacks it, and is no older than the saved
-   placement. If its log has a later epoch or version, or the database was forced since, it is set aside instead.
+6. **A copy is deleted** only on a linearizable read of a published record that lacks it, and is no older than a saved
+   placement that has it. If its log has a later epoch or version, or the database was forced since, it is set aside instead.
 7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
    and D, never for C. A node runs a copy by the later of the record and its own file, so the first three stay empty.
 
@@ -53,8 +53,9 @@ again, and committed beside the new active.
 
 The model has one move. Chains of moves, seeding and deletion are in the simulation (`--example moving`: five nodes, about
 seven finished moves a run). Within the 200 seeds of its test it catches a finish before verification, and a deletion on a restored record.
-Its first 1,500 seeds found three faults:
+It found four faults:
 
 - Two passives whose disks lied handed the database back to C, which handed over again: 2,111 epochs, and no finish. A working active now shuns C for a while.
 - D verified before a new active had told it what was committed, and so checked older pages than it should have. It waits for that.
 - After a restore, a recalled placement waited for D, which runs no copy until a record names it. After 3 s the placement is now claimed, even if nobody can activate yet.
+- A node had saved a placement that a restore then undid for good, and so would never join again. A joining copy now runs on any record.

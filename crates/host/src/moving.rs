@@ -162,9 +162,9 @@ impl Host {
                     }
                 }
                 // A watch may show an old record, so only a read decides.
-                if record.dismisses(self.me(), saved.number) {
+                if record.dismisses(self.me(), saved) {
                     match self.read_assignment(copy.id).await {
-                        Some(record) if record.dismisses(self.me(), saved.number) => return record,
+                        Some(record) if record.dismisses(self.me(), saved) => return record,
                         _ => must_retry = true,
                     }
                 }

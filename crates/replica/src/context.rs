@@ -207,7 +207,9 @@ impl Context {
     fn hosts(&self) -> impl Iterator<Item = NodeId> {
         self.coordinator.known.iter().flat_map(|known| {
             let joining = known.moving.map(|it| it.joining);
-            (self.placement.voters()).chain(joining.filter(|&it| !self.placement.has_voter(it)))
+            let feeders = known.copies.iter().filter(|_| known.is_joining(self.me));
+            let others = joining.into_iter().chain(feeders.copied());
+            (self.placement.voters()).chain(others.filter(|&it| !self.placement.has_voter(it)))
         })
     }
 

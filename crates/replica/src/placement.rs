@@ -44,11 +44,12 @@ impl Placement {
         self.voters().any(|voter| voter == node)
     }
 
-    /// Whether `node`, which has saved this placement, is to run a copy.
+    /// Whether `node`, which has saved this placement, is to run a copy. A joining copy has no
+    /// voice, so it may run on an older record too: a restore may have undone this placement for good.
     pub fn runs_on(&self, node: NodeId, record: Option<&Assignment>) -> bool {
         match record.filter(|record| record.placement_number >= self.number) {
             Some(record) => record.hosts().any(|host| host == node),
-            None => self.has_voter(node),
+            None => self.has_voter(node) || record.is_some_and(|it| it.is_joining(node)),
         }
     }
 }
@@ -101,6 +102,11 @@ impl Assignment {
         }
     }
 
+    /// Whether a move brings `node` in, and is not closing yet.
+    pub(crate) fn is_joining(&self, node: NodeId) -> bool {
+        self.closing.is_none() && self.moving.is_some_and(|it| it.joining == node)
+    }
+
     /// The nodes that are to run a copy: three, and a fourth during a move.
     pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
         let joining = self.closing.or(self.moving).map(|it| it.joining);
@@ -108,10 +114,12 @@ impl Assignment {
     }
 
     /// Whether `node` may delete its copy, if the coordinator has just answered with this record.
-    /// `saved` is the number of the placement on that node's disk. An older record has been
-    /// restored from a backup, and one that is not published may still need the copy's log.
-    pub fn dismisses(&self, node: NodeId, saved: u64) -> bool {
-        (self.placement_number >= saved || Sabotage::DeleteOnOldRecord.is_on())
+    /// `saved` is the placement on that node's disk. An older record has been restored from a backup,
+    /// so it counts only where the two agree. One that is not published may still need the copy's log.
+    pub fn dismisses(&self, node: NodeId, saved: &Placement) -> bool {
+        (self.placement_number >= saved.number
+            || !saved.has_voter(node)
+            || Sabotage::DeleteOnOldRecord.is_on())
             && self.serving().is_some()
             && self.hosts().all(|host| host != node)
     }
@@ -192,13 +200,18 @@ mod tests {
     #[test]
     fn only_a_published_record_that_is_no_older_than_the_disks_dismisses_a_copy() {
         let (record, gone) = (published(5), NodeId(3));
-        assert!(record.dismisses(gone, 2) && !record.dismisses(NodeId(4), 2));
-        assert!(!record.dismisses(gone, 3));
+        let saved = |number| Placement {
+            number,
+            copies: [1, 2, 3].map(NodeId).into(),
+            closing: None,
+        };
+        assert!(record.dismisses(gone, &saved(2)) && !record.dismisses(NodeId(4), &saved(2)));
+        assert!(!record.dismisses(gone, &saved(3)) && record.dismisses(NodeId(5), &saved(3)));
         let claimed = Assignment {
             epoch: Epoch(6),
             ..record
         };
-        assert!(!claimed.dismisses(gone, 2));
+        assert!(!claimed.dismisses(gone, &saved(2)));
     }
 
     #[test]
