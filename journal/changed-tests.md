@@ -84,3 +84,4 @@ These four mends were made by the one who checked. A third person has since chec
 | The simulator allows a repair from the archive if the run has one, and counts it as a patch. Runs without one draw the same random numbers. The published shape of a copy's status has `from_archive` | Not checked yet |
 | A quarter of the stormy runs also draw slow links and throttled disks. Every run now has the judging of slow nodes | Not checked yet |
 | `a_sound_database_has_the_published_shape` expects the new field `preferred` | Not checked yet |
+| The same runs: a move may finish under a lower number than a reopening that a restore has undone for good. The check of deletions took that reopening for the truth, and blamed a right deletion (seed 805) | Not checked yet |

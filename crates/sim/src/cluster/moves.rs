@@ -219,6 +219,14 @@ impl Cluster {
             // A forced activation may give those versions up.
             self.moves.owed.clear();
         }
+        // A restore may have undone a reopening for good, and then the move can finish below it.
+        if new.placement_number < self.moves.latest.number
+            && old.closing.is_some()
+            && new.copies != old.copies
+            && old.copies == self.moves.latest.copies
+        {
+            self.moves.latest = old.placement();
+        }
         if new.placement_number <= self.moves.latest.number {
             return;
         }
@@ -293,7 +301,7 @@ impl Cluster {
             self.nodes[node].device.placement = placement.clone();
             self.input(node, Input::PlacementSaved(placement));
         }
-        if record.dismisses(node, self.nodes[node].device.placement.number)
+        if record.dismisses(node, &self.nodes[node].device.placement)
             && let Some(end) = self.nodes[node].replica().map(|it| it.store().end())
         {
             self.process(node).dismissal = Some((record, end));
