@@ -25,7 +25,7 @@ each most nodes can never be suspects at once. A vote goes to all nodes, but onl
 | `link` | the longest ping, answered or not | 40 ms | 0.7 s |
 | `processor` | how late a timer rang | 40 ms | 0.7 s |
 | `packet_loss` | retransmissions that were needed, either way | 2% | 0.35 s |
-| `bad_pages` | found in the last 5 s | 1,000 | 0.25 s |
+| `bad_pages` | found in the last 5 s | 250 | at once: the node reports it |
 
 Strikes fade at a twentieth of that pace, so short stalls add up. Reads and page writes are not timed: they differ
 between nodes that are equally well. The vote ends 10 s after the last symptom.
@@ -60,6 +60,8 @@ on, for clients of the other nodes; without a fault it was 43 to 50. [performanc
 - *A slow acker is dropped once.* It kept up by fits and starts, and changed each record every second. It now stays out until it is well, or needed.
 - *Equal disks are equally slow.* Three disks with one cap were not: only the active reads pages. Such a database would be
   passed round for ever. If a symptom moves with the databases, that much is now excused for ten minutes.
+- *A storm can be judged like the rest.* Its sweep took the whole processor, so ticks were late and the actives left after 1.2 s,
+  with a p99 of 800 ms meanwhile. Bad pages are proof and need no strikes.
 - *A node whose link breaks is dead, not slow.* A starved node's link broke, and that cleared its name.
 
 **Limits.** With three nodes there is one suspect at a time, and the next can be found 10 s after the last has recovered.

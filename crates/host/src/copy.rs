@@ -235,6 +235,9 @@ impl HostedCopy {
                     }
                     Output::Action(Action::Notice(notice)) => {
                         open.log(self.id, &notice, now);
+                        if let Notice::Fault(_) = notice {
+                            host.report_storm();
+                        }
                         // The record is of what the disk is known to have done.
                         if let Notice::Finding(finding) = notice
                             && finding.damage.proves_a_fault()

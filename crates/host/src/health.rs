@@ -80,6 +80,10 @@ impl Host {
         self.act_on_health(self.0.health.receive(self.now().monotonic, from, message));
     }
 
+    pub(crate) fn report_storm(&self) {
+        self.act_on_health(self.0.health.report_storm());
+    }
+
     fn act_on_health(&self, actions: HealthActions) {
         for (node, message) in actions.messages {
             self.send(node, Frame::Health(message));

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Symptom;
 
+/// This many bad pages within the window are a storm.
+pub(super) const STORM_PAGES: u32 = 250;
 const BAD_PAGES_WINDOW: Duration = Duration::from_secs(5);
 /// Pings keep their pace through a lull of this length.
 const BUSY_FOR: Duration = Duration::from_secs(5);
@@ -43,6 +45,7 @@ pub(super) struct Gauges {
     log_writes_began_at: BTreeMap<DatabaseId, Duration>,
     slowest_log_write: Option<Duration>,
     new_bad_pages: u32,
+    has_reported_storm: bool,
     /// By tick.
     bad_pages: VecDeque<(Duration, u32)>,
 }
@@ -66,6 +69,14 @@ impl Gauges {
         self.new_bad_pages = self.new_bad_pages.saturating_add(1);
     }
 
+    /// The bad pages so far, once for each storm.
+    pub fn take_storm(&mut self) -> Option<u32> {
+        let bad_pages = self.last.bad_pages.saturating_add(self.new_bad_pages);
+        let is_storm = bad_pages >= STORM_PAGES;
+        let was_reported = std::mem::replace(&mut self.has_reported_storm, is_storm);
+        (is_storm && !was_reported).then_some(bad_pages)
+    }
+
     /// Ends a tick. A write that is still under way counts with its age, or a stall would show
     /// only once it is over.
     pub fn sample(&mut self, now: Duration, timer_lateness: Duration) -> Vitals {
@@ -82,6 +93,7 @@ impl Gauges {
             bad_pages: (self.bad_pages.iter()).fold(0, |sum, it| it.1.saturating_add(sum)),
             is_busy: self.worked_at.is_some_and(|at| now < at + BUSY_FOR),
         };
+        self.has_reported_storm &= self.last.bad_pages >= STORM_PAGES;
         self.last
     }
 }

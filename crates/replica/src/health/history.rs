@@ -8,6 +8,8 @@ const WINDOW: Duration = Duration::from_secs(10);
 const RECENT: Duration = Duration::from_millis(400);
 /// The worst one in this many is left out.
 const OUTLIERS_ONE_IN: usize = 20;
+/// More than the window has ticks.
+const MAX_FIGURES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct History(VecDeque<(Duration, u32)>);
@@ -16,6 +18,9 @@ impl History {
     /// Call it at every tick.
     pub fn add(&mut self, now: Duration, figure: Option<u32>) {
         while self.0.pop_front_if(|(at, _)| now >= *at + WINDOW).is_some() {}
+        if self.0.len() >= MAX_FIGURES {
+            self.0.pop_front();
+        }
         self.0.extend(figure.map(|figure| (now, figure)));
     }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::gauges::{Vitals, millis};
+use super::gauges::{STORM_PAGES, Vitals, millis};
 use super::history::History;
 use super::losses::{Losses, PacketCounts};
 use super::votes::Vote;
@@ -20,7 +20,6 @@ const NOTICEABLE_WAIT_MS: u32 = 40;
 /// A timer misses only the rest of a pause. With 10 ms in every 100, a busy tick is just 40 ms late.
 const NOTICEABLE_LATENESS_MS: u32 = 35;
 const NOTICEABLE_LOST_PER_THOUSAND: u32 = 20;
-const NOTICEABLE_BAD_PAGES: u32 = 1_000;
 const TIMES_WORSE_THAN_PEERS: u32 = 4;
 /// Strikes are counted as time: each is one busy tick. This much brings the vote.
 const STRUCK_TIME_FOR_VOTE: Duration = Duration::from_millis(700);
@@ -132,6 +131,19 @@ impl Judge {
         }
     }
 
+    pub fn partners(&self) -> impl Iterator<Item = NodeId> {
+        self.partners.keys().copied()
+    }
+
+    /// It counts in that node's tail at once, so a second storm elsewhere does not stand out.
+    pub fn hear_of_storm(&mut self, now: Duration, from: NodeId, bad_pages: u32) {
+        if let Some(partner) = self.partners.get_mut(&from) {
+            partner.histories[Symptom::BadPages as usize].add(now, Some(bad_pages));
+            self.compare(now, from, Symptom::BadPages, bad_pages);
+            self.review_verdict(now);
+        }
+    }
+
     /// Whether there is reason to look closely.
     pub fn is_alert(&self) -> bool {
         let is_struck = |strikes: &Strikes| !strikes.time.is_zero();
@@ -210,7 +222,7 @@ impl Judge {
                 peers,
             };
             let strikes = &mut partner.strikes[symptom as usize];
-            strikes.time = (strikes.time + BUSY_TICK * weight(symptom)).min(STRUCK_TIME_FOR_VOTE);
+            strikes.time = (strikes.time + strike_time(symptom)).min(STRUCK_TIME_FOR_VOTE);
             strikes.last = Some((now, evidence));
         }
     }
@@ -290,18 +302,18 @@ impl Partner {
 
 fn noticeable(symptom: Symptom) -> u32 {
     match symptom {
-        Symptom::BadPages => NOTICEABLE_BAD_PAGES,
+        Symptom::BadPages => STORM_PAGES,
         Symptom::PacketLoss => NOTICEABLE_LOST_PER_THOUSAND,
         Symptom::Processor => NOTICEABLE_LATENESS_MS,
         Symptom::Link | Symptom::Disk => NOTICEABLE_WAIT_MS,
     }
 }
 
-/// A count over a window is surer than one wait, so fewer strikes are needed.
-fn weight(symptom: Symptom) -> u32 {
+/// A count over a window is surer than one wait, and bad pages are proof.
+fn strike_time(symptom: Symptom) -> Duration {
     match symptom {
-        Symptom::BadPages => 3,
-        Symptom::PacketLoss => 2,
-        Symptom::Processor | Symptom::Link | Symptom::Disk => 1,
+        Symptom::BadPages => STRUCK_TIME_FOR_VOTE,
+        Symptom::PacketLoss => 2 * BUSY_TICK,
+        Symptom::Processor | Symptom::Link | Symptom::Disk => BUSY_TICK,
     }
 }

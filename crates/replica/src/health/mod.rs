@@ -36,10 +36,13 @@ const BUSY_TICK: Duration = Duration::from_millis(60);
 const IDLE_TICK: Duration = Duration::from_millis(500);
 const REPEAT_VOTE_EVERY: Duration = Duration::from_millis(500);
 
-/// In the order in which they explain each other: a starved processor makes links and disk look slow.
+/// In the order in which they explain each other: a storm keeps the processor busy, and a starved
+/// processor makes links and disk look slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Symptom {
+    /// How many bad pages it has found in the last few seconds.
+    BadPages,
     /// How late its timers ring, in milliseconds.
     Processor,
     /// How many packets in a thousand are lost, on the way to it or from it.
@@ -48,17 +51,15 @@ pub enum Symptom {
     Link,
     /// How long a write of the log takes, in milliseconds.
     Disk,
-    /// How many bad pages it has found in the last few seconds.
-    BadPages,
 }
 
 impl Symptom {
     pub const ALL: [Self; 5] = [
+        Self::BadPages,
         Self::Processor,
         Self::PacketLoss,
         Self::Link,
         Self::Disk,
-        Self::BadPages,
     ];
 }
 
@@ -91,6 +92,8 @@ enum Content {
         /// Of what the sender has sent to the receiver.
         lost_per_thousand: u32,
     },
+    /// A storm has begun, with that many bad pages. Pongs tell it too, but some ticks later.
+    Storm(u32),
     /// Repeated while it stands, and forgotten by those who stop hearing it.
     Vote(Option<Vote>),
 }
@@ -180,10 +183,27 @@ impl Health {
             } => state
                 .judge
                 .answered(now, from, number, vitals, lost_per_thousand),
+            Content::Storm(bad_pages) => {
+                state.judge.hear_of_storm(now, from, bad_pages);
+                state.tell_vote(now, &mut actions);
+                state.count_votes(now, &mut actions);
+            }
             Content::Vote(vote) => {
                 let vote = vote.filter(|vote| state.nodes.contains(&vote.against));
                 state.votes.hear(now, from, vote);
                 state.count_votes(now, &mut actions);
+            }
+        }
+        actions
+    }
+
+    /// Call it after each [`crate::Notice::Fault`].
+    pub fn report_storm(&self) -> HealthActions {
+        let mut state = self.0.lock();
+        let mut actions = HealthActions::default();
+        if let Some(bad_pages) = state.gauges.take_storm() {
+            for partner in state.judge.partners() {
+                actions.send(partner, Content::Storm(bad_pages));
             }
         }
         actions

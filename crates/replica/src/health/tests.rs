@@ -138,11 +138,19 @@ fn every_node_hears_of_a_sick_one_in_time_and_of_its_recovery() {
 #[test]
 fn a_storm_of_bad_pages_makes_a_suspect_and_a_few_do_not() {
     let mut fleet = Fleet::new(3);
-    for (pages, suspects) in [(100, vec![]), (5_000, vec![(2, Symptom::BadPages)])] {
-        (0..pages).for_each(|_| fleet.machines[2].health.note_bad_page());
-        fleet.run_for(SECOND / 2);
-        assert_eq!(fleet.suspects(), suspects);
-    }
+    let health = fleet.machines[2].health.clone();
+    (0..100).for_each(|_| health.note_bad_page());
+    assert!(health.report_storm().messages.is_empty());
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.suspects(), []);
+
+    // Its report must do, since a node in a storm may be too busy for its next tick.
+    (fleet.machines[2].tick_at, fleet.machines[2].link_delay) = (Duration::MAX, STEP);
+    (0..200).for_each(|_| health.note_bad_page());
+    fleet.send(2, health.report_storm());
+    assert!(health.report_storm().messages.is_empty());
+    fleet.run_for(STEP);
+    assert_eq!(fleet.suspects(), [(2, Symptom::BadPages)]);
 }
 
 #[test]

@@ -55,6 +55,11 @@ impl Cluster {
         self.act_on_health(node, actions);
     }
 
+    pub(super) fn report_storm(&mut self, node: NodeId) {
+        let actions = self.process(node).pacer.health().report_storm();
+        self.act_on_health(node, actions);
+    }
+
     fn act_on_health(&mut self, node: NodeId, actions: HealthActions) {
         for (to, message) in actions.messages {
             if let Some(delay) = self.ping_transit(node, to) {

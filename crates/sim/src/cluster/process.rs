@@ -417,7 +417,10 @@ impl Cluster {
                 self.sources.note_out_of_room(node);
                 Path::KeptLogGivenUp
             }
-            Notice::Fault(_) => Path::PageFaultFound,
+            Notice::Fault(_) => {
+                self.report_storm(node);
+                Path::PageFaultFound
+            }
             Notice::Finding(_) => Path::FileDamageFound,
             _ => return,
         };
