@@ -85,3 +85,4 @@ These four mends were made by the one who checked. A third person has since chec
 | A quarter of the stormy runs also draw slow links and throttled disks. Every run now has the judging of slow nodes | Not checked yet |
 | `a_sound_database_has_the_published_shape` expects the new field `preferred` | Not checked yet |
 | The same runs: a move may finish under a lower number than a reopening that a restore has undone for good. The check of deletions took that reopening for the truth, and blamed a right deletion (seed 805) | Not checked yet |
+| A storm now costs a disk its actives at once. `one_find_gets_a_whole_storm_repaired_while_mail_flows` demands exactly one takeover and then the return, where it demanded no move; after the takeover the ackers get 50 ms to be listed. `test_one_disk_lies_in_every_way_and_loses_its_actives` waits for `disk_lies` after the actives have left, and checks again that they are away | Not checked yet |

@@ -54,7 +54,9 @@ class RandomLies(LyingCase):
         self.make_active(liar, self.load.users)
         self.lie([liar], 0.03)
         wait_until(lambda: not self.cluster.active_on(liar), "the actives to leave the liar")
-        self.assertTrue(liar.count("disk_lies"))
+        # A storm moves them sooner than the third episode, which keeps them away.
+        wait_until(lambda: liar.count("disk_lies"), "the disk to be known as a liar")
+        self.assertFalse(self.cluster.active_on(liar))
         for honest in self.cluster.others(liar):
             self.assertEqual([honest.count("disk_lies"), honest.count("pages_detected")], [0, 0])
         self.stop_lying([liar])

@@ -35,15 +35,34 @@ fn one_find_gets_a_whole_storm_repaired_while_mail_flows() {
             while !cluster.harmed_pages(active).is_empty() {
                 assert!(cluster.now() < deadline);
                 assert_delivers_within(cluster, active, PROMPT);
-                let passives = cluster.status(active).unwrap().passives;
-                assert!(passives.iter().all(|it| it.is_acker && it.lag < PROMPT));
+                let leader = |it: &Cluster| it.status(it.active()?);
+                let has_ackers = |it: &Cluster| {
+                    leader(it)
+                        .is_some_and(|it| it.passives.iter().filter(|it| it.is_acker).count() == 2)
+                };
+                // Only a switchover may be under way.
+                if cluster.count(Path::TakenFromSuspect) > 0 {
+                    cluster.run_until(PROMPT, has_ackers);
+                }
+                assert!(has_ackers(cluster));
+                assert!(
+                    leader(cluster)
+                        .unwrap()
+                        .passives
+                        .iter()
+                        .all(|it| it.lag < PROMPT)
+                );
             }
             // The clients overwrite a few before they are found.
             let counts = counts(cluster, active);
             assert!(counts.pages_repaired as usize > lost * 9 / 10);
             assert!(counts.from_patches > 500);
             assert_eq!(counts.from_log > 100, settings.log_rebuilds);
-            assert_eq!(cluster.active(), Some(active), "one fault is forgiven");
+            assert_ne!(cluster.active(), Some(active));
+            assert_eq!(cluster.count(Path::TakenFromSuspect), 1);
+            cluster.set_load(false);
+            let is_back = cluster.run_until(120 * SECOND, |it| it.active() == Some(active));
+            assert!(is_back, "one fault is forgiven");
         });
     }
 }
