@@ -12,7 +12,7 @@ use crate::error::damage;
 use crate::format::Refusal;
 use crate::read::Caches;
 use crate::timeline::Timeline;
-use crate::{ArchiveError, Bucket, Damaged, Description, Key, Result, UnixMs};
+use crate::{ArchiveError, Bucket, Damaged, Description, Flaw, Key, Result, UnixMs};
 
 const HISTORIES: &str = "histories";
 /// Each reads a whole database at worst, so a node does few at a time.
@@ -97,31 +97,69 @@ impl History {
     }
 
     /// Makes sure that the archive is this cluster's to write to, and that it describes the
-    /// cluster. Returns what was wrong with the description, if it had to be written.
-    pub(crate) async fn join(&self) -> Result<Option<Damaged>> {
-        let (bucket, ours) = (self.bucket(), self.description());
-        let damaged = match damage(Catalogue::one(bucket, &self.0.key, &ours.name()).await)? {
-            Ok(_) => return Ok(None),
-            Err(damaged) => damaged,
+    /// cluster. Returns the descriptions that had to be written again.
+    pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
+        let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
+        let (name, mut found) = (ours.name(), Vec::new());
+        for object in description_objects(&name) {
+            let read = Catalogue::copy(bucket, key, &name, &object).await;
+            if let Err(error @ ArchiveError::Unavailable { .. }) = read {
+                return Err(error);
+            }
+            found.push((object, read));
+        }
+        let began = match found.iter().find_map(|(_, read)| read.as_ref().ok()) {
+            Some(&(_, began)) => began,
+            None => {
+                for (_, read) in &found {
+                    _ = damage(read.clone())?;
+                }
+                self.refuse_if_foreign().await?;
+                // It may be a replacement, and the history must keep its place among the others.
+                self.first_write().await?.unwrap_or_else(UnixMs::now)
+            }
         };
-        let Catalogue { open, refused } = Catalogue::read(bucket, &self.0.key).await?;
+        let mut damaged = Vec::new();
+        for (object, read) in found {
+            match read {
+                Ok((described, _)) if described == *ours => continue,
+                Ok(_) => {}
+                Err(ArchiveError::Damaged(it)) => damaged.push(it),
+                Err(_) => damaged.push(Flaw::Altered.of(&object)),
+            }
+            (bucket.write(&object, ours.encode(began, key).into())).await?;
+            // Other nodes write it at the same time, so any sound one will do.
+            Catalogue::copy(bucket, key, &name, &object).await?;
+        }
+        Ok(damaged)
+    }
+
+    async fn refuse_if_foreign(&self) -> Result<()> {
+        let Catalogue { open, refused } = Catalogue::read(self.bucket(), &self.0.key).await?;
         let foreign = (open.iter().map(|(_, it)| it))
-            .filter(|it| it.storage_secret != ours.storage_secret)
+            .filter(|it| it.storage_secret != self.description().storage_secret)
             .map(Description::name);
         let closed = (refused.into_iter())
             .filter(|(_, error)| !matches!(error, ArchiveError::Damaged(_)))
             .map(|(name, _)| name);
-        if let Some(cluster) = foreign.chain(closed).next() {
-            let url = bucket.url();
-            return Err(ArchiveError::OtherCluster { url, cluster });
+        foreign.chain(closed).next().map_or(Ok(()), |cluster| {
+            let url = self.bucket().url();
+            Err(ArchiveError::OtherCluster { url, cluster })
+        })
+    }
+
+    /// The descriptions that cannot be used.
+    pub(crate) async fn audit_descriptions(&self) -> Result<Vec<Damaged>> {
+        let (name, mut damaged) = (self.description().name(), Vec::new());
+        for object in description_objects(&name) {
+            match Catalogue::copy(self.bucket(), &self.0.key, &name, &object).await {
+                Ok(_) => {}
+                Err(error @ ArchiveError::Unavailable { .. }) => return Err(error),
+                Err(ArchiveError::Damaged(it)) => damaged.push(it),
+                Err(_) => damaged.push(Flaw::Altered.of(&object)),
+            }
         }
-        // It may be a replacement, and the history must keep its place among the others.
-        let began = self.first_write().await?.unwrap_or_else(UnixMs::now);
-        let object = ours.encode(began, &self.0.key);
-        // Other nodes write it at the same time, so any sound one will do.
-        bucket.write(&damaged.object, object.into()).await?;
-        Catalogue::one(bucket, &self.0.key, &ours.name()).await?;
-        Ok(Some(damaged))
+        Ok(damaged)
     }
 
     /// Newest first.
@@ -132,7 +170,7 @@ impl History {
     /// The newest timeline that any history has of this database.
     pub(crate) async fn last_timeline(&self, database: DatabaseId) -> Result<Epoch> {
         let mut last = Epoch(0);
-        for (name, _) in self.bucket().list(HISTORIES).await?.objects {
+        for name in self.bucket().list("").await?.folders {
             let found = timelines(self.bucket(), &name, database).await?;
             last = found.into_iter().fold(last, Epoch::max);
         }
@@ -170,6 +208,14 @@ impl History {
     }
 }
 
+/// All else hangs on the description, so there are two.
+fn description_objects(history: &str) -> [String; 2] {
+    [
+        format!("{HISTORIES}/{history}"),
+        format!("{history}/description"),
+    ]
+}
+
 async fn timelines(bucket: &Bucket, history: &str, database: DatabaseId) -> Result<Vec<Epoch>> {
     let folders = bucket
         .list(&format!("{history}/db{database}"))
@@ -202,10 +248,28 @@ impl Catalogue {
     }
 
     async fn one(bucket: &Bucket, key: &Key, name: &str) -> Result<(Description, UnixMs)> {
-        let (object, url) = (format!("{HISTORIES}/{name}"), bucket.url());
-        let decoded = Description::decode(&bucket.get(&object).await?, name, key);
+        let [first, second] = description_objects(name);
+        match Self::copy(bucket, key, name, &first).await {
+            Err(error @ ArchiveError::Damaged(_)) => {
+                damage(Self::copy(bucket, key, name, &second).await)?.map_err(|_| error)
+            }
+            Err(error) => (Self::copy(bucket, key, name, &second).await).map_err(|_| error),
+            described => described,
+        }
+    }
+
+    async fn copy(
+        bucket: &Bucket,
+        key: &Key,
+        name: &str,
+        object: &str,
+    ) -> Result<(Description, UnixMs)> {
+        let (decoded, url) = (
+            Description::decode(&bucket.get(object).await?, name, key),
+            bucket.url(),
+        );
         decoded.map_err(|refusal| match refusal {
-            Refusal::Flawed(flaw) => flaw.of(&object).into(),
+            Refusal::Flawed(flaw) => flaw.of(object).into(),
             Refusal::Format(found) => ArchiveError::Format { url, found },
             Refusal::OtherKey { is_encrypted: true } if *key == Key::NONE => {
                 ArchiveError::NeedsKey(url)

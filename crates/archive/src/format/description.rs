@@ -1,4 +1,4 @@
-//! The one object that the operator's key opens. It holds the storage secret, from which the keys
+//! The object that the operator's key opens. It holds the storage secret, from which the keys
 //! of all others follow (I10).
 //!
 //! ```text

@@ -1,7 +1,8 @@
-//! The objects. None is ever changed, and each can be checked alone.
+//! The objects. None but the description is ever changed, and each can be checked alone.
 //!
 //! ```text
 //! histories/<cluster>                          the layout, and the storage secret under the key
+//! <cluster>/description                        the same again
 //! <cluster>/db<N>/<timeline>/log/<shard>/<start>-<end>-<time>     a segment of the log
 //!                           /sets/<from>-<through>-<time>-<kind>  a page set's manifest
 //!                           /packs/<time>-<random>                pages, and parts of the index

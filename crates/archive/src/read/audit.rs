@@ -37,6 +37,9 @@ pub(crate) struct Defects {
 impl History {
     pub async fn audit(&self, database: DatabaseId, identity: Identity) -> Result<Audit> {
         let mut audit = Audit::default();
+        if database == DatabaseId(0) {
+            (self.audit_descriptions().await?.into_iter()).for_each(|it| audit.note(it));
+        }
         for epoch in self.timelines(database).await?.into_iter().rev() {
             let timeline = Timeline::new(self, database, identity, epoch);
             (timeline.audit(&mut audit, Position(0), &mut Pace::new(u64::MAX))).await?;

@@ -41,7 +41,11 @@ async fn a_damaged_object_is_named_and_never_used() {
     let last_segment = objects.keys().rfind(|name| name.contains("/log/")).unwrap();
     let (mut refusals, mut successes) = (0, 0);
     for (name, object) in &objects {
-        let another = objects.values().filter(|it| *it != object);
+        // One description rightly stands in for the other.
+        let others = objects
+            .iter()
+            .filter(|(other, _)| *other != name && other.contains("/db0/"));
+        let another = others.map(|(_, it)| it);
         let another = another.min_by_key(|it| it.len().abs_diff(object.len()));
         for spoilt in spoilings(object, another.unwrap()) {
             // Only a running cluster knows where the log ends, and which sets there were.

@@ -16,7 +16,7 @@ use crate::rules::anchors;
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Audit, Flaw, Result, UnixMs};
 
-const CONFIRM_EVERY: Duration = Duration::from_secs(600);
+const CONFIRM_EVERY: Duration = Duration::from_secs(3600);
 const PRUNE_EVERY: Duration = Duration::from_secs(24 * 3600);
 const MAX_ANCHORS_TRIED: usize = 8;
 /// For a session to begin, or for a page set to get past a problem.
@@ -105,7 +105,7 @@ impl<C: LiveCopy> Archiver<C> {
 
     async fn scrub(&self, timeline: &Timeline) -> Result<Audit> {
         let mut audit = Audit::default();
-        if let Some(description) = self.history.join().await? {
+        for description in self.history.join().await? {
             audit.note(description);
         }
         let turn = self.history.0.scrubs.acquire().await;
