@@ -10,8 +10,9 @@ from unittest import mock
 
 from harness import cluster, mail
 from harness.archive import S3, ArchiveCase, moment
+from harness.case import ClusterCase
 from harness.cluster import address, candor
-from harness.disk import PAGE_BYTES, Pages
+from harness.disk import PAGE_BYTES, Pages, holding
 from harness.imap import ImapError
 from harness.lmtp import LmtpError
 from harness.system import wait_until
@@ -266,3 +267,25 @@ class StalePages(ArchiveCase):
 
     def test_without_the_check_the_older_page_is_served(self):
         self.assertEqual(self.flags_served(SABOTAGED), [])
+
+
+class WithoutAnArchive(ClusterCase):
+    def test_salvage_exports_what_is_left_and_lists_the_rest(self):
+        self.start(databases=1, users=1, faulty_disks=True)
+        node, sent = self.cluster.living(), [mail.message(f"mail-{n}", 100_000) for n in range(5)]
+        with contextlib.closing(node.lmtp()) as session:
+            for message in sent:
+                session.deliver(address(0), message)
+        self.cluster.checkpoint()
+        body = sorted(holding(Pages(node, 0).all(), [sent.pop(2)]))
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False)
+            Pages(node, 0).put({body[len(body) // 2]: bytes(PAGE_BYTES)})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+        result = self.cluster.command("user salvage", address(0), self.folder / "maildir")
+        self.assertEqual(result.returncode, 3, result.stderr)
+        [lost] = [line for line in result.stdout.splitlines() if line.startswith("LOST")]
+        self.assertIn('UID 3 in "INBOX"', lost)
+        written = (path.read_bytes() for path in (self.folder / "maildir/cur").iterdir())
+        self.assertCountEqual(map(mail.without_trace, written), sent)

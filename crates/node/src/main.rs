@@ -35,7 +35,8 @@ fn main() -> ExitCode {
         Err(error) => {
             process::complain(format_args!("candor: {error:#}"));
             let is_damage = error.is::<cli::verify::DamageRemains>()
-                || error.is::<cli::archive::ArchiveDamaged>();
+                || error.is::<cli::archive::ArchiveDamaged>()
+                || error.is::<cli::migrate::PartlySalvaged>();
             match is_damage {
                 true => ExitCode::from(3),
                 false => ExitCode::FAILURE,

@@ -49,6 +49,7 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Query::Inventory { .. }
                 | Query::Messages { .. }
                 | Query::Content { .. }
+                | Query::Quarantined
         ) | Operation::Change(
             Change::Transfer { .. }
                 | Change::Upload { .. }

@@ -12,7 +12,7 @@ mod import;
 mod incidents;
 mod init;
 mod members;
-mod migrate;
+pub mod migrate;
 mod moves;
 mod node;
 mod quarantine;

@@ -9,7 +9,7 @@ use reqwest::Method;
 
 use super::client::Client;
 use super::import::Import;
-use super::migrate::Export;
+use super::migrate::{Export, Salvage};
 use crate::admin::transfer::SpecialUses;
 use crate::admin::users::{Cursor, NewPassword, NewQuota, NewUser, User, UserPage};
 use crate::login::EXTERNAL;
@@ -30,6 +30,8 @@ pub enum Command {
     Import(Import),
     /// Write an account's mail as a Maildir, which Dovecot serves with the same UIDs
     Export(Export),
+    /// Export all that can be verified of a quarantined mailbox, and list what cannot
+    Salvage(Salvage),
     /// Say what a folder is for, in place of what it was for so far
     SpecialUse {
         address: Address,
@@ -120,6 +122,7 @@ impl Command {
                 say(format_args!("added {}", user.address));
             }
             Self::Import(import) => import.run(client).await?,
+            Self::Salvage(salvage) => salvage.run(client).await?,
             Self::Export(export) => export.run(client).await?,
             Self::SpecialUse {
                 address,

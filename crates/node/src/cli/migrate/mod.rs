@@ -4,6 +4,7 @@ mod export;
 mod from;
 mod remote;
 mod report;
+mod salvage;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use export::Export;
 use from::{Entry, Origin};
 use remote::Remote;
 use report::{Report, State, progress_bar, showing};
+pub use salvage::{PartlySalvaged, Salvage};
 
 #[derive(clap::Args)]
 #[command(

@@ -23,8 +23,14 @@ pub struct Remote {
 
 /// Accounts with different `turn`s prefer different nodes.
 pub fn account(client: &Client, turn: usize, address: Address) -> Account<Remote> {
-    let (client, turn) = (Arc::new(client.starting_at(turn)), Arc::default());
-    Account::new(Remote { client, turn }, address)
+    Account::new(Remote::new(client, turn), address)
+}
+
+impl Remote {
+    pub fn new(client: &Client, turn: usize) -> Self {
+        let (client, turn) = (Arc::new(client.starting_at(turn)), Arc::default());
+        Self { client, turn }
+    }
 }
 
 impl MailService for Remote {

@@ -1,0 +1,147 @@
+//! `candor user salvage`: an export that passes over what no source can supply, and lists it.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid};
+use candor_protocol::MailService;
+use candor_transfer::maildir::export;
+use candor_transfer::{Account, Error, Listing, Mail, Progress, Result, Source};
+use candor_transfer::{SourceFolder, Summary, Survey};
+
+use super::remote::Remote;
+use super::report::{progress_bar, showing};
+use crate::admin::status::ClusterStatus;
+use crate::cli::client::Client;
+use crate::cli::words::count;
+use crate::process::say;
+
+const NEEDS_LOST_PAGE: &str = "it needs a page that no source can supply";
+/// So that a failover is not taken for a lost page.
+const TRIES: usize = 3;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It changes nothing in the cluster. Exit code 3 means that something was left out."
+)]
+pub struct Salvage {
+    address: Address,
+    /// The Maildir to write. It must be missing or empty
+    #[arg(value_name = "MAILDIR")]
+    target: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("not all could be salvaged. Nothing was discarded, and the rest returns if a source does")]
+pub struct PartlySalvaged;
+
+/// Does not wait for a quarantine to lift.
+#[derive(Clone)]
+struct Impatient(Remote);
+
+struct Readable {
+    account: Account<Impatient>,
+    folder: String,
+    lost_folders: Vec<String>,
+    lost_messages: BTreeMap<(String, Uid), Summary>,
+}
+
+impl Salvage {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        let _: ClusterStatus = client.read(&["status"], &()).await?;
+        let mut source = Readable {
+            account: Account::new(Impatient(Remote::new(client, 0)), self.address),
+            folder: String::new(),
+            lost_folders: Vec::new(),
+            lost_messages: BTreeMap::new(),
+        };
+        let progress = Progress::default();
+        let work = export(&mut source, &self.target, &progress);
+        let outcome = showing(&progress_bar(), &progress, work).await?;
+        let (messages, size) = (
+            count(outcome.copied, "message"),
+            ByteSize(outcome.copied_bytes),
+        );
+        say(format_args!(
+            "wrote {messages} ({size}) to {}",
+            self.target.display()
+        ));
+        (outcome.left_out.iter()).for_each(|it| say(format_args!("left out: {it}")));
+        for folder in &source.lost_folders {
+            say(format_args!("LOST: the list of the messages in {folder:?}"));
+        }
+        for ((folder, uid), message) in &source.lost_messages {
+            let date = jiff::Timestamp::from_second(message.date.unix_seconds).unwrap_or_default();
+            let size = ByteSize(message.bytes);
+            say(format_args!(
+                "LOST: UID {} in {folder:?}, of {date} ({size})",
+                uid.0
+            ));
+        }
+        let is_whole = source.lost_folders.is_empty() && source.lost_messages.is_empty();
+        anyhow::ensure!(is_whole, PartlySalvaged);
+        Ok(())
+    }
+}
+
+impl MailService for Impatient {
+    async fn call(&self, request: Request) -> std::result::Result<Reply, Refusal> {
+        for _ in 0..TRIES {
+            match self.0.call(request.clone()).await {
+                Err(Refusal::Unavailable) => {}
+                answer => return answer,
+            }
+        }
+        let question = Operation::Query(Query::Quarantined);
+        match self.0.ask(&request.account, question).await {
+            Ok(Answer::Quarantined(true)) => Err(Refusal::Invalid(NEEDS_LOST_PAGE.to_owned())),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+}
+
+fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Refused(Refusal::Invalid(why))) if why == NEEDS_LOST_PAGE => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+impl Source for Readable {
+    async fn survey(&mut self) -> Result<Survey> {
+        self.account.survey().await
+    }
+
+    async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
+        self.folder = folder.name.clone();
+        let Some(mut listing) = unless_lost(self.account.list(folder).await)? else {
+            self.lost_folders.push(folder.name.clone());
+            return Ok(Listing {
+                uid_validity: folder.uid_validity,
+                uid_next: Uid(1),
+                highest_modseq: None,
+                messages: Vec::new(),
+                left_out: Default::default(),
+            });
+        };
+        let is_lost = |uid| self.lost_messages.contains_key(&(folder.name.clone(), uid));
+        listing.messages.retain(|message| !is_lost(message.uid));
+        Ok(listing)
+    }
+
+    /// A batch that fails is halved, until the lost messages stand alone.
+    async fn read(&mut self, wanted: &[Summary]) -> Result<Vec<Mail>> {
+        let (mut batches, mut mails) = (vec![wanted], Vec::new());
+        while let Some(batch) = batches.pop() {
+            match (unless_lost(self.account.read(batch).await)?, batch) {
+                (Some(read), _) => mails.extend(read),
+                (None, [lost]) => {
+                    (self.lost_messages).insert((self.folder.clone(), lost.uid), lost.clone());
+                }
+                (None, _) => batches.extend(batch.chunks(batch.len().div_ceil(2))),
+            }
+        }
+        Ok(mails)
+    }
+}
