@@ -235,12 +235,10 @@ impl Bucket {
         }
     }
 
-    /// The time by the archive's own clock, found by writing an object.
-    pub(crate) async fn clock(&self, name: &str) -> Result<UnixMs> {
-        self.write(name, Bytes::from_static(b"\n")).await?;
+    /// By the archive's own clock.
+    pub(crate) async fn written_at(&self, name: &str) -> Result<UnixMs> {
         let found = self.request(self.store.head(&name.into())).await?;
         let written = found.ok_or_else(|| Flaw::Missing.of(name))?.last_modified;
-        _ = self.delete(name).await;
         Ok(UnixMs(written.timestamp_millis().max(0) as u64))
     }
 }

@@ -93,10 +93,15 @@ impl Timeline {
 
     /// Those that end at `from` or later, in order.
     pub async fn segments_from(&self, from: Position) -> Result<Vec<SegmentName>> {
+        self.segments_between(from, Position(u64::MAX)).await
+    }
+
+    /// The same, but those that start after `to` may be left out.
+    pub async fn segments_between(&self, from: Position, to: Position) -> Result<Vec<SegmentName>> {
         let listing = self.bucket().list(&format!("{}/log", self.prefix)).await?;
+        let wanted = shard_of(from).saturating_sub(1)..=shard_of(to);
         let shards = listing.folders.iter().filter_map(|it| it.parse().ok());
-        let shards =
-            Vec::from_iter(shards.filter(|&it: &u64| it.saturating_add(1) >= shard_of(from)));
+        let shards = Vec::from_iter(shards.filter(|shard| wanted.contains(shard)));
         let listed = stream::iter(shards).map(|shard| self.shard(shard));
         let mut segments: Vec<_> = listed.buffered(REQUESTS_IN_FLIGHT).try_concat().await?;
         segments.retain(|segment| segment.end >= from);

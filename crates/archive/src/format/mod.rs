@@ -1,4 +1,4 @@
-//! The objects. None but the description is ever changed, and each can be checked alone.
+//! The objects. No log or page is ever changed, and each object can be checked alone.
 //!
 //! ```text
 //! histories/<cluster>                          the layout, and the storage secret under the key
@@ -6,6 +6,7 @@
 //! <cluster>/db<N>/<timeline>/log/<shard>/<start>-<end>-<time>     a segment of the log
 //!                           /sets/<from>-<through>-<time>-<kind>  a page set's manifest
 //!                           /packs/<time>-<random>                pages, and parts of the index
+//!                           /clock                                only its date is read
 //! ```
 
 mod description;

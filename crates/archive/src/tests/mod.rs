@@ -3,11 +3,12 @@ mod rig;
 mod rules;
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use candor_store::{Epoch, PAGE_BYTES, PageId};
 
 use crate::format::SetKind;
-use crate::{ArchiveError, Bucket, History, Key, UnixMs};
+use crate::{ArchiveError, Archiver, Bucket, History, Key, Settings, UnixMs};
 use rig::*;
 
 #[tokio::test(start_paused = true)]
@@ -112,7 +113,7 @@ async fn two_uploaders_at_once_do_no_harm() {
                 twin.want_page_set();
                 rig.take_set().await;
             }
-            tokio::time::sleep(std::time::Duration::from_millis(1700)).await;
+            tokio::time::sleep(Duration::from_millis(1700)).await;
         }
         rig.flush().await;
     };
@@ -166,6 +167,55 @@ async fn a_set_that_lacks_a_page_lets_no_source_of_it_be_pruned() {
     assert_eq!(last.kind, SetKind::Holed);
     rig.timeline().prune(moment().await).await.unwrap();
     (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_uploader_goes_on_with_a_set_that_was_interrupted() {
+    let mut rig = Rig::new();
+    rig.copy.fill(0..200);
+    rig.copy.fill(5000..5001);
+    rig.copy.withheld.lock().push(PageId(5000));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    rig.start();
+    rig.copy.withheld.lock().clear();
+    let before = rig.history.bucket().traffic().bytes_written;
+    rig.flush().await;
+    assert!(rig.history.bucket().traffic().bytes_written - before < 2 * PAGE_BYTES as u64);
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_uploader_prunes_and_scrubs_by_itself() {
+    let mut rig = Rig::new();
+    for _ in 0..3 {
+        rig.copy.fill(0..20);
+        rig.take_set().await;
+    }
+    rig.stop();
+    let objects = rig.all_objects().await;
+    let packs = objects.keys().filter(|name| name.contains("/packs/"));
+    let sets = rig.timeline().sets().await.unwrap();
+    for name in packs {
+        let mut bytes = objects[name].to_vec();
+        bytes[100] ^= 1;
+        rig.replace(name, Some(bytes.into())).await;
+    }
+    let settings = Settings {
+        keep: Duration::ZERO,
+        scrub_every: Duration::from_millis(1),
+        ..Settings::default()
+    };
+    let archiver = Archiver::new(
+        rig.history.clone(),
+        DATABASE,
+        IDENTITY,
+        rig.copy.clone(),
+        settings,
+    );
+    _ = tokio::time::timeout(Duration::from_secs(2 * 3600 + 60), archiver.run()).await;
+    assert!(!rig.timeline().sets().await.unwrap().contains(&sets[0]));
+    let audit = rig.reader().audit(DATABASE, IDENTITY).await.unwrap();
+    assert!(audit.is_latest_whole, "{audit:?}");
 }
 
 #[tokio::test(start_paused = true)]

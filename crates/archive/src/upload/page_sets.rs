@@ -15,10 +15,10 @@ use crate::rules::Progress;
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Result, UnixMs};
 
-const PACK_BYTES: usize = 8 << 20;
+const PACK_BYTES: usize = if cfg!(test) { 1 << 20 } else { 8 << 20 };
 const READ_BATCH_PAGES: usize = 64;
 /// A partial set is saved after this much, so that a failover does not undo hours of work.
-const SAVE_EVERY_BYTES: u64 = 4 << 30;
+const SAVE_EVERY_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 4 << 30 };
 /// Pages that wait for repair are asked for again, for this long in each set.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 /// A copy that lacks more is being seeded, and its set would be of little use.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use candor_store::{Lsn, Position};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -35,19 +36,16 @@ impl<C: LiveCopy> Archiver<C> {
         // another moment for each database.
         let spread = u64::from(self.database.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
         let turn = |every: Duration| (UnixMs::now().0 + spread) / (every.as_millis() as u64).max(1);
-        let (mut pruned, mut scrubbed) = (turn(PRUNE_EVERY), turn(self.settings.scrub_every));
+        let (mut pruned, mut scrubbed) = (None, turn(self.settings.scrub_every));
         loop {
             sleep(CONFIRM_EVERY).await;
             let round = async {
                 if !self.confirm(timeline).await? {
                     return Ok(());
                 }
-                if pruned != turn(PRUNE_EVERY) {
-                    // A node's clock that is far ahead must not empty the archive.
-                    let probe = format!("{}/clock", timeline.prefix);
-                    let now = timeline.bucket().clock(&probe).await?.min(UnixMs::now());
-                    timeline.prune(now.minus(self.settings.keep)).await?;
-                    pruned = turn(PRUNE_EVERY);
+                if pruned != Some(turn(PRUNE_EVERY)) {
+                    self.prune(timeline).await?;
+                    pruned = Some(turn(PRUNE_EVERY));
                 }
                 if scrubbed != turn(self.settings.scrub_every) {
                     self.scrub(timeline).await?;
@@ -57,6 +55,17 @@ impl<C: LiveCopy> Archiver<C> {
             };
             self.note(Task::Upkeep, &round.await);
         }
+    }
+
+    /// A node's clock that is far ahead must not empty the archive, so the archive's own is asked too.
+    async fn prune(&self, timeline: &Timeline) -> Result<()> {
+        let (bucket, mut newest) = (timeline.bucket(), format!("{}/clock", timeline.prefix));
+        // A full archive takes no probe, and must still be pruned.
+        if let Err(error) = bucket.write(&newest, Bytes::from_static(b"\n")).await {
+            newest = timeline.set_object(timeline.sets().await?.pop().ok_or(error)?);
+        }
+        let now = bucket.written_at(&newest).await?.min(UnixMs::now());
+        timeline.prune(now.minus(self.settings.keep)).await
     }
 
     /// Reads back all that the archive has of the database, and replaces what it can.
@@ -165,7 +174,10 @@ impl Timeline {
     /// Removes what no point since `cutoff` needs. See `rules::retention`.
     pub(crate) async fn prune(&self, cutoff: UnixMs) -> Result<()> {
         let packs = self.packs().await?;
-        let (sets, segments) = (self.sets().await?, self.segments_from(Position(0)).await?);
+        let sets = self.sets().await?;
+        let old = sets.iter().filter(|set| set.time <= cutoff);
+        let last_needed = old.map(|set| set.through).max().unwrap_or_default();
+        let segments = self.segments_between(Position(0), last_needed).await?;
         let mut anchor = None;
         for set in Vec::from_iter(anchors(&sets, &segments, cutoff).take(MAX_ANCHORS_TRIED)) {
             let manifest = self.usable(self.manifest(set).await)?;
@@ -208,7 +220,7 @@ impl Timeline {
     }
 
     async fn delete_log(&self, before: Position) -> Result<()> {
-        let mut segments = self.segments_from(Position(0)).await?;
+        let mut segments = self.segments_between(Position(0), before).await?;
         segments.retain(|segment| segment.end <= before);
         for shard in segments.chunk_by(|one, next| shard_of(one.start) == shard_of(next.start)) {
             for &name in shard {
@@ -228,6 +240,7 @@ impl Timeline {
             self.bucket().delete(&self.pack_object(name)).await?;
         }
         self.delete_log(Position(u64::MAX)).await?;
+        (self.bucket().delete(&format!("{}/clock", self.prefix))).await?;
         for folder in ["/sets", "/packs", "/log", ""] {
             (self.bucket().tidy(&format!("{}{folder}", self.prefix))).await;
         }
