@@ -124,6 +124,18 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertEqual(candor(*offline).returncode, 0)
         self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
 
+    def test_uploading_follows_copies_that_move(self):
+        self.start(nodes=6, databases=1, users=2)
+        old = [copy["node"] for copy in self.cluster.databases()[0]["copies"]]
+        for leaving, joining in zip(old, {node.id for node in self.cluster.nodes} - set(old)):
+            self.deliver(self.users())
+            arguments = (0, "--from", leaving, "--to", joining, "--wait")
+            result = self.cluster.command("database move", *arguments)
+            self.assertEqual(result.returncode, 0, result.stderr)
+        self.deliver(self.users())
+        self.flush()
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
     def test_a_user_gets_back_what_is_gone_and_nothing_else(self):
         self.start()
         user, other = address(0), address(1)
