@@ -249,8 +249,10 @@ impl Active {
         let listed = &self.assignment.ackers;
         let keeps_up = |node: &NodeId| self.feeds.get(node).is_some_and(|feed| feed.keeps_up(cx));
         // A slow disk keeps up by fits and starts, and each would change the record twice.
+        // One that is listed must be named again, or a failover would wait for this copy.
         let stays_out = |node: &NodeId| {
             cx.suspects(*node)
+                && !listed.contains(node)
                 && self.ackers.dropped.contains(node)
                 && (self.copy_feeds()).any(|(other, feed)| {
                     other != node && feed.keeps_up(cx) && feed.is_listed_in(&self.assignment)

@@ -228,3 +228,29 @@ fn a_suspect_that_was_dropped_as_an_acker_stays_out_until_it_is_well_or_needed()
         });
     }
 }
+
+/// A failover takes no word of a process that the record does not name, and waits for the active.
+#[test]
+fn a_suspect_that_restarts_without_being_dropped_holds_up_no_failover() {
+    scenario(|cluster, [active, sick, well]| {
+        cluster.kill(sick);
+        assert!(cluster.run_until(5 * SECOND, |it| it.assignment().ackers == [well]));
+        cluster.start(sick);
+        cluster.await_health();
+
+        delay_links(cluster, sick);
+        deliver_for(cluster, well, 2 * NOTICED_WITHIN);
+        cluster.set_load(false);
+        cluster.cut_off_coordinator(active);
+        cluster.kill(sick);
+        cluster.start(sick);
+        delay_links(cluster, sick);
+        cluster.run_for(3 * SECOND);
+        cluster.reconnect_coordinator();
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.suspects(active), [(sick, Symptom::Link)]);
+
+        cluster.kill(active);
+        assert_delivers_within(cluster, well, 5 * SECOND);
+    });
+}
