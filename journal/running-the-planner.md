@@ -16,7 +16,8 @@ The planner keeps no state. Every node times its peers' absence itself, so a suc
 A node that the planner cannot reach keeps its copy as long as the database's active hears from it.
 
 **Rebalancing waits to be asked.** The record does not say who chose a preferred active, or ordered a move. A planner that
-always evened things out would undo an operator's switchover within seconds.
+always evened things out would undo an operator's switchover within seconds. But the actives are evened out once after the planner's
+own moves. I had hoped that choosing targets well would do. After a drain and a lost rack among 12 nodes, one was preferred for 6 databases and others for 2.
 
 **A bad disk is drained, not just emptied.** A disk with no copies is never caught lying. It would look sound and empty,
 and so be the first to get copies again.

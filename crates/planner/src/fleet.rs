@@ -18,6 +18,8 @@ pub struct Fleet {
     pub databases: Vec<Database>,
     /// An operator has asked for copies and actives to be evened out.
     pub is_rebalancing: bool,
+    /// Only the actives are to be evened out, once no copy is moving.
+    pub is_evening_actives: bool,
 }
 
 #[derive(Clone, Debug)]

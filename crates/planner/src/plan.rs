@@ -25,7 +25,7 @@ pub struct Plan {
     pub prefer: Vec<(DatabaseId, NodeId)>,
     /// Copies that should leave these nodes, and cannot yet.
     pub blocked: Vec<(DatabaseId, NodeId, Obstacle)>,
-    /// Rebalancing was asked for, and has nothing left to do.
+    /// Evening out was asked for, and has nothing left to do.
     pub is_balanced: bool,
 }
 
@@ -92,7 +92,7 @@ pub fn plan(fleet: &Fleet, policy: &Policy) -> Plan {
             planner.plan.blocked.push(blocked);
         }
     }
-    if fleet.is_rebalancing && planner.plan.is_idle() {
+    if (fleet.is_rebalancing || fleet.is_evening_actives) && planner.plan.is_idle() {
         rebalance::plan(&mut planner);
     }
     planner.plan

@@ -18,7 +18,8 @@ pub(crate) fn plan(planner: &mut Planner) {
     let mut has_moved: Vec<_> = (fleet.databases.iter().map(|it| it.moving.is_some())).collect();
     let mut open: Vec<_> = (0..fleet.nodes.len()).collect();
     open.retain(|&node| fleet.nodes[node].takes_copies());
-    while !planner.is_fleet_busy()
+    while fleet.is_rebalancing
+        && !planner.is_fleet_busy()
         && let Some(&to) = open.iter().min_by_key(|&&it| planner.tally.copies[it])
     {
         match best_move_to(planner, to, &has_moved) {

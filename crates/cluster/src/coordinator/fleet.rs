@@ -20,6 +20,8 @@ pub struct Orders {
     pub draining: BTreeSet<NodeId>,
     /// Ends by itself, once copies and actives are even.
     pub rebalancing: bool,
+    /// The same for the actives alone. The planner sets it whenever it moves a copy.
+    pub evening_actives: bool,
     pub members: Membership,
 }
 

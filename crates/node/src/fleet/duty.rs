@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use candor_cluster::{CoordinatorError, Orders, PlannerLease};
 use candor_disk::DatabaseId;
-use candor_planner::{ABSENT_TARGET_TIMEOUT, COPIES, Health, Plan, PlannedMove, Reason};
+use candor_planner::{ABSENT_TARGET_TIMEOUT, COPIES, Fleet, Health, Plan, PlannedMove, Reason};
 use candor_replica::{Move, NodeId};
 use futures_util::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 
-use super::Overseer;
+use super::{Observation, Overseer};
 
 /// The nodes with the lowest ids that are up.
 const CANDIDATES: usize = 3;
@@ -74,9 +74,10 @@ impl Duty {
             overseer.observe(seen.clone()).await;
         }
         if self.may_have_work(&seen) && self.hold_lease().await? {
-            let plan = overseer.observe(coordinator.orders().await?).await.plan;
+            let Observation { fleet, plan, .. } =
+                overseer.observe(coordinator.orders().await?).await;
             self.surveyed_at = Instant::now();
-            self.carry_out(&plan).await?;
+            self.carry_out(&fleet, &plan).await?;
         }
         Ok(())
     }
@@ -95,6 +96,7 @@ impl Duty {
             hosts.iter().any(is_unwanted) || BTreeSet::from_iter(racks).len() < COPIES
         };
         orders.rebalancing
+            || orders.evening_actives
             || (host.nodes().len() > COPIES && host.layout().database_ids().any(is_misplaced))
     }
 
@@ -117,14 +119,17 @@ impl Duty {
         Ok(is_mine)
     }
 
-    async fn carry_out(&self, plan: &Plan) -> Result<(), CoordinatorError> {
+    async fn carry_out(&self, fleet: &Fleet, plan: &Plan) -> Result<(), CoordinatorError> {
         let (host, coordinator) = (&self.overseer.0.host, &self.overseer.0.coordinator);
         // Once empty, a bad disk would look like a good one, and get copies again.
         let bad = plan.begin.iter().filter(|it| it.reason == Reason::BadDisk);
         let bad = BTreeSet::from_iter(bad.map(|it| it.from));
-        if plan.is_balanced || !bad.is_empty() {
+        // A new copy takes the old one's place in the order of preference, however busy its node is.
+        let upsets_actives = !plan.begin.is_empty() && !fleet.is_evening_actives;
+        if plan.is_balanced || upsets_actives || !bad.is_empty() {
             let change = |orders: &mut Orders| {
-                orders.rebalancing &= !plan.is_balanced;
+                orders.rebalancing &= !(plan.is_balanced && fleet.is_rebalancing);
+                orders.evening_actives = !plan.is_balanced;
                 orders.draining.extend(&bad);
                 Ok::<_, CoordinatorError>(())
             };

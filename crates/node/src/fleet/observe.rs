@@ -85,6 +85,7 @@ impl Overseer {
             nodes,
             databases,
             is_rebalancing: orders.rebalancing,
+            is_evening_actives: orders.evening_actives,
         };
         let plan = candor_planner::plan(&fleet, &self.policy());
         Observation { fleet, plan, moves }

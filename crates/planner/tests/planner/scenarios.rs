@@ -123,6 +123,18 @@ fn a_node_that_only_the_planner_misses_keeps_its_copies() {
 }
 
 #[test]
+fn after_a_rebuild_the_actives_are_even_though_the_copies_cannot_be() {
+    let mut world = World::new(&[3; 4], 24);
+    world.fleet.nodes[4].is_draining = true;
+    world.settle();
+    world.set_health(0..3, DEAD);
+    let lost: usize = world.copies()[..3].iter().sum();
+    assert_eq!(world.settle(), lost);
+    assert_eq!(world.spread(world.copies()), 4);
+    assert_eq!(world.spread(world.actives()), 0);
+}
+
+#[test]
 fn a_bad_disk_loses_its_copies() {
     let mut world = World::new(&[2; 4], 16);
     world.set_health([5], Health::BadDisk(Duration::ZERO));

@@ -108,6 +108,8 @@ impl World {
             self.fleet.databases[id.0 as usize].preferred = node;
         }
         self.fleet.is_rebalancing &= !plan.is_balanced;
+        self.fleet.is_evening_actives &= !plan.is_balanced;
+        self.fleet.is_evening_actives |= !plan.begin.is_empty();
         plan
     }
 
