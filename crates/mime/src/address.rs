@@ -54,7 +54,8 @@ struct Words {
     comment: Option<Vec<u8>>,
 }
 
-pub(crate) fn parse_list(value: &[u8]) -> Vec<Address> {
+/// Reads the unfolded value of a field that lists addresses.
+pub fn parse_list(value: &[u8]) -> Vec<Address> {
     let mut lexer = Lexer::new(value);
     let mut list = Vec::new();
     let mut is_in_group = false;

@@ -22,7 +22,7 @@ mod subject;
 mod text;
 mod transfer;
 
-pub use address::Address;
+pub use address::{Address, parse_list as parse_addresses};
 pub use charset::{Charset, TextDecoder};
 pub use codec::{BadStructure, MAX_ENCODED_BYTES};
 pub use collation::{fold, fold_into, squeeze};

@@ -21,6 +21,7 @@ pub mod replica;
 pub mod root;
 pub mod sasl;
 pub mod segment;
+pub mod sieve;
 pub mod source;
 pub mod token;
 pub mod tree_pages;

@@ -1,0 +1,271 @@
+//! Checks a script's commands against the extensions that it has required.
+
+mod arguments;
+mod conditions;
+
+use crate::message::mailbox;
+use crate::program::{Block, Command, FLAGS_VARIABLE, FlagEdit, Modifier, Test, Vacation};
+use crate::syntax::{self, Call};
+use crate::{Error, MAX_SCRIPT_BYTES, Needs, Script, refuse, variables};
+use arguments::Arguments;
+
+const EXTENSIONS: [&str; 16] = [
+    "body",
+    "comparator-i;ascii-casemap",
+    "comparator-i;ascii-numeric",
+    "comparator-i;octet",
+    "copy",
+    "envelope",
+    "ereject",
+    "fileinto",
+    "imap4flags",
+    "mailbox",
+    "reject",
+    "relational",
+    "special-use",
+    "subaddress",
+    "vacation",
+    "variables",
+];
+const NO_RELAY: &str = "this server has no relay, so it cannot send mail";
+
+/// Those that a script may require. Without a relay, nothing can be sent.
+pub fn extensions(has_relay: bool) -> impl Iterator<Item = &'static str> {
+    (EXTENSIONS.into_iter()).filter(move |&it| has_relay || it != "vacation")
+}
+
+struct Compiler {
+    has_relay: bool,
+    required: Vec<&'static str>,
+    needs: Needs,
+}
+
+impl Script {
+    pub fn compile(source: &[u8], has_relay: bool) -> Result<Self, Error> {
+        if source.len() > MAX_SCRIPT_BYTES {
+            return refuse(1, format!("a script has at most {MAX_SCRIPT_BYTES} bytes"));
+        }
+        let line_at = |at| 1 + memchr::memchr_iter(b'\n', &source[..at]).count() as u32;
+        let text = match (str::from_utf8(source), memchr::memchr(0, source)) {
+            (Ok(text), None) => text,
+            (Ok(_), Some(at)) => return refuse(line_at(at), "a script has no NUL"),
+            (Err(error), _) => return refuse(line_at(error.valid_up_to()), "this is not UTF-8"),
+        };
+        let mut compiler = Compiler {
+            has_relay,
+            required: Vec::new(),
+            needs: Needs::default(),
+        };
+        let mut calls = syntax::parse(text)?.into_iter().peekable();
+        while let Some(call) = calls.next_if(|it| it.name == "require") {
+            compiler.require(call)?;
+        }
+        Ok(Self {
+            commands: compiler.block(calls)?,
+            has_variables: compiler.required.contains(&"variables"),
+            needs: compiler.needs,
+        })
+    }
+}
+
+/// For a command that has neither a test nor a block.
+fn check_simple(call: &Call) -> Result<(), Error> {
+    match call.tests.is_empty() && call.block.is_none() {
+        true => Ok(()),
+        false => refuse(call.line, format!("{}: expected ';'", call.name)),
+    }
+}
+
+impl Compiler {
+    fn require(&mut self, call: Call) -> Result<(), Error> {
+        check_simple(&call)?;
+        let mut given = Arguments::new(call.line, &call.name, call.arguments);
+        for name in given.list()? {
+            match extensions(self.has_relay).find(|it| *it == name) {
+                Some(known) if self.required.contains(&known) => {}
+                Some(known) => self.required.push(known),
+                None if name == "vacation" => return given.refuse(NO_RELAY),
+                None => return given.refuse(&format!("the extension {name:.64} is not supported")),
+            }
+        }
+        given.finish()
+    }
+
+    fn need(&self, given: &Arguments, extension: &str) -> Result<(), Error> {
+        match self.required.contains(&extension) {
+            true => Ok(()),
+            false => given.refuse(&format!("this needs require \"{extension}\"")),
+        }
+    }
+
+    /// A tag that belongs to an extension.
+    fn option<'a, T>(
+        &self,
+        given: &mut Arguments<'a>,
+        (tag, extension): (&str, &str),
+        value: impl FnOnce(&mut Arguments<'a>) -> Result<T, Error>,
+    ) -> Result<Option<T>, Error> {
+        given.tagged(tag, |given| {
+            self.need(given, extension).and_then(|()| value(given))
+        })
+    }
+
+    fn switch(&self, given: &mut Arguments, tag: (&str, &str)) -> Result<bool, Error> {
+        Ok(self.option(given, tag, |_| Ok(()))?.is_some())
+    }
+
+    /// Whether the string is known before the script runs.
+    fn is_constant(&self, text: &str) -> bool {
+        !(self.required.contains(&"variables") && text.contains("${"))
+    }
+
+    fn check_address(&self, given: &Arguments, text: &str) -> Result<(), Error> {
+        match self.is_constant(text) && mailbox(text).is_none() {
+            true => given.refuse("expected one mail address"),
+            false => Ok(()),
+        }
+    }
+
+    fn variable(&self, given: &Arguments, name: &str) -> Result<String, Error> {
+        self.need(given, "variables")?;
+        match variables::is_name(name) {
+            true => Ok(name.to_ascii_lowercase()),
+            false => given.refuse("expected the name of a variable"),
+        }
+    }
+
+    fn block<'a>(&mut self, calls: impl Iterator<Item = Call<'a>>) -> Result<Block, Error> {
+        let (mut block, mut may_branch) = (Block::new(), false);
+        for call in calls {
+            let (line, goes_on) = (call.line, matches!(&*call.name, "if" | "elsif"));
+            match (&*call.name, block.last_mut()) {
+                ("if", _) => block.push((line, Command::If(vec![self.branch(call)?]))),
+                ("elsif" | "else", Some((_, Command::If(branches)))) if may_branch => {
+                    branches.push(self.branch(call)?)
+                }
+                ("elsif" | "else", _) => {
+                    return refuse(line, format!("{} must follow if or elsif", call.name));
+                }
+                _ => block.push((line, self.command(call)?)),
+            }
+            may_branch = goes_on;
+        }
+        Ok(block)
+    }
+
+    fn branch(&mut self, mut call: Call) -> Result<(u32, Test, Block), Error> {
+        let given = Arguments::new(call.line, &call.name, call.arguments);
+        let test = match (call.name == "else", call.tests.pop()) {
+            (true, None) => Test::Constant(true),
+            (false, Some(test)) if !call.has_test_list => self.test(test)?,
+            (true, _) => return given.refuse("expected no test"),
+            (false, _) => return given.refuse("expected one test"),
+        };
+        let Some(block) = call.block else {
+            return given.refuse("expected a block");
+        };
+        given.finish()?;
+        Ok((call.line, test, self.block(block.into_iter())?))
+    }
+
+    fn command(&mut self, call: Call) -> Result<Command, Error> {
+        const COPY: (&str, &str) = ("copy", "copy");
+        const FLAGS: (&str, &str) = ("flags", "imap4flags");
+        check_simple(&call)?;
+        let mut arguments = Arguments::new(call.line, &call.name, call.arguments);
+        let given = &mut arguments;
+        if let "fileinto" | "reject" | "ereject" | "vacation" = &*call.name {
+            self.need(given, &call.name)?;
+        }
+        let command = match &*call.name {
+            "stop" => Command::Stop,
+            "discard" => Command::Discard,
+            "keep" => Command::Keep {
+                flags: self.option(given, FLAGS, Arguments::list)?,
+            },
+            "fileinto" => {
+                let special_use =
+                    self.option(given, ("specialuse", "special-use"), Arguments::string)?;
+                self.needs.folders |= special_use.is_some();
+                Command::FileInto {
+                    special_use,
+                    flags: self.option(given, FLAGS, Arguments::list)?,
+                    copies: self.switch(given, COPY)?,
+                    creates: self.switch(given, ("create", "mailbox"))?,
+                    folder: given.string()?,
+                }
+            }
+            "redirect" if !self.has_relay => return given.refuse(NO_RELAY),
+            "redirect" => {
+                let (copies, address) = (self.switch(given, COPY)?, given.string()?);
+                self.check_address(given, &address)?;
+                self.needs.body = true;
+                Command::Redirect { address, copies }
+            }
+            "reject" | "ereject" => Command::Reject(given.string()?),
+            "vacation" => Command::Vacation(self.vacation(given)?.into()),
+            "set" => self.set(given)?,
+            "setflag" => self.flags(given, FlagEdit::Set)?,
+            "addflag" => self.flags(given, FlagEdit::Add)?,
+            "removeflag" => self.flags(given, FlagEdit::Remove)?,
+            "require" => return given.refuse("it must come before all other commands"),
+            _ => return given.refuse("there is no such command"),
+        };
+        arguments.finish().map(|()| command)
+    }
+
+    fn vacation(&self, given: &mut Arguments) -> Result<Vacation, Error> {
+        let vacation = Vacation {
+            days: given.tagged("days", Arguments::number)?,
+            subject: given.tagged("subject", Arguments::string)?,
+            from: given.tagged("from", Arguments::string)?,
+            addresses: given
+                .tagged("addresses", Arguments::list)?
+                .unwrap_or_default(),
+            is_mime: given.tag("mime"),
+            handle: given.tagged("handle", Arguments::string)?,
+            reason: given.string()?,
+        };
+        if let Some(from) = &vacation.from {
+            self.check_address(given, from)?;
+        }
+        Ok(vacation)
+    }
+
+    fn set(&self, given: &mut Arguments) -> Result<Command, Error> {
+        let by_precedence: [&[_]; 4] = [
+            &[("lower", Modifier::Lower), ("upper", Modifier::Upper)],
+            &[
+                ("lowerfirst", Modifier::LowerFirst),
+                ("upperfirst", Modifier::UpperFirst),
+            ],
+            &[("quotewildcard", Modifier::QuoteWildcard)],
+            &[("length", Modifier::Length)],
+        ];
+        let modifiers = by_precedence
+            .iter()
+            .filter_map(|it| given.one_of(it))
+            .collect();
+        let name = given.string()?;
+        Ok(Command::Set {
+            modifiers,
+            name: self.variable(given, &name)?,
+            value: given.string()?,
+        })
+    }
+
+    fn flags(&self, given: &mut Arguments, edit: FlagEdit) -> Result<Command, Error> {
+        self.need(given, "imap4flags")?;
+        let variable = match given.count() {
+            2 => given
+                .string()
+                .and_then(|name| self.variable(given, &name))?,
+            _ => FLAGS_VARIABLE.into(),
+        };
+        Ok(Command::Flags {
+            edit,
+            variable,
+            flags: given.list()?,
+        })
+    }
+}

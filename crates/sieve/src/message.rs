@@ -1,0 +1,170 @@
+//! What a script can see.
+
+use std::borrow::Cow;
+
+use candor_mime::{Field, Inside, Part, Scanner, Structure, TextDecoder, TransferDecoder};
+
+use crate::program::AddressPart;
+use crate::{Fuel, Problem};
+
+/// Finding structure is faster than comparing.
+const SCANNED_BYTES_PER_UNIT: usize = 4;
+
+#[derive(Clone, Copy, Default)]
+pub struct Message<'a> {
+    /// Empty for the null sender.
+    pub sender: &'a str,
+    /// With its detail.
+    pub recipient: &'a str,
+    /// The account's own address.
+    pub account: &'a str,
+    /// Any of these characters begins a detail.
+    pub delimiters: &'a str,
+    /// The fields that delivery puts in front.
+    pub trace: &'a [u8],
+    /// The header at least, and all of the message if the script [needs](crate::Needs) its body.
+    pub content: &'a [u8],
+    pub bytes: u64,
+    /// May be left empty unless the script needs them.
+    pub folders: &'a [Folder],
+}
+
+#[derive(Clone, Debug)]
+pub struct Folder {
+    pub name: String,
+    /// Such as `\Junk`.
+    pub uses: Vec<&'static str>,
+}
+
+impl Folder {
+    pub(crate) fn is_named(&self, name: &str) -> bool {
+        self.name == name || (self.name == "INBOX" && name.eq_ignore_ascii_case("INBOX"))
+    }
+
+    pub(crate) fn has_use(&self, wanted: &str) -> bool {
+        self.uses.iter().any(|it| it.eq_ignore_ascii_case(wanted))
+    }
+}
+
+/// The length of the header with the empty line that ends it, if `content` has that line.
+pub fn header_bytes(content: &[u8]) -> Option<usize> {
+    let starts = [0]
+        .into_iter()
+        .chain(memchr::memchr_iter(b'\n', content).map(|at| at + 1));
+    starts.into_iter().find_map(|start| match content[start..] {
+        [b'\n', ..] => Some(start + 1),
+        [b'\r', b'\n', ..] => Some(start + 2),
+        _ => None,
+    })
+}
+
+/// The addresses of a field, as far as they have both parts.
+pub(crate) fn addresses(field: &Field) -> impl Iterator<Item = String> + use<> {
+    candor_mime::parse_addresses(&field.value())
+        .into_iter()
+        .filter_map(|it| {
+            let whole = [it.given_mailbox()?, b"@", it.given_host()?].concat();
+            Some(String::from_utf8_lossy(&whole).into())
+        })
+}
+
+/// The one address in `text`, if it can safely be put into an SMTP command.
+pub(crate) fn mailbox(text: &str) -> Option<String> {
+    let [address] = &candor_mime::parse_addresses(text.as_bytes())[..] else {
+        return None;
+    };
+    let is_plain =
+        |part: &&[u8]| (part.iter()).all(|it| *it > b' ' && !b"\x7f<>()@,;:\\\"".contains(it));
+    let whole = [
+        address.given_mailbox().filter(is_plain)?,
+        b"@",
+        address.given_host().filter(is_plain)?,
+    ];
+    let is_fit = text.len() <= 512 && !text.contains(char::is_control);
+    String::from_utf8(whole.concat()).ok().filter(|_| is_fit)
+}
+
+impl AddressPart {
+    pub(crate) fn of<'a>(self, address: &'a str, delimiters: &str) -> Option<&'a str> {
+        if self == Self::All || address.is_empty() {
+            return Some(address);
+        }
+        let (local, domain) = address.rsplit_once('@')?;
+        let split = local.split_once(|it| delimiters.contains(it));
+        match self {
+            Self::All | Self::LocalPart => Some(local),
+            Self::Domain => Some(domain),
+            Self::User => Some(split.map_or(local, |(user, _)| user)),
+            Self::Detail => split.map(|(_, detail)| detail),
+        }
+    }
+}
+
+impl<'a> Message<'a> {
+    pub(crate) fn fields(&self) -> impl Iterator<Item = Field<'a>> + use<'a> {
+        candor_mime::fields(self.trace).chain(candor_mime::fields(self.content))
+    }
+
+    pub(crate) fn raw_body(&self) -> Option<&'a [u8]> {
+        header_bytes(self.content).map(|start| &self.content[start..])
+    }
+
+    pub(crate) fn structure(&self, fuel: &mut Fuel) -> Result<Structure, Problem> {
+        fuel.spend(self.content.len() / SCANNED_BYTES_PER_UNIT)?;
+        let mut scanner = Scanner::new();
+        scanner.feed(self.content);
+        Ok(scanner.finish())
+    }
+
+    /// What RFC 5173 compares of a part: of a multipart its prologue, and of a message its header.
+    pub(crate) fn decoded(&self, part: &Part, fuel: &mut Fuel) -> Result<Cow<'a, [u8]>, Problem> {
+        let slice = |start: u64, end: u64| {
+            self.content
+                .get(start as usize..end as usize)
+                .unwrap_or_default()
+        };
+        let body = slice(part.body.start, part.body.end);
+        match &part.inside {
+            Inside::Message(inner) => {
+                Ok(slice(inner.root.header.start, inner.root.header.end).into())
+            }
+            Inside::Parts(parts) => {
+                let start = slice(
+                    part.body.start,
+                    parts.first().map_or(0, |it| it.header.start),
+                );
+                fuel.spend(start.len())?;
+                Ok(start[..memchr::memmem::rfind(start, b"\n--").map_or(0, |at| at + 1)].into())
+            }
+            Inside::Nothing => {
+                fuel.spend(2 * body.len())?;
+                let bytes = TransferDecoder::new(&part.content).decode(body, true);
+                if !is_of_type(part, "text") {
+                    return Ok(bytes);
+                }
+                let charset = (part.content.parameters.iter())
+                    .find(|it| it.name.eq_ignore_ascii_case(b"charset"));
+                let mut decoder = TextDecoder::new(charset.map_or(&[], |it| &it.value));
+                Ok(decoder.decode(&bytes, true).into_bytes().into())
+            }
+        }
+    }
+}
+
+/// `wanted` is `type/subtype`, a type alone, or empty for all.
+pub(crate) fn is_of_type(part: &Part, wanted: &str) -> bool {
+    let is = |found: &[u8], wanted: &str| found.eq_ignore_ascii_case(wanted.as_bytes());
+    match wanted.split_once('/') {
+        Some((main, sub)) => is(&part.content.media_type, main) && is(&part.content.subtype, sub),
+        None => wanted.is_empty() || is(&part.content.media_type, wanted),
+    }
+}
+
+pub(crate) fn without_tags(html: &[u8]) -> Vec<u8> {
+    let mut pieces = html.split(|&it| it == b'<');
+    let mut text = pieces.next().unwrap_or_default().to_vec();
+    for piece in pieces {
+        text.extend(memchr::memchr(b'>', piece).map_or(piece, |end| &piece[end + 1..]));
+    }
+    text
+}

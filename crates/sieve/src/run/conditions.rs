@@ -1,0 +1,195 @@
+//! Runs a script's tests.
+
+use std::borrow::Cow;
+
+use super::Run;
+use crate::matching::{MatchType, Matcher};
+use crate::message::{addresses, is_of_type, without_tags};
+use crate::program::{AddressPart, Source, Test};
+use crate::{Fuel, Problem};
+
+/// Parsing addresses is slower than comparing.
+const UNITS_PER_PARSED_BYTE: usize = 8;
+const UNITS_PER_FIELD: usize = 2;
+
+type Values<'a> = Vec<Cow<'a, [u8]>>;
+
+impl<'a> Run<'a> {
+    pub(super) fn test(&mut self, test: &Test) -> Result<bool, Problem> {
+        self.fuel.spend(Fuel::STEP)?;
+        let folders = self.message.folders;
+        Ok(match test {
+            Test::Constant(holds) => *holds,
+            Test::Not(test) => !self.test(test)?,
+            Test::AllOf(tests) => !self.any_is(false, tests)?,
+            Test::AnyOf(tests) => self.any_is(true, tests)?,
+            Test::SizeOver(bytes) => self.message.bytes > *bytes,
+            Test::SizeUnder(bytes) => self.message.bytes < *bytes,
+            Test::Exists(names) => {
+                self.fuel
+                    .spend(UNITS_PER_FIELD * names.len() * self.fields.len())?;
+                (self.expand_all(names)?.iter())
+                    .all(|name| self.fields.iter().any(|it| it.is(&**name)))
+            }
+            Test::MailboxExists(names) => {
+                self.fuel.spend(Fuel::STEP * names.len() * folders.len())?;
+                (self.expand_all(names)?.iter())
+                    .all(|name| folders.iter().any(|it| it.is_named(name)))
+            }
+            Test::SpecialUseExists { folder, uses } => {
+                self.fuel.spend(Fuel::STEP * uses.len() * folders.len())?;
+                let name = self.expand_optional(folder)?;
+                let meant = folders
+                    .iter()
+                    .filter(|it| name.as_ref().is_none_or(|name| it.is_named(name)));
+                (self.expand_all(uses)?.iter())
+                    .all(|wanted| meant.clone().any(|it| it.has_use(wanted)))
+            }
+            Test::Compare {
+                source,
+                names,
+                matcher,
+                keys,
+            } => self.compare(*source, names, *matcher, keys)?,
+        })
+    }
+
+    fn any_is(&mut self, wanted: bool, tests: &[Test]) -> Result<bool, Problem> {
+        for test in tests {
+            if self.test(test)? == wanted {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn compare(
+        &mut self,
+        source: Source,
+        names: &[String],
+        matcher: Matcher,
+        keys: &[String],
+    ) -> Result<bool, Problem> {
+        let (names, mut keys) = (self.expand_all(names)?, self.expand_all(keys)?);
+        let mut values = Values::new();
+        match source {
+            Source::RawBody => values.extend(self.message.raw_body().map(Cow::from)),
+            Source::BodyText | Source::BodyContent => {
+                self.add_parts(source, &names, &mut values)?
+            }
+            _ => names
+                .iter()
+                .try_for_each(|name| self.add_values(source, name, &mut values))?,
+        }
+        if let MatchType::Count(_) = matcher.kind {
+            let counts_empty = !matches!(source, Source::Strings | Source::Envelope(_));
+            let count = values
+                .iter()
+                .filter(|it| counts_empty || !it.is_empty())
+                .count();
+            values = vec![count.to_string().into_bytes().into()];
+        }
+        if source == Source::Flags {
+            keys = keys
+                .iter()
+                .flat_map(|it| it.split_whitespace())
+                .map(|it| it.to_owned().into())
+                .collect();
+        }
+        let is_body = matches!(
+            source,
+            Source::RawBody | Source::BodyText | Source::BodyContent
+        );
+        let mut captures = Vec::new();
+        for value in &values {
+            for key in &keys {
+                if matcher.holds(value, key.as_bytes(), &mut captures, &mut self.fuel)? {
+                    if !captures.is_empty() && !is_body {
+                        self.variables.capture(value, &captures);
+                    }
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn add_values(
+        &mut self,
+        source: Source,
+        name: &str,
+        values: &mut Values<'a>,
+    ) -> Result<(), Problem> {
+        let (message, fuel) = (self.message, &mut self.fuel);
+        let owned = |text: &str| Cow::Owned(text.as_bytes().to_vec());
+        let part_of =
+            |part: AddressPart, address: &str| part.of(address, message.delimiters).map(owned);
+        fuel.spend(UNITS_PER_FIELD * self.fields.len())?;
+        let fields = self.fields.iter().filter(|it| it.is(name));
+        match source {
+            Source::Header => {
+                for field in fields {
+                    fuel.spend(Fuel::STEP + UNITS_PER_PARSED_BYTE * field.raw.len())?;
+                    values.push(owned(
+                        candor_mime::decode_header(&field.value()).trim_ascii(),
+                    ));
+                }
+            }
+            Source::Address(part) => {
+                for field in fields {
+                    fuel.spend(Fuel::STEP + 4 * UNITS_PER_PARSED_BYTE * field.raw.len())?;
+                    let mut addresses = addresses(field).peekable();
+                    // What is no address can still be compared as a whole.
+                    if addresses.peek().is_none()
+                        && part == AddressPart::All
+                        && !field.value().ends_with(b";")
+                    {
+                        values.push(field.value());
+                    }
+                    values.extend(addresses.filter_map(|it| part_of(part, &it)));
+                }
+            }
+            Source::Envelope(part) if name.eq_ignore_ascii_case("from") => {
+                values.extend(part_of(part, message.sender))
+            }
+            Source::Envelope(part) if name.eq_ignore_ascii_case("to") => {
+                values.extend(part_of(part, message.recipient))
+            }
+            Source::Strings => values.push(owned(name)),
+            Source::Flags => {
+                let flags = self.variables.get(name);
+                fuel.spend(Fuel::STEP * flags.len())?;
+                values.extend(flags.split_whitespace().map(owned));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn add_parts(
+        &mut self,
+        source: Source,
+        types: &[Cow<str>],
+        values: &mut Values<'a>,
+    ) -> Result<(), Problem> {
+        let structure = match &self.structure {
+            Some(structure) => structure,
+            None => self
+                .structure
+                .insert(self.message.structure(&mut self.fuel)?),
+        };
+        for part in structure.parts() {
+            self.fuel.spend(Fuel::STEP * types.len())?;
+            if types.iter().any(|it| is_of_type(part, it)) {
+                let decoded = self.message.decoded(part, &mut self.fuel)?;
+                values.push(
+                    match source == Source::BodyText && is_of_type(part, "text/html") {
+                        true => without_tags(&decoded).into(),
+                        false => decoded,
+                    },
+                );
+            }
+        }
+        Ok(())
+    }
+}

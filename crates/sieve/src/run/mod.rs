@@ -1,0 +1,271 @@
+//! The interpreter. It only collects actions, so a run that fails has done nothing.
+
+mod conditions;
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use candor_mime::{Field, Structure};
+
+use crate::message::mailbox;
+use crate::program::{Block, Command, FLAGS_VARIABLE, FlagEdit, Vacation};
+use crate::variables::{Variables, edit_flags};
+use crate::{Error, Fuel, MAX_SCRIPT_BYTES, Message, Problem, Response, Script};
+
+pub const MAX_REDIRECTS: usize = 4;
+const MAX_FILINGS: usize = 32;
+/// A message with more `Received` fields is taken to be in a loop.
+const MAX_HOPS: usize = 50;
+
+/// With nothing in it, the message is discarded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The flags with which the message is kept, if it is.
+    pub keep: Option<Vec<String>>,
+    pub filings: Vec<Filing>,
+    /// Each is fit for an SMTP command.
+    pub redirects: Vec<String>,
+    /// If present, there is nothing else.
+    pub rejection: Option<String>,
+    pub response: Option<Response>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Filing {
+    pub folder: String,
+    pub flags: Vec<String>,
+    pub creates: bool,
+    /// For a folder that is created.
+    pub special_use: Option<String>,
+}
+
+struct Run<'a> {
+    message: &'a Message<'a>,
+    fields: Vec<Field<'a>>,
+    structure: Option<Structure>,
+    variables: Variables,
+    fuel: Fuel,
+    outcome: Outcome,
+    keeps_implicitly: bool,
+    has_vacation: bool,
+}
+
+impl Script {
+    /// `fuel` bounds the work: a unit is about one byte compared. After an error, keep the message.
+    pub fn run(&self, message: &Message, fuel: usize) -> Result<Outcome, Error> {
+        let mut run = Run {
+            message,
+            fields: message.fields().collect(),
+            structure: None,
+            variables: Variables::new(self.has_variables),
+            fuel: Fuel(fuel),
+            outcome: Outcome::default(),
+            keeps_implicitly: true,
+            has_vacation: false,
+        };
+        _ = run.block(&self.commands)?;
+        if run.keeps_implicitly && run.outcome.keep.is_none() {
+            let line = self.commands.last().map_or(1, |&(line, _)| line);
+            run.outcome.keep = Some(run.flags(&None).map_err(|it| it.at(line))?);
+        }
+        Ok(run.outcome)
+    }
+}
+
+impl Run<'_> {
+    fn block(&mut self, block: &Block) -> Result<ControlFlow<()>, Error> {
+        for (line, command) in block {
+            match command {
+                Command::Stop => return Ok(ControlFlow::Break(())),
+                Command::If(branches) => {
+                    for (line, test, block) in branches {
+                        if self.test(test).map_err(|it| it.at(*line))? {
+                            if self.block(block)?.is_break() {
+                                return Ok(ControlFlow::Break(()));
+                            }
+                            break;
+                        }
+                    }
+                }
+                action => (self.act(action).and_then(|()| self.check_actions()))
+                    .map_err(|it| it.at(*line))?,
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn act(&mut self, command: &Command) -> Result<(), Problem> {
+        match command {
+            Command::If(_) | Command::Stop => unreachable!("a block runs these itself"),
+            Command::Discard => self.keeps_implicitly = false,
+            Command::Keep { flags } => self.outcome.keep = Some(self.flags(flags)?),
+            Command::FileInto {
+                folder,
+                flags,
+                special_use,
+                copies,
+                creates,
+            } => {
+                let special_use = self.expand_optional(special_use)?;
+                self.fuel.spend(Fuel::STEP * self.message.folders.len())?;
+                let special = (special_use.as_ref())
+                    .and_then(|wanted| self.message.folders.iter().find(|it| it.has_use(wanted)));
+                let folder =
+                    special.map_or_else(|| self.expand(folder), |it| Ok(it.name.clone()))?;
+                let earlier = self
+                    .outcome
+                    .filings
+                    .extract_if(.., |it| it.folder == folder)
+                    .next();
+                let creates = *creates || earlier.is_some_and(|it| it.creates);
+                let flags = self.flags(flags)?;
+                self.outcome.filings.push(Filing {
+                    folder,
+                    flags,
+                    creates,
+                    special_use,
+                });
+                self.keeps_implicitly &= copies;
+            }
+            Command::Redirect { address, copies } => {
+                self.redirect(address)?;
+                self.keeps_implicitly &= copies;
+            }
+            Command::Reject(reason) => {
+                let reason = self.expand(reason)?;
+                if self.outcome.rejection.replace(reason).is_some() {
+                    return Err(Problem::invalid("a message can be rejected only once"));
+                }
+                self.keeps_implicitly = false;
+            }
+            Command::Vacation(vacation) => self.vacation(vacation)?,
+            Command::Set {
+                name,
+                value,
+                modifiers,
+            } => {
+                let value =
+                    (modifiers.iter()).fold(self.expand(value)?, |value, it| it.apply(value));
+                self.fuel.spend(value.len() * modifiers.len())?;
+                self.variables.set(name, value)?;
+            }
+            Command::Flags {
+                edit,
+                variable,
+                flags,
+            } => {
+                let given = self.expand_all(flags)?.join(" ");
+                let flags =
+                    edit_flags(self.variables.get(variable), *edit, &given, &mut self.fuel)?;
+                self.variables.set(variable, flags)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_actions(&self) -> Result<(), Problem> {
+        let Outcome {
+            keep,
+            filings,
+            redirects,
+            rejection,
+            ..
+        } = &self.outcome;
+        let accepts =
+            keep.is_some() || !filings.is_empty() || !redirects.is_empty() || self.has_vacation;
+        Err(Problem::Invalid(if rejection.is_some() && accepts {
+            "a message that is rejected cannot be filed, redirected or answered too".into()
+        } else if filings.len() > MAX_FILINGS {
+            format!("a message goes to at most {MAX_FILINGS} folders")
+        } else if redirects.len() > MAX_REDIRECTS {
+            format!("a message is redirected to at most {MAX_REDIRECTS} addresses")
+        } else {
+            return Ok(());
+        }))
+    }
+
+    fn redirect(&mut self, address: &str) -> Result<(), Problem> {
+        let address = mailbox(&self.expand(address)?)
+            .ok_or_else(|| Problem::invalid("redirect: this is no address"))?;
+        self.fuel.spend(Fuel::STEP * self.fields.len())?;
+        let recipient = self.message.recipient.as_bytes();
+        let count = |name, is_counted: &dyn Fn(&Field) -> bool| {
+            self.fields
+                .iter()
+                .filter(|it| it.is(name) && is_counted(it))
+                .count()
+        };
+        // The trace of this delivery names the recipient once.
+        if count("delivered-to", &|it| {
+            it.value().eq_ignore_ascii_case(recipient)
+        }) > 1
+            || count("received", &|_| true) > MAX_HOPS
+        {
+            return Err(Problem::invalid("redirect: the message is in a loop"));
+        }
+        if !self.outcome.redirects.contains(&address) {
+            self.outcome.redirects.push(address);
+        }
+        Ok(())
+    }
+
+    fn vacation(&mut self, given: &Vacation) -> Result<(), Problem> {
+        if std::mem::replace(&mut self.has_vacation, true) {
+            return Err(Problem::invalid("a message can be answered only once"));
+        }
+        let header_bytes: usize = self.fields.iter().map(|it| it.raw.len()).sum();
+        self.fuel
+            .spend(header_bytes * (Fuel::STEP + given.addresses.len()))?;
+        // From the strings as they are written, so that a variable does not make each response new.
+        let implied = || {
+            let [subject, from] =
+                [&given.subject, &given.from].map(|it| it.as_deref().unwrap_or_default());
+            [subject, from, &given.reason].join("\0")
+        };
+        let vacation = Vacation {
+            subject: self.expand_optional(&given.subject)?,
+            from: self.expand_optional(&given.from)?,
+            addresses: self
+                .expand_all(&given.addresses)?
+                .into_iter()
+                .map(Cow::into_owned)
+                .collect(),
+            handle: Some(self.expand_optional(&given.handle)?.unwrap_or_else(implied)),
+            reason: self.expand(&given.reason)?,
+            ..*given
+        };
+        self.outcome.response = vacation.respond(self.message)?;
+        Ok(())
+    }
+
+    /// Those that an action names, or else the message's.
+    fn flags(&mut self, named: &Option<Vec<String>>) -> Result<Vec<String>, Problem> {
+        let given = match named {
+            Some(flags) => self.expand_all(flags)?.join(" "),
+            None => self.variables.get(FLAGS_VARIABLE).into(),
+        };
+        let flags = edit_flags("", FlagEdit::Set, &given, &mut self.fuel)?;
+        Ok(flags.split_whitespace().map(String::from).collect())
+    }
+
+    fn expand(&mut self, text: &str) -> Result<String, Problem> {
+        Ok(self.variables.expand(text, &mut self.fuel)?.into())
+    }
+
+    fn expand_optional(&mut self, text: &Option<String>) -> Result<Option<String>, Problem> {
+        text.as_ref().map(|it| self.expand(it)).transpose()
+    }
+
+    fn expand_all<'t>(&mut self, texts: &'t [String]) -> Result<Vec<Cow<'t, str>>, Problem> {
+        let (mut list, mut bytes) = (Vec::with_capacity(texts.len()), 0);
+        for text in texts {
+            let text = self.variables.expand(text, &mut self.fuel)?;
+            bytes += text.len();
+            if bytes > 2 * MAX_SCRIPT_BYTES {
+                return Err(Problem::invalid("variables make this list too long"));
+            }
+            list.push(text);
+        }
+        Ok(list)
+    }
+}

@@ -1,0 +1,151 @@
+//! Whether a message gets an automatic response, and what that says (RFC 5230, RFC 3834).
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use candor_mime::Field;
+
+use crate::message::{addresses, mailbox};
+use crate::program::Vacation;
+use crate::{Message, Problem};
+
+const USUAL_DAYS: u64 = 7;
+const MAX_DAYS: u64 = 60;
+const MAX_SUBJECT_BYTES: usize = 256;
+const MAX_REFERENCES_BYTES: usize = 900;
+/// Of text in one encoded word, and in one line of base64.
+const WORD_BYTES: usize = 39;
+const LINE_BYTES: usize = 57;
+const RECIPIENT_FIELDS: [&str; 6] = ["to", "cc", "bcc", "resent-to", "resent-cc", "resent-bcc"];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Response {
+    pub to: String,
+    /// One response with this handle goes to one address within `days`.
+    pub handle: String,
+    pub days: u64,
+    /// All but its `Date` and `Message-ID`.
+    pub message: String,
+}
+
+impl Vacation {
+    /// Its variables have been expanded, and it has a handle.
+    pub(crate) fn respond(self, message: &Message) -> Result<Option<Response>, Problem> {
+        if self.from.as_deref().is_some_and(|it| mailbox(it).is_none()) {
+            return Err(Problem::invalid("the :from of vacation is no address"));
+        }
+        let is_own = |address: &str| {
+            let mut own = [message.account, message.recipient]
+                .into_iter()
+                .chain(self.addresses.iter().map(String::as_str));
+            own.any(|it| it.eq_ignore_ascii_case(address))
+        };
+        let is_personal = (message.fields())
+            .filter(|field| RECIPIENT_FIELDS.iter().any(|it| field.is(it)))
+            .any(|field| addresses(&field).any(|it| is_own(&it)));
+        let Some(to) = mailbox(message.sender).filter(|it| !is_own(it) && !is_program(it)) else {
+            return Ok(None);
+        };
+        if !is_personal || message.fields().any(|it| forbids_response(&it)) {
+            return Ok(None);
+        }
+        Ok(Some(Response {
+            message: self.compose(message, &to),
+            to,
+            handle: self.handle.unwrap_or_default(),
+            days: self.days.unwrap_or(USUAL_DAYS).clamp(1, MAX_DAYS),
+        }))
+    }
+
+    fn compose(&self, message: &Message, to: &str) -> String {
+        let value = |name| message.fields().find(|it| it.is(name)).map(|it| it.value());
+        let subject = self
+            .subject
+            .clone()
+            .unwrap_or_else(|| match value("subject") {
+                Some(subject) => format!("Auto: {}", candor_mime::decode_header(&subject)),
+                None => "Automated reply".into(),
+            });
+        let from = self.from.as_deref().unwrap_or(message.account);
+        let from = match from.rsplit_once('<') {
+            Some((name, rest)) if !name.is_ascii() => {
+                format!("{} <{rest}", header_text(name.trim().trim_matches('"')))
+            }
+            _ => from.into(),
+        };
+        let mut text = format!(
+            "From: {from}\r\nTo: <{to}>\r\nSubject: {}\r\n\
+             Auto-Submitted: auto-replied (vacation)\r\nPrecedence: bulk\r\nMIME-Version: 1.0\r\n",
+            header_text(&subject)
+        );
+        let ids = |name| {
+            let ids = String::from_utf8(value(name)?.into())
+                .ok()?
+                .replace('\t', " ");
+            (ids.len() < MAX_REFERENCES_BYTES && is_printable(&ids)).then_some(ids)
+        };
+        if let Some(id) = ids("message-id") {
+            let earlier = ids("references").map_or(String::new(), |it| it + "\r\n ");
+            text += &format!("In-Reply-To: {id}\r\nReferences: {earlier}{id}\r\n");
+        }
+        if self.is_mime {
+            return text + &self.reason;
+        }
+        text += "Content-Type: text/plain; charset=utf-8\r\n";
+        if self
+            .reason
+            .lines()
+            .all(|it| it.len() < 998 && is_printable(it))
+        {
+            return text + "\r\n" + &self.reason;
+        }
+        text += "Content-Transfer-Encoding: base64\r\n\r\n";
+        text.extend(
+            (self.reason.as_bytes().chunks(LINE_BYTES)).map(|it| BASE64.encode(it) + "\r\n"),
+        );
+        text
+    }
+}
+
+fn is_printable(text: &str) -> bool {
+    text.bytes().all(|it| (b' '..=b'~').contains(&it))
+}
+
+fn header_text(text: &str) -> String {
+    let text = text[..text.floor_char_boundary(MAX_SUBJECT_BYTES)].replace(char::is_control, " ");
+    if text.is_ascii() {
+        return text;
+    }
+    let (mut words, mut rest) = (Vec::new(), text.as_str());
+    while !rest.is_empty() {
+        let word;
+        (word, rest) = rest.split_at(rest.floor_char_boundary(WORD_BYTES));
+        words.push(format!("=?utf-8?B?{}?=", BASE64.encode(word)));
+    }
+    words.join("\r\n ")
+}
+
+fn is_program(address: &str) -> bool {
+    let local = address
+        .split('@')
+        .next()
+        .unwrap_or_default()
+        .to_ascii_lowercase();
+    ["mailer-daemon", "listserv", "majordomo"].contains(&local.as_str())
+        || local.starts_with("owner-")
+        || local.ends_with("-request")
+}
+
+fn forbids_response(field: &Field) -> bool {
+    let name = field.name.to_ascii_lowercase();
+    let has = |words: &[&str]| {
+        let value = field.value().to_ascii_lowercase();
+        (value.split(|it| !it.is_ascii_alphabetic()))
+            .any(|word| words.iter().any(|it| it.as_bytes() == word))
+    };
+    match &name[..] {
+        b"auto-submitted" => !has(&["no"]),
+        b"precedence" => has(&["bulk", "list", "junk"]),
+        b"x-auto-response-suppress" => has(&["all", "oof"]),
+        name => name.starts_with(b"list-"),
+    }
+}

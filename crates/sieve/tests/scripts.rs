@@ -1,0 +1,116 @@
+//! What a comparison with Pigeonhole can't show: errors, bounds, and what is sent.
+
+use candor_sieve::{Error, Message, Outcome, Problem, Script};
+
+const LETTER: &str = "From: Bob <bob@b.test>\r\nTo: ann@a.test\r\nSubject: =?utf-8?q?caf=C3=A9?=\r\nMessage-ID: <1@b>\r\n\r\nHello\r\n";
+
+fn run(script: &str, sender: &str, content: &str) -> Result<Outcome, Error> {
+    let message = Message {
+        sender,
+        recipient: "ann@a.test",
+        account: "ann@a.test",
+        trace: b"Delivered-To: ann@a.test\r\n",
+        content: content.as_bytes(),
+        ..Message::default()
+    };
+    Script::compile(script.as_bytes(), true)
+        .unwrap()
+        .run(&message, 1_000_000)
+}
+
+#[test]
+fn a_wrong_script_is_refused_with_its_line() {
+    let deep = format!("\nif {} true {{}}", "not ".repeat(20_000));
+    for (script, line, words) in [
+        ("keep;\nfileinto \"a\";", 2, "require \"fileinto\""),
+        ("keep;\n\nrequire \"body\";", 3, "before all"),
+        ("require \"regex\";", 1, "not supported"),
+        ("/* a\nb */ if true {\nkeep;", 2, "never closed"),
+        ("#\nif header :is :contains \"a\" \"b\" {}", 2, ":contains"),
+        ("if true {} else {}\nelse {}", 2, "must follow"),
+        ("keep\nkeep;", 1, "';'"),
+        ("\n\nif size :over 99999999999G {}", 3, "too large"),
+        (
+            "require \"reject\"; reject text:\na\n.\n;\nfoo;",
+            5,
+            "no such command",
+        ),
+        ("\nredirect \"a@b\";", 2, "no relay"),
+        ("require \"vacation\";", 1, "no relay"),
+        ("\n\0", 2, "NUL"),
+        (&deep, 2, "nest"),
+    ] {
+        let error = Script::compile(script.as_bytes(), false).unwrap_err();
+        assert!(
+            error.line == line && error.to_string().contains(words),
+            "{script:.80}: {error}"
+        );
+    }
+}
+
+#[test]
+fn a_run_is_bounded() {
+    let subject = format!("Subject: {}\r\n\r\n", "a".repeat(10_000));
+    let slow = format!(
+        "if header :matches \"subject\" \"*{}b\" {{ discard; }}",
+        "a".repeat(5000)
+    );
+    assert_eq!(
+        run(&slow, "", &subject).unwrap_err().problem,
+        Problem::TooCostly
+    );
+    let doubling = "set \"a\" \"x${a}${a}\";".repeat(40);
+    let script = format!("require [\"variables\", \"fileinto\"]; {doubling} fileinto \"${{a}}\";");
+    assert_eq!(
+        run(&script, "", LETTER).unwrap().filings[0].folder.len(),
+        4096
+    );
+    let many: String = (0..5)
+        .map(|it| format!("redirect \"u{it}@b.test\";\n"))
+        .collect();
+    assert_eq!(run(&many, "", LETTER).unwrap_err().line, 5);
+}
+
+#[test]
+fn a_redirect_neither_loops_nor_injects() {
+    let script = "redirect \"Cy <cy@c.test>\";";
+    assert_eq!(run(script, "", LETTER).unwrap().redirects, ["cy@c.test"]);
+    assert!(run(script, "", &format!("Delivered-To: ann@a.test\r\n{LETTER}")).is_err());
+    let script =
+        "require \"variables\"; if header :matches \"subject\" \"*\" { redirect \"${1}\"; }";
+    assert!(run(script, "", "Subject: =?utf-8?q?a@b>=0D=0ADATA?=\r\n\r\n").is_err());
+}
+
+#[test]
+fn vacation_answers_only_personal_mail_from_people() {
+    let respond = |sender, content: &str| {
+        run("require \"vacation\"; vacation \"Away\";", sender, content)
+            .unwrap()
+            .response
+    };
+    let response = respond("bob@b.test", LETTER).unwrap();
+    assert_eq!((response.to.as_str(), response.days), ("bob@b.test", 7));
+    for line in [
+        "Subject: =?utf-8?B?QXV0bzogY2Fmw6k=?=\r\n",
+        "In-Reply-To: <1@b>\r\n",
+        "\r\n\r\nAway",
+    ] {
+        assert!(response.message.contains(line), "{}", response.message);
+    }
+    for sender in [
+        "",
+        "MAILER-DAEMON@b.test",
+        "list-request@b.test",
+        "ann@a.test",
+    ] {
+        assert_eq!(respond(sender, LETTER), None);
+    }
+    for field in [
+        "Auto-Submitted: auto-replied",
+        "Precedence: bulk",
+        "List-Id: <l>",
+    ] {
+        assert_eq!(respond("bob@b.test", &format!("{field}\r\n{LETTER}")), None);
+    }
+    assert_eq!(respond("bob@b.test", &LETTER.replace("ann@", "all@")), None);
+}
