@@ -86,9 +86,9 @@ impl Frame {
             }
             Self::Ask(_, Question::Call(_, call, ..)) => match &mut call.request.operation {
                 Operation::Change(Change::Upload { piece, .. }) => visit(0, piece),
-                Operation::Change(Change::Append { message, .. }) => {
-                    visit(0, &mut message.last_piece)
-                }
+                Operation::Change(
+                    Change::Append { message, .. } | Change::File { message, .. },
+                ) => visit(0, &mut message.last_piece),
                 _ => {}
             },
             Self::Respond(_, Response::Call(result)) => {

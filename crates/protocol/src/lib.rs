@@ -1,10 +1,12 @@
-//! LMTP, IMAP and SASL sessions. They run on the node that holds the client's connection, and know
+//! LMTP, IMAP, ManageSieve and SASL sessions. They run on the node that holds the client's connection, and know
 //! nothing of databases, copies or failover: a [`MailService`] hides all that.
 
 mod alarm;
+pub mod filter;
 pub mod imap;
 pub mod intake;
 pub mod lmtp;
+pub mod managesieve;
 mod pace;
 pub mod sasl;
 mod service;

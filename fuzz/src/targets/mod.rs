@@ -22,6 +22,7 @@ pub mod root;
 pub mod sasl;
 pub mod segment;
 pub mod sieve;
+pub mod sieve_session;
 pub mod source;
 pub mod token;
 pub mod tree_pages;

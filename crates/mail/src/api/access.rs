@@ -10,6 +10,8 @@ pub struct Access {
     /// It still takes mail.
     pub is_suspended: bool,
     pub app_passwords: Vec<AppPassword>,
+    /// It is kept here so that a delivery to an account without one need not look.
+    pub has_active_script: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod access;
 mod address;
 mod batch;
+mod filters;
 mod names;
 mod reply;
 mod request;
@@ -13,6 +14,7 @@ pub use access::*;
 pub use address::*;
 pub use batch::*;
 pub use candor_pack::{Block, Packed};
+pub use filters::*;
 pub use names::*;
 pub use reply::*;
 pub use request::*;

@@ -72,6 +72,14 @@ pub enum Answer {
     /// `None` if the record of expunges does not go back that far.
     Expunges(Option<UidSet>),
     Origins(Vec<FolderOrigin>),
+    /// With the account's active script.
+    Recipient {
+        quota: Option<Quota>,
+        script: Option<Bytes>,
+    },
+    Scripts(Scripts),
+    Script(Result<Bytes, ScriptRefusal>),
+    Sending(Sending),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -94,6 +94,12 @@ pub enum Query {
     Origins { names: Vec<String> },
     /// `Messages`, from that UID on and without structure or content, even of a closed folder.
     Inventory { folder: FolderId, from: Uid },
+    /// `Recipient`. Of an account with no quota and no active script, it reads nothing of the mailbox.
+    Recipient,
+    /// `Scripts`.
+    Scripts,
+    /// `Script`.
+    Script { name: String },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +168,15 @@ pub enum Change {
     SetUses { name: String, uses: Uses },
     /// Each step names its answer.
     Transfer { transfer: TransferId, step: Step },
+    /// `Done`. The message goes to all the folders, each named once, or to none.
+    File {
+        filings: Vec<Filing>,
+        message: NewMessage,
+    },
+    /// `Script`, with no bytes.
+    EditScripts(ScriptEdit),
+    /// Each step names its answer.
+    NoteSending { id: SendingId, step: SendingStep },
 }
 
 impl Change {
@@ -178,12 +193,14 @@ impl Change {
             | Self::Unsubscribe { .. }
             | Self::Store { .. }
             | Self::SetUses { .. }
+            | Self::EditScripts(_)
             | Self::Expunge { .. } => true,
             // The other steps touch only a closed folder, in which nobody else can save anything.
             Self::Transfer { step, .. } => {
                 matches!(step, Step::Begin { .. } | Step::Discard { .. })
             }
             Self::Copy { remove, .. } => *remove,
+            Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
@@ -192,6 +209,7 @@ impl Change {
             | Self::Upload { .. }
             | Self::RenewUpload { .. }
             | Self::Append { .. }
+            | Self::File { .. }
             | Self::AppendBatch { .. } => false,
         }
     }

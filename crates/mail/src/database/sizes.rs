@@ -10,7 +10,10 @@ pub(super) fn change_bytes(change: &Change) -> usize {
             let keyword_bytes: usize = keywords.map(|it| size_of_val(it) + it.len()).sum();
             batch.end_of_spool.len() + size_of_val(&batch.messages[..]) + keyword_bytes
         }
-        Change::Append { message, .. } => message.last_piece.len() + message.structure.len(),
+        Change::EditScripts(crate::ScriptEdit::Put { source, .. }) => source.len(),
+        Change::Append { message, .. } | Change::File { message, .. } => {
+            message.last_piece.len() + message.structure.len()
+        }
         Change::Transfer { step, .. } => step.size().1,
         _ => 0,
     }
@@ -19,6 +22,11 @@ pub(super) fn change_bytes(change: &Change) -> usize {
 pub(super) fn reply_bytes(reply: &Reply) -> usize {
     match &reply.answer {
         Answer::Content(content) => content.bytes.len(),
+        Answer::Script(Ok(source))
+        | Answer::Recipient {
+            script: Some(source),
+            ..
+        } => source.len(),
         Answer::Names(names) => names.iter().map(|it| size_of_val(it) + it.name.len()).sum(),
         Answer::Folders(folders) => (folders.iter())
             .map(|it| size_of_val(it) + it.name.len())

@@ -18,6 +18,9 @@
 //! 10, upload id, 0                   how many stored messages use the upload
 //! 10, upload id, 1, ...              large value: the uploaded pieces
 //! 12, name                           (empty) a subscription
+//! 20                                 Scripts
+//! 20, name                           a script
+//! 21, sending id                     what has become of a redirect or a vacation response
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
@@ -29,7 +32,7 @@ use super::marks::Mark;
 use super::records::SPILLED;
 use super::stored::StoredId;
 use super::{Result, Stop};
-use crate::{FolderId, ModSeq, SEPARATOR, Uid, UploadId};
+use crate::{FolderId, ModSeq, SEPARATOR, SendingId, Uid, UploadId};
 
 pub(super) const HEADER: &[u8] = &[0];
 const FOLDER: u8 = 2;
@@ -40,6 +43,8 @@ pub(super) const ADVANCE: &[u8] = &[6, 1];
 const ENTRY: u8 = 8;
 const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
+pub(super) const SCRIPTS: &[u8] = &[20];
+const SENDING: u8 = 21;
 /// What the keys of all uploads start with.
 pub(super) const UPLOADS: &[u8] = &[UPLOAD];
 
@@ -213,6 +218,18 @@ pub(super) fn upload_users(id: UploadId) -> Key {
 
 pub(super) fn upload(id: UploadId) -> Key {
     join(&[&[UPLOAD], &id.0[..], &[1]])
+}
+
+pub(super) fn script(name: &str) -> Vec<u8> {
+    [SCRIPTS, name.as_bytes()].concat()
+}
+
+pub(super) fn sending(id: SendingId) -> Key {
+    join(&[&[SENDING], &id.0[..]])
+}
+
+pub(super) fn sendings_from(id: SendingId) -> KeyRange {
+    KeyRange::new(&sending(id)[..]..&[SENDING + 1][..])
 }
 
 /// No chunk of a large value has a key as low as this one.

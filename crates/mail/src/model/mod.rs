@@ -13,6 +13,7 @@ mod directory;
 mod disk_space;
 mod expunges;
 mod fetch;
+mod filing;
 mod flags;
 mod folder_edit;
 mod folders;
@@ -37,6 +38,8 @@ mod records;
 mod removal;
 mod renaming;
 pub(crate) mod renewal;
+mod scripts;
+mod sendings;
 mod stop;
 mod stored;
 mod subscriptions;
@@ -91,6 +94,12 @@ pub(crate) fn query(
             Answer::Access(listing.account, listing.access, incarnation)
         }
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
+        Query::Recipient => scripts::recipient(pages, address)?,
+        Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
+        Query::Script { name } => {
+            let source = open(pages)?.script(pages, name)?;
+            Answer::Script(source.ok_or(crate::ScriptRefusal::NoSuchScript))
+        }
         Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
         Query::Quarantined => Answer::Quarantined(is_quarantined),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
@@ -288,6 +297,13 @@ fn apply(
         Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
         Change::Append { folder, message } => {
             return open(pages)?.append(pages, folder, message).map(Some);
+        }
+        Change::File { filings, message } => open(pages)?.file(pages, filings, message)?,
+        Change::EditScripts(edit) => {
+            return open(pages)?.edit_scripts(pages, address, edit).map(Some);
+        }
+        &Change::NoteSending { id, step } => {
+            return open(pages)?.note_sending(pages, id, step).map(Some);
         }
         Change::AppendBatch { folder, batch } => {
             let mut mailbox = open(pages)?;

@@ -9,7 +9,7 @@ use super::{Result, disk_space, names};
 
 impl Mailbox<'_> {
     pub fn set_subscribed(
-        mut self,
+        &mut self,
         pages: &mut dyn WritePages,
         requested: &str,
         is_subscribed: bool,

@@ -17,6 +17,8 @@ use crate::files;
 use crate::process::say;
 
 const DEFAULT_PORT: u16 = 11000;
+/// Where mail apps look for ManageSieve. Further nodes of the same host take the ports after it.
+const SIEVE_PORT: u16 = 4190;
 const LOG_MIB: u64 = 256;
 const DATABASES_PER_HOST: usize = 4;
 const EXAMPLE: &str = "Example:\n  \
@@ -26,6 +28,7 @@ const EXAMPLE: &str = "Example:\n  \
 #[command(after_help = EXAMPLE)]
 pub struct Options {
     /// Three or more hosts. IMAP, LMTP, admin, peers and IMAPS get five ports, from PORT (11000) up.
+    /// ManageSieve gets 4190.
     /// Give each a rack, or none: no two copies of a database share a rack
     #[arg(required = true, value_name = "HOST[:PORT][=RACK]")]
     #[arg(value_delimiter = ',', value_parser = parse_host)]
@@ -104,12 +107,17 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     certificates::create_authority(&ca)?;
     for (node, host) in hosts {
         let folder = format!("node{node}-tls");
+        let earlier = options.hosts[..node.0 as usize - 1].iter();
+        let sieve_port = SIEVE_PORT + earlier.filter(|it| it.name == host.name).count() as u16;
         let config = Config {
             node,
             data_dir: options.data_dir.join(format!("node{node}")),
             cache_mib: DEFAULT_CACHE_MIB,
             faulty_disks: false,
-            listen: host.listen,
+            listen: Listen {
+                sieve: Some(SocketAddr::new(host.listen.imap.ip(), sieve_port)),
+                ..host.listen
+            },
             tls: certificates::tls_files(Path::new(&folder)),
             security: options.security.clone(),
             limits: Limits::default(),

@@ -1,5 +1,7 @@
 //! The settings of logging in, and of finding a recipient's account.
 
+use std::path::PathBuf;
+
 use serde::Deserialize;
 use toml::Value;
 
@@ -18,7 +20,13 @@ pub struct Logins {
 pub struct Delivery {
     pub delimiters: Delimiters,
     pub detail_folders: bool,
+    pub site_script: Option<PathBuf>,
+    pub relay: Option<RelayAddress>,
 }
+
+#[derive(Clone, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct RelayAddress(String);
 
 #[derive(Clone, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
@@ -64,9 +72,21 @@ impl Delivery {
 delimiters = {}
 # Puts such mail into the folder that the detail names, if it exists, instead of INBOX.
 detail_folders = {}
+# A Sieve script that runs before each account's own. It is read when the node starts.
+{}
+# The SMTP server for Sieve's redirect and vacation. Without one, scripts that use them are refused.
+{}
 ",
             Value::from(self.delimiters.0.as_str()),
-            self.detail_folders
+            self.detail_folders,
+            match &self.site_script {
+                Some(file) => format!("site_script = {}", Value::from(&*file.to_string_lossy())),
+                None => "# site_script = \"/etc/candor/site.sieve\"".into(),
+            },
+            match &self.relay {
+                Some(RelayAddress(it)) => format!("relay = {}", Value::from(it.as_str())),
+                None => "# relay = \"localhost:25\"".into(),
+            },
         )
     }
 }
@@ -76,6 +96,8 @@ impl Default for Delivery {
         Self {
             delimiters: Delimiters("+".into()),
             detail_folders: false,
+            site_script: None,
+            relay: None,
         }
     }
 }
@@ -96,6 +118,23 @@ impl TryFrom<String> for Delimiters {
 
 impl From<Delimiters> for String {
     fn from(Delimiters(text): Delimiters) -> Self {
+        text
+    }
+}
+
+impl TryFrom<String> for RelayAddress {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        match text.rsplit_once(':') {
+            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(Self(text)),
+            _ => Err("expected a host and a port, such as \"localhost:25\""),
+        }
+    }
+}
+
+impl From<RelayAddress> for String {
+    fn from(RelayAddress(text): RelayAddress) -> Self {
         text
     }
 }

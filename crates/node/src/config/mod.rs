@@ -63,6 +63,8 @@ pub struct Listen {
     pub imap: SocketAddr,
     /// IMAP with TLS from the first byte.
     pub imaps: Option<SocketAddr>,
+    /// ManageSieve.
+    pub sieve: Option<SocketAddr>,
     pub lmtp: SocketAddr,
     pub admin: SocketAddr,
     pub peer: SocketAddr,
@@ -126,6 +128,7 @@ impl Listen {
         (first > 0).then_some(Self {
             imap: port(0)?,
             imaps: None,
+            sieve: None,
             lmtp: port(1)?,
             admin: port(2)?,
             peer: port(3)?,

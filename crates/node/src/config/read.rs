@@ -70,6 +70,7 @@ struct Document {
 struct ListenTable {
     imap: Spanned<SocketAddr>,
     imaps: Option<Spanned<SocketAddr>>,
+    sieve: Option<Spanned<SocketAddr>>,
     lmtp: Spanned<SocketAddr>,
     admin: Spanned<SocketAddr>,
     peer: Spanned<SocketAddr>,
@@ -197,7 +198,10 @@ impl Document {
                 }
                 None => Auth::default(),
             },
-            delivery: self.delivery.clone(),
+            delivery: Delivery {
+                site_script: self.delivery.site_script.as_ref().map(|it| folder.join(it)),
+                ..self.delivery.clone()
+            },
             proxies: self.proxies.clone(),
             repair,
             archive: (self.archive.as_ref())
@@ -230,7 +234,11 @@ impl Document {
 impl ListenTable {
     fn check(&self) -> Result<Listen, Mistake> {
         let always = [&self.imap, &self.lmtp, &self.admin, &self.peer];
-        let all: Vec<_> = always.into_iter().chain(&self.imaps).collect();
+        let all: Vec<_> = always
+            .into_iter()
+            .chain(&self.imaps)
+            .chain(&self.sieve)
+            .collect();
         for (index, address) in all.iter().enumerate() {
             if address.get_ref().port() == 0 {
                 return refuse(address, "nobody could find port 0");
@@ -243,6 +251,7 @@ impl ListenTable {
         Ok(Listen {
             imap,
             imaps: self.imaps.as_ref().map(|address| *address.get_ref()),
+            sieve: self.sieve.as_ref().map(|address| *address.get_ref()),
             lmtp,
             admin,
             peer,

@@ -23,6 +23,7 @@ fn example() -> Config {
         faulty_disks: true,
         listen: Listen {
             imaps: Some(([127, 0, 0, 1], 5).into()),
+            sieve: Some(([127, 0, 0, 1], 4190).into()),
             ..Listen::from_port([127, 0, 0, 1].into(), 1).unwrap()
         },
         tls: crate::certificates::tls_files(Path::new("/etc/tls")),
@@ -43,6 +44,8 @@ fn example() -> Config {
             lmtp_proxies: vec!["::1".parse().unwrap()],
         },
         delivery: Delivery {
+            site_script: Some("/etc/site.sieve".into()),
+            relay: Some("mx:25".to_owned().try_into().unwrap()),
             delimiters: String::from("-\"").try_into().unwrap(),
             detail_folders: true,
         },

@@ -37,7 +37,7 @@ imap = "{imap}"
 lmtp = "{lmtp}"
 admin = "{admin}"
 peer = "{peer}"
-{imaps}{tls}{security}
+{imaps}{sieve}{tls}{security}
 [limits]
 max_message_bytes = {max_message_bytes}
 imap_connections = {imap_connections}
@@ -84,6 +84,7 @@ admin_token = {admin_token}
             faulty_disks = self.faulty_disks,
             imap = listen.imap,
             imaps = (listen.imaps).map_or(String::new(), |it| format!("imaps = \"{it}\"\n")),
+            sieve = (listen.sieve).map_or(String::new(), |it| format!("sieve = \"{it}\"\n")),
             tls = tls_table(&self.tls),
             security = security_table(&self.security),
             lmtp = listen.lmtp,

@@ -31,6 +31,7 @@ pub struct NodeEntry {
     pub imap: SocketAddr,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub imaps: Option<SocketAddr>,
+    pub sieve: Option<SocketAddr>,
     pub lmtp: SocketAddr,
     pub admin: SocketAddr,
     pub peer: SocketAddr,

@@ -49,7 +49,8 @@ pub struct Options {
     /// Fixed by the first run [default: 6]
     #[arg(long)]
     pub databases: Option<u32>,
-    /// Each node takes four ports from here up (IMAP, LMTP, admin, peer), then the coordinator one
+    /// Each node takes four ports from here up (IMAP, LMTP, admin, peer), then the coordinator one,
+    /// then each node one for ManageSieve
     #[arg(long, value_name = "PORT", default_value_t = 11000)]
     pub base_port: u16,
     /// Make sure that user0@example.test up to user<N-1>@example.test exist [default: alice, bob

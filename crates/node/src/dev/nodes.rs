@@ -55,6 +55,7 @@ impl Nodes {
                 log,
                 imap: listen.imap,
                 imaps: listen.imaps,
+                sieve: listen.sieve,
                 lmtp: listen.lmtp,
                 admin: listen.admin,
                 peer: listen.peer,

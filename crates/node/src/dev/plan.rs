@@ -188,7 +188,8 @@ fn tls_folder(dir: &Path, node: NodeId) -> PathBuf {
     node_folder(dir, node).join("tls")
 }
 
-/// The nodes' addresses, and the coordinator's port. IMAPS comes last, so that it moves no other.
+/// The nodes' addresses, and the coordinator's port. IMAPS and then ManageSieve come last, so that
+/// they move no other.
 fn ports(base: u16, nodes: u16, has_imaps: bool) -> Option<(Vec<Listen>, u16)> {
     let after = base.checked_add(nodes.checked_mul(Listen::PORTS)?)?;
     let firsts = (base..after).step_by(Listen::PORTS.into());
@@ -197,6 +198,8 @@ fn ports(base: u16, nodes: u16, has_imaps: bool) -> Option<(Vec<Listen>, u16)> {
         if has_imaps {
             listen.imaps = Some(SocketAddr::new(LOOPBACK, after.checked_add(rank)?));
         }
+        let last_taken = after.checked_add(if has_imaps { nodes } else { 0 })?;
+        listen.sieve = Some(SocketAddr::new(LOOPBACK, last_taken.checked_add(rank)?));
         Some(listen)
     });
     Some((listens.collect::<Option<_>>()?, after))

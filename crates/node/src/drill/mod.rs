@@ -24,7 +24,7 @@ use stage::Stage;
 const DATABASES: u32 = 3;
 const CACHE_MIB: u64 = 4;
 const FIRST_MESSAGES_A_USER: u32 = 25;
-const PORTS: u16 = COPIES as u16 * Listen::PORTS + 1;
+const PORTS: u16 = COPIES as u16 * (Listen::PORTS + 1) + 1;
 /// At a terminal, somebody is reading along.
 const TIME_TO_READ: Duration = Duration::from_secs(4);
 

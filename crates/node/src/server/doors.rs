@@ -6,12 +6,13 @@ use std::time::Duration;
 use candor_cluster::{Coordinator, Crowd};
 use candor_disk::FileKind;
 use candor_protocol::intake::Budget;
-use candor_protocol::{imap, lmtp, sasl};
+use candor_protocol::{filter, imap, lmtp, managesieve, sasl};
 use candor_tls::Acceptor;
 
 use super::HostService;
 use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, SaslEntrance};
 use super::listener::{Connections, Door, bind};
+use super::sieve;
 use super::tls::NodeTls;
 use crate::admin::faults::Injector;
 use crate::admin::{self, Admin};
@@ -31,6 +32,7 @@ const FILES_PER_PEER: u64 = 8;
 const SPARE_FILES: u64 = 64;
 
 const IMAP_REFUSAL: &str = "* BYE [UNAVAILABLE] Too many connections; try again later\r\n";
+const IMAP_CROWDED: &str = "* BYE [UNAVAILABLE] Too many connections from your address\r\n";
 /// Words in the clear would look like a broken handshake, and a handshake costs too much.
 const TLS_REFUSAL: &str = "";
 /// The protocol has no words for it.
@@ -45,6 +47,7 @@ pub struct Doors {
     lmtp: Door,
     admin: Door,
     sasl: Option<Door>,
+    filter: filter::Settings,
 }
 
 impl Doors {
@@ -74,6 +77,7 @@ impl Doors {
             None => None,
         };
         Ok(Self {
+            filter: sieve::filter_settings(config)?,
             sasl,
             imap,
             imaps,
@@ -150,6 +154,7 @@ impl Doors {
             delimiters: config.delivery.delimiters.clone().into(),
             shutdown: shutdown.clone(),
             detail_folders: config.delivery.detail_folders,
+            filter: self.filter,
             ..Default::default()
         });
         let entrance = Arc::new(LmtpEntrance {
@@ -189,9 +194,28 @@ impl Doors {
         });
         let entrance = Arc::new(ImapEntrance {
             proxies: config.proxies.imap_proxies.clone(),
-            gate,
-            tls: imap_tls,
+            gate: gate.clone(),
+            tls: imap_tls.clone(),
+            crowded: IMAP_CROWDED,
         });
+        if let Some(address) = config.listen.sieve {
+            let entrance = ImapEntrance {
+                proxies: config.proxies.imap_proxies.clone(),
+                gate,
+                tls: imap_tls,
+                crowded: sieve::REFUSAL,
+            };
+            let settings = managesieve::Settings {
+                requires_tls: settings.requires_tls,
+                has_relay: config.delivery.relay.is_some(),
+            };
+            tokio::spawn(sieve::serve(
+                address,
+                entrance.into(),
+                settings,
+                service.clone(),
+            ));
+        }
         let shared = (entrance, settings, service, budget);
         let imaps = self.imaps.map(|door| (door, true));
         for (door, starts_with_tls) in [(self.imap, false)].into_iter().chain(imaps) {
@@ -224,6 +248,7 @@ fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
         + ADMIN_CONNECTIONS
         + SPARE_FILES;
     let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
+    let kept = kept + config.listen.sieve.map_or(0, |_| sieve::CONNECTIONS);
     let (room, total) = (
         open_files.unwrap_or(u64::MAX).saturating_sub(kept),
         wanted.iter().sum(),

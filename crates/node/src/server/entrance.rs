@@ -24,7 +24,6 @@ const FAREWELL_BYTES: u64 = 64 << 10;
 /// The type of a TLS handshake's record, with which no HTTP request starts.
 const TLS_HANDSHAKE: u8 = 22;
 
-const CROWDED: &str = "* BYE [UNAVAILABLE] Too many connections from your address\r\n";
 /// Not a 554: a list that lacks one of the provider's own servers must not bounce mail.
 const NOT_LISTED: &str = "421 4.7.1 Your address is not among this server's lmtp_networks\r\n";
 const NEEDS_HTTPS: &str = "HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\
@@ -37,10 +36,13 @@ async fn with_implicit_tls(stream: TcpStream, tls: Option<Acceptor>) -> Option<C
     stream.start_tls().await.ok().map(|()| stream)
 }
 
+/// ManageSieve has one too.
 pub struct ImapEntrance {
     pub proxies: Vec<Network>,
     pub gate: Arc<Gate<HostService>>,
     pub tls: Option<Acceptor>,
+    /// For a client whose address has too many connections.
+    pub crowded: &'static str,
 }
 
 impl ImapEntrance {
@@ -54,7 +56,7 @@ impl ImapEntrance {
         // Before the handshake, so that those that stall count too.
         let Some(visitor) = self.gate.admit(client.ip()) else {
             if !starts_with_tls {
-                let _ = rustix::io::write(&stream, CROWDED.as_bytes());
+                let _ = rustix::io::write(&stream, self.crowded.as_bytes());
             }
             return None;
         };

@@ -12,6 +12,7 @@ mod proxy;
 mod seldom;
 mod service;
 mod shutdown;
+mod sieve;
 mod stream;
 mod tls;
 

@@ -2,15 +2,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_mail::{
-    Answer, Block, Change, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply, Request,
-    UPLOAD_LEASE, UploadId, Watch,
+    Answer, Block, Change, Filing, NewBatch, NewMessage, Operation, PIECE_BYTES, Refusal, Reply,
+    Request, UPLOAD_LEASE, UploadId, Watch,
 };
 use candor_mime::Structure;
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use tokio::task::JoinHandle;
 
 use super::{Saved, Target};
 use crate::MailService;
+use crate::filter::Verdict;
 
 const MAX_CALLS_AT_ONCE: usize = 64;
 /// A call to another node may copy its piece, so fewer large ones go at once.
@@ -112,6 +113,37 @@ impl<S: MailService> Deliveries<S> {
     }
 }
 
+/// For a message that scripts have run on.
+impl<S: MailService> Deliveries<S> {
+    pub async fn file(
+        mut self,
+        last_piece: Bytes,
+        blocks: &[Block],
+        structure: &Structure,
+        verdicts: &[Verdict],
+    ) -> Vec<Result<(), Refusal>> {
+        let (service, uploaded) = (&self.service, self.uploaded_bytes);
+        let mut calls = Vec::new();
+        for (delivery, verdict) in self.list.iter_mut().zip(verdicts) {
+            let last_piece = last_piece.clone();
+            calls.push(async move {
+                let filings = match (verdict, delivery.outcome.take()) {
+                    (Verdict::Defer(refusal), _) => return Err(refusal.clone()),
+                    (Verdict::Reject(_), _) => return Ok(()),
+                    (Verdict::File(filings), _) if filings.is_empty() => return Ok(()),
+                    (_, Some(outcome)) => return outcome.map(drop),
+                    (Verdict::File(filings), None) => filings.clone(),
+                    (Verdict::Keep, None) => Vec::new(),
+                };
+                let message = delivery.message(uploaded, last_piece, blocks, structure);
+                delivery.file(service, filings, message).await
+            });
+        }
+        let at_once = calls_at_once(last_piece.len());
+        stream::iter(calls).buffered(at_once).collect().await
+    }
+}
+
 /// For a batch, whose messages have one target.
 impl<S: MailService> Deliveries<S> {
     /// What has been uploaded, unless the target has refused it.
@@ -144,12 +176,16 @@ impl<S: MailService> Deliveries<S> {
     }
 }
 
+fn calls_at_once(call_bytes: usize) -> usize {
+    MAX_CALLS_AT_ONCE.min(MAX_BYTES_AT_ONCE / call_bytes.max(1))
+}
+
 async fn for_each_under_way<'a, F: Future<Output = ()>>(
     list: &'a mut [Delivery],
     call_bytes: usize,
     call: impl Fn(&'a mut Delivery) -> F,
 ) {
-    let at_once = MAX_CALLS_AT_ONCE.min(MAX_BYTES_AT_ONCE / call_bytes.max(1));
+    let at_once = calls_at_once(call_bytes);
     let mut calls = FuturesUnordered::new();
     for delivery in list {
         if delivery.outcome.is_none() {
@@ -202,15 +238,7 @@ impl Delivery {
         let target = &self.target;
         let change = Change::Append {
             folder: target.folder.clone(),
-            message: NewMessage {
-                prefix: target.prefix.clone(),
-                uploaded: self.upload.map(|upload| (upload, uploaded_bytes)),
-                last_piece,
-                blocks: blocks.to_vec(),
-                structure: structure.with_prefix(target.prefix.len() as u64).encode(),
-                flags: target.flags.clone(),
-                date: target.date,
-            },
+            message: self.message(uploaded_bytes, last_piece, blocks, structure),
         };
         let reply = service.call(self.request(change, target.watch)).await;
         let outcome = reply.and_then(saved);
@@ -218,6 +246,60 @@ impl Delivery {
             self.upload = None;
         }
         self.outcome = Some(outcome);
+    }
+
+    /// A refusal that is not temporary has a receipt, so no copy of that call can save the message
+    /// too. With no filings, or after such a refusal, the message goes to the target's own folder.
+    async fn file(
+        &mut self,
+        service: &impl MailService,
+        filings: Vec<Filing>,
+        message: NewMessage,
+    ) -> Result<(), Refusal> {
+        let mut result = None;
+        if !filings.is_empty() {
+            let change = Change::File {
+                filings,
+                message: message.clone(),
+            };
+            match service.call(self.request(change, None)).await {
+                Err(refusal) if !refusal.is_temporary() => {
+                    let account = &self.target.account;
+                    tracing::info!(%account, %refusal, "a message cannot be filed; it is kept");
+                }
+                other => result = Some(other),
+            }
+        }
+        let folder = self.target.folder.clone();
+        match result {
+            Some(result) => result?,
+            None => {
+                service
+                    .call(self.request(Change::Append { folder, message }, None))
+                    .await?
+            }
+        };
+        self.upload = None;
+        Ok(())
+    }
+
+    fn message(
+        &self,
+        uploaded_bytes: u64,
+        last_piece: Bytes,
+        blocks: &[Block],
+        structure: &Structure,
+    ) -> NewMessage {
+        let target = &self.target;
+        NewMessage {
+            prefix: target.prefix.clone(),
+            uploaded: self.upload.map(|upload| (upload, uploaded_bytes)),
+            last_piece,
+            blocks: blocks.to_vec(),
+            structure: structure.with_prefix(target.prefix.len() as u64).encode(),
+            flags: target.flags.clone(),
+            date: target.date,
+        }
     }
 
     /// Gives up the upload, if there is one, and returns the request that frees it.

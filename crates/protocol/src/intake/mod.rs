@@ -13,6 +13,7 @@ use candor_mail::{
 };
 use candor_mime::Scanner;
 
+use crate::filter::Verdict;
 use crate::{MailService, pace};
 pub use batch::Batch;
 pub use budget::Budget;
@@ -91,6 +92,21 @@ impl<S: MailService> Intake<S> {
             Ok(rest) => {
                 let structure = self.scanner.finish();
                 (rest.deliveries.append(rest.last_piece, &blocks, structure)).await
+            }
+            Err(refusal) => vec![Err(refusal); self.targets],
+        }
+    }
+
+    /// Like [`Self::finish`], with a verdict for each target. Where that saves nothing, `Ok` says only so.
+    pub(crate) async fn file(mut self, verdicts: &[Verdict]) -> Vec<Result<(), Refusal>> {
+        let blocks = self.pieces.end_packing();
+        match self.pieces.finish().await {
+            Ok(rest) => {
+                let structure = self.scanner.finish();
+                (rest
+                    .deliveries
+                    .file(rest.last_piece, &blocks, &structure, verdicts))
+                .await
             }
             Err(refusal) => vec![Err(refusal); self.targets],
         }

@@ -14,7 +14,7 @@ const MAX_WAITING_REPLY_BYTES: usize = 32 * 1024;
 
 /// Why a session is over.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Ending {
+pub(crate) enum Ending {
     #[error("the client said QUIT")]
     Quit,
     #[error("the client closed the connection")]
@@ -31,12 +31,13 @@ pub(super) enum Ending {
 
 /// Buffers both ways. Replies go out when we are about to wait for the client, so that a batch of
 /// pipelined commands costs one write.
-pub(super) struct Connection<T> {
+pub(crate) struct Connection<T> {
     stream: T,
     pub input: BytesMut,
     output: Vec<u8>,
     write_timeout: Duration,
     alarm: Alarm,
+    max_line_bytes: usize,
 }
 
 impl<T: Transport> Connection<T> {
@@ -47,7 +48,19 @@ impl<T: Transport> Connection<T> {
             output: Vec::new(),
             write_timeout,
             alarm: Alarm::default(),
+            max_line_bytes: MAX_LINE_BYTES,
         }
+    }
+
+    pub fn with_lines_of(self, max_line_bytes: usize) -> Self {
+        Self {
+            max_line_bytes,
+            ..self
+        }
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.stream.has_hung_up()
     }
 
     pub fn tls(&self) -> Tls {
@@ -70,11 +83,11 @@ impl<T: Transport> Connection<T> {
         let mut fits = true;
         loop {
             if let Some(end) = memchr::memchr(b'\n', &self.input) {
-                let line = (fits && end < MAX_LINE_BYTES).then(|| self.input[..end].to_vec());
+                let line = (fits && end < self.max_line_bytes).then(|| self.input[..end].to_vec());
                 self.input.advance(end + 1);
                 return Ok(line);
             }
-            if self.input.len() >= MAX_LINE_BYTES {
+            if self.input.len() >= self.max_line_bytes {
                 fits = false;
                 self.input.clear();
             }
@@ -84,7 +97,7 @@ impl<T: Transport> Connection<T> {
 
     /// What `accept` makes of the next line, if all of it has come. Any other line is left unread.
     pub fn take_waiting_line<U>(&mut self, accept: impl FnOnce(&[u8]) -> Option<U>) -> Option<U> {
-        let end = memchr::memchr(b'\n', &self.input).filter(|&end| end < MAX_LINE_BYTES)?;
+        let end = memchr::memchr(b'\n', &self.input).filter(|&end| end < self.max_line_bytes)?;
         accept(&self.input[..end]).inspect(|_| self.input.advance(end + 1))
     }
 

@@ -1,8 +1,9 @@
 //! LMTP (RFC 2033). A `250` after the final dot means saved, and a `4xx` means try again.
 
 mod command;
-mod connection;
+pub(crate) mod connection;
 mod data;
+mod filing;
 mod recipient;
 mod reply;
 mod session;
@@ -30,6 +31,7 @@ pub struct Settings {
     pub delimiters: String,
     /// Whether mail with a detail goes to the folder of that name, if there is one.
     pub detail_folders: bool,
+    pub filter: crate::filter::Settings,
     /// For a whole command, or for the next bytes of a message.
     pub idle_timeout: Duration,
     /// For a whole message, so that a trickle can't hold memory for ever.
@@ -48,6 +50,7 @@ impl Default for Settings {
             requires_tls: false,
             delimiters: "+".into(),
             detail_folders: false,
+            filter: Default::default(),
             idle_timeout: Duration::from_secs(5 * 60),
             message_timeout: Duration::from_secs(30 * 60),
             write_timeout: Duration::from_secs(60),

@@ -1,16 +1,31 @@
 //! Whose mail an address is, with or without a detail (`user+detail@domain`).
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use candor_mail::{Address, Answer, INBOX, Operation, Query, Refusal};
 
 use super::Settings;
 use crate::MailService;
+use crate::filter::Script;
 
-#[derive(PartialEq)]
 pub(super) struct Recipient {
     pub account: Address,
     pub folder: String,
     /// For the trace fields: the account's address, with the detail put back if there was one.
     name: String,
+    pub scripts: Vec<Arc<Script>>,
+}
+
+/// An account that can be sent the message.
+struct Found {
+    script: Option<Bytes>,
+}
+
+impl PartialEq for Recipient {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.account, &self.name) == (&other.account, &other.name)
+    }
 }
 
 impl Recipient {
@@ -25,8 +40,9 @@ impl Recipient {
     ) -> Result<Self, Refusal> {
         // This also keeps a detail from bringing into a header what an address can't.
         let whole = address.parse().or(Err(Refusal::NoSuchAccount))?;
-        if exists_with_room(service, &whole, message_bytes).await? {
+        if let Some(Found { script }) = find_with_room(service, &whole, message_bytes).await? {
             return Ok(Self {
+                scripts: settings.filter.scripts(&whole, script.as_deref()),
                 name: spell(&whole, address),
                 account: whole,
                 folder: INBOX.into(),
@@ -38,13 +54,15 @@ impl Recipient {
             let Ok(account) = given.parse() else {
                 continue;
             };
-            if exists_with_room(service, &account, message_bytes).await? {
+            if let Some(Found { script }) = find_with_room(service, &account, message_bytes).await?
+            {
                 let detail = &local[at + delimiter.len()..];
                 let is_folder =
                     settings.detail_folders && has_folder(service, &account, detail).await?;
                 let name = spell(&account, &given);
                 let (user, domain) = name.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
                 return Ok(Self {
+                    scripts: settings.filter.scripts(&account, script.as_deref()),
                     account,
                     folder: if is_folder { detail } else { INBOX }.into(),
                     name: format!("{user}{delimiter}{detail}@{domain}"),
@@ -78,20 +96,24 @@ fn spell(account: &Address, given: &str) -> String {
 }
 
 /// An account without room is an error. Saving the message weighs it again, exactly.
-async fn exists_with_room(
+async fn find_with_room(
     service: &impl MailService,
     account: &Address,
     message_bytes: u64,
-) -> Result<bool, Refusal> {
-    match service.ask(account, Operation::Query(Query::Quota)).await {
+) -> Result<Option<Found>, Refusal> {
+    match service
+        .ask(account, Operation::Query(Query::Recipient))
+        .await
+    {
         // Not even an exact fit leaves room for the trace fields.
-        Ok(Answer::Quota(Some(quota)))
-            if quota.used_bytes.saturating_add(message_bytes) >= quota.limit_bytes =>
-        {
+        Ok(Answer::Recipient {
+            quota: Some(quota), ..
+        }) if quota.used_bytes.saturating_add(message_bytes) >= quota.limit_bytes => {
             Err(Refusal::OverQuota)
         }
-        Ok(_) => Ok(true),
-        Err(Refusal::NoSuchAccount) => Ok(false),
+        Ok(Answer::Recipient { script, .. }) => Ok(Some(Found { script })),
+        Ok(_) => Err(Refusal::Unavailable),
+        Err(Refusal::NoSuchAccount) => Ok(None),
         Err(other) => Err(other),
     }
 }

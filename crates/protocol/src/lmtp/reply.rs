@@ -42,6 +42,10 @@ impl Reply {
     pub const OVER_QUOTA: Self = Self("552 5.2.2 The mailbox is over its quota");
     pub const TOO_BIG: Self = Self("552 5.3.4 The message is too big");
 
+    pub fn to_saving<T>(result: Result<T, Refusal>) -> Self {
+        result.as_ref().map_or_else(Self::from, |_| Self::SAVED)
+    }
+
     /// Whether it tells of a client that does not keep to the protocol.
     pub fn is_protocol_error(self) -> bool {
         self.0.starts_with("50") || self == Self::UNKNOWN_PARAMETER

@@ -12,10 +12,12 @@ use super::Settings;
 use super::command::{self, Command};
 use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
+use super::filing;
 use super::recipient::{Recipient, likely_account};
 use super::reply::Reply;
 use super::shutdown::Delivery;
 use super::trace::{HostName, Trace};
+use crate::filter::{Filtering, Transcript};
 use crate::intake::{Budget, Intake, Target};
 use crate::{MailService, Pass, Tls, Transport};
 
@@ -260,22 +262,38 @@ impl<T: Transport, S: MailService> Session<T, S> {
         };
         self.reply(Reply::SEND_MESSAGE);
         let targets = self.targets(&transaction);
+        let filterings = self.filterings(&transaction, &targets);
+        let mut transcript = Transcript::new(&self.settings.filter.memory, &filterings);
         let intake = Intake::new(self.service.clone(), self.budget.clone(), targets);
-        let replies = match self.read_message(intake).await? {
-            Some(intake) => (intake.finish().await.iter())
-                .map(|result| result.as_ref().map_or_else(Reply::from, |_| Reply::SAVED))
+        let replies = match self.read_message(intake, &mut transcript).await? {
+            Some(intake) if filterings.is_empty() => (intake.finish().await.into_iter())
+                .map(|it| Ok(Reply::to_saving(it)))
                 .collect(),
-            None => vec![Reply::TOO_BIG; transaction.recipients.len()],
+            Some(intake) => {
+                let (service, settings) = (&self.service, &self.settings.filter);
+                Box::pin(filing::file(
+                    intake, filterings, transcript, service, settings,
+                ))
+                .await
+            }
+            None => vec![Ok(Reply::TOO_BIG); transaction.recipients.len()],
         };
         for place in transaction.accepted {
-            self.reply(replies[place]);
+            match &replies[place] {
+                Ok(reply) => self.reply(*reply),
+                Err(rejection) => self.connection.put_line(rejection),
+            }
         }
         // These don't wait behind later commands: a client that misses them delivers twice.
         Ok(self.connection.flush().await?)
     }
 
     /// Reads to the final dot. Gives the intake back unless the message was too big.
-    async fn read_message(&mut self, intake: Intake<S>) -> Result<Option<Intake<S>>, Ending> {
+    async fn read_message(
+        &mut self,
+        intake: Intake<S>,
+        transcript: &mut Transcript,
+    ) -> Result<Option<Intake<S>>, Ending> {
         let mut intake = Some(intake);
         let mut unstuffer = Unstuffer::default();
         let mut bytes = 0;
@@ -286,6 +304,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
             bytes += done.message_bytes as u64;
             intake.take_if(|_| bytes > self.settings.max_message_bytes);
             if let Some(intake) = &mut intake {
+                transcript.write(&input[..done.message_bytes]);
                 intake.write(&input[..done.message_bytes]).await;
             }
             input.advance(done.used);
@@ -301,6 +320,24 @@ impl<T: Transport, S: MailService> Session<T, S> {
                 None => more.await?,
             }
         }
+    }
+
+    /// One for each target, or none if no script is to run.
+    fn filterings(&self, transaction: &Transaction, targets: &[Target]) -> Vec<Filtering> {
+        let recipients = &transaction.recipients;
+        if recipients.iter().all(|it| it.scripts.is_empty()) {
+            return Vec::new();
+        }
+        let filtering = |(recipient, target): (&Recipient, &Target)| Filtering {
+            account: recipient.account.clone(),
+            sender: String::from_utf8_lossy(&transaction.sender).into(),
+            recipient: recipient.name().into(),
+            delimiters: self.settings.delimiters.clone(),
+            trace: target.prefix.clone(),
+            folder: recipient.folder.clone(),
+            scripts: recipient.scripts.clone(),
+        };
+        iter::zip(recipients, targets).map(filtering).collect()
     }
 
     fn targets(&self, transaction: &Transaction) -> Vec<Target> {

@@ -1,0 +1,83 @@
+//! What an account's scripts have sent. A relay can't take part in a transaction, so a sending is
+//! noted before and after: one that is repeated is then known to be.
+
+use candor_store::WritePages;
+use serde::{Deserialize, Serialize};
+
+use super::mailbox::Mailbox;
+use super::{Result, disk_space, keys, records};
+use crate::{Answer, Sending, SendingId, SendingStep};
+
+/// Each new note looks at so many others. Ids are hashes, so about one note in as many has expired.
+const SAMPLED_NOTES: usize = 8;
+const NOTE_BYTES: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    until_unix_seconds: u64,
+    /// Absent once it has been sent.
+    cause: Option<[u8; 16]>,
+}
+
+impl Mailbox<'_> {
+    pub fn note_sending(
+        mut self,
+        pages: &mut dyn WritePages,
+        id: SendingId,
+        step: SendingStep,
+    ) -> Result<Answer> {
+        let (tree, key) = (self.ensure_tree(pages)?, keys::sending(id));
+        match (step, records::get::<Note>(pages, tree, &key)?) {
+            (
+                SendingStep::Begin {
+                    cause,
+                    unix_seconds,
+                    ..
+                },
+                Some(note),
+            ) if note.until_unix_seconds > unix_seconds => {
+                return Ok(Answer::Sending(match note.cause == Some(cause) {
+                    true => Sending::InDoubt,
+                    false => Sending::Needless,
+                }));
+            }
+            (
+                SendingStep::Begin {
+                    cause,
+                    unix_seconds,
+                    kept_seconds,
+                },
+                _,
+            ) => {
+                for other in records::keys(pages, tree, keys::sendings_from(id), SAMPLED_NOTES)? {
+                    if records::require::<Note>(pages, tree, &other)?.until_unix_seconds
+                        <= unix_seconds
+                    {
+                        records::delete(pages, tree, &other)?;
+                    }
+                }
+                disk_space::require(pages, NOTE_BYTES)?;
+                let note = Note {
+                    until_unix_seconds: unix_seconds.saturating_add(kept_seconds),
+                    cause: Some(cause),
+                };
+                records::put(pages, tree, &key, &note)?;
+                return Ok(Answer::Sending(Sending::New));
+            }
+            (SendingStep::Finish, Some(note)) => records::put(
+                pages,
+                tree,
+                &key,
+                &Note {
+                    cause: None,
+                    ..note
+                },
+            )?,
+            (SendingStep::Withdraw, Some(Note { cause: Some(_), .. })) => {
+                records::delete(pages, tree, &key)?
+            }
+            (SendingStep::Finish | SendingStep::Withdraw, _) => {}
+        }
+        Ok(Answer::Done)
+    }
+}

@@ -1,0 +1,269 @@
+//! Runs Sieve scripts on a message that is being delivered: the site's, and then the account's.
+//!
+//! | what happens | the message |
+//! |---|---|
+//! | a script fails, loops or is too costly; the relay refuses a redirect for good | is kept in INBOX |
+//! | a folder is missing, or the copies don't fit | is kept in INBOX, by `intake` |
+//! | the database or the relay can't be reached; no memory is free | gets "try again" |
+
+mod relay;
+mod sending;
+mod transcript;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use candor_mail::{
+    Address, Answer, Filing, Flags, Operation, Query, Refusal, Uses, canonical_name,
+};
+use candor_sieve::{Folder, Message, Outcome, Problem};
+
+use crate::MailService;
+pub use candor_sieve::Script;
+pub use relay::Relay;
+use sending::{Sender, Unsent};
+pub use transcript::Memory;
+pub(crate) use transcript::{Content, Transcript};
+
+/// A run that needs more starts again on a thread of its own, so that it holds up no other session.
+const INLINE_FUEL: usize = 200_000;
+const INLINE_HEADER_BYTES: usize = 64 << 10;
+const MAX_FUEL: usize = 50_000_000;
+
+const USES: [(&str, Uses); 5] = [
+    ("\\Archive", Uses::ARCHIVE),
+    ("\\Drafts", Uses::DRAFTS),
+    ("\\Junk", Uses::JUNK),
+    ("\\Sent", Uses::SENT),
+    ("\\Trash", Uses::TRASH),
+];
+
+const _: () = assert!(candor_sieve::MAX_SCRIPT_BYTES == candor_mail::MAX_SCRIPT_BYTES);
+
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// The account's own script runs only if this one keeps the message.
+    pub site_script: Option<Arc<Script>>,
+    pub relay: Option<Relay>,
+    pub memory: Memory,
+}
+
+/// One message to one recipient.
+pub(crate) struct Filtering {
+    pub account: Address,
+    pub sender: String,
+    pub recipient: String,
+    pub delimiters: String,
+    pub trace: Bytes,
+    /// Where the message is kept.
+    pub folder: String,
+    pub scripts: Vec<Arc<Script>>,
+}
+
+pub(crate) enum Verdict {
+    /// As if there were no script.
+    Keep,
+    /// With no filing, the message is discarded.
+    File(Vec<Filing>),
+    Reject(String),
+    Defer(Refusal),
+}
+
+impl Settings {
+    /// Those that run for an account, in their order.
+    pub(crate) fn scripts(&self, account: &Address, own: Option<&[u8]>) -> Vec<Arc<Script>> {
+        let own = own.and_then(|source| {
+            let script = Script::compile(source, self.relay.is_some());
+            script
+                .inspect_err(
+                    |error| tracing::warn!(%account, %error, "a script no longer compiles"),
+                )
+                .ok()
+        });
+        self.site_script
+            .iter()
+            .cloned()
+            .chain(own.map(Arc::new))
+            .collect()
+    }
+}
+
+impl Filtering {
+    /// Sends what the scripts want sent, and says what to save.
+    pub async fn filter(
+        self,
+        service: &impl MailService,
+        settings: &Settings,
+        content: &Result<Content, Refusal>,
+    ) -> Verdict {
+        if self.scripts.is_empty() {
+            return Verdict::Keep;
+        }
+        let filtered = async {
+            Arc::new(self)
+                .decide(service, settings, content.as_ref().map_err(Refusal::clone)?)
+                .await
+        };
+        Box::pin(filtered).await.unwrap_or_else(Verdict::Defer)
+    }
+
+    async fn decide(
+        self: Arc<Self>,
+        service: &impl MailService,
+        settings: &Settings,
+        content: &Content,
+    ) -> Result<Verdict, Refusal> {
+        let folders = match self.scripts.iter().any(|it| it.needs.folders) {
+            true => folders(service, &self.account).await?,
+            false => Arc::default(),
+        };
+        let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
+        for script in &self.scripts {
+            let Some(earlier_flags) = &mut keep else {
+                break;
+            };
+            // A script that fails counts as one that keeps the message.
+            let Some(outcome) = self.run(script, content, &folders).await else {
+                continue;
+            };
+            match outcome.rejection {
+                Some(reason) if filings.is_empty() => return Ok(Verdict::Reject(reason)),
+                Some(_) => continue,
+                None => {}
+            }
+            if let Some(relay) = &settings.relay {
+                let sender = Sender {
+                    service,
+                    relay,
+                    filtering: &self,
+                    content,
+                };
+                match sender.send(&outcome).await {
+                    Ok(()) => {}
+                    Err(Unsent::ForNow(refusal)) => return Err(refusal),
+                    Err(Unsent::ForGood) => continue,
+                }
+            }
+            for filing in outcome.filings {
+                let is_meant = |name: &str| {
+                    filing
+                        .special_use
+                        .as_ref()
+                        .is_some_and(|it| it.eq_ignore_ascii_case(name))
+                };
+                let uses = USES
+                    .iter()
+                    .find(|(name, _)| is_meant(name))
+                    .map_or(Uses::NONE, |it| it.1);
+                add(
+                    &mut filings,
+                    &filing.folder,
+                    filing.flags,
+                    filing.creates.then_some(uses),
+                );
+            }
+            keep = outcome
+                .keep
+                .map(|flags| [std::mem::take(earlier_flags), flags].concat());
+        }
+        if let Some(flags) = keep {
+            add(&mut filings, &self.folder, flags, None);
+        }
+        Ok(Verdict::File(filings))
+    }
+
+    /// `None` if the script has failed.
+    async fn run(
+        self: &Arc<Self>,
+        script: &Arc<Script>,
+        content: &Content,
+        folders: &Arc<[Folder]>,
+    ) -> Option<Outcome> {
+        let (filtering, script, folders) = (self.clone(), script.clone(), folders.clone());
+        let (kept, bytes) = (content.kept.clone(), content.bytes);
+        let run = move |fuel| {
+            let message = Message {
+                sender: &filtering.sender,
+                recipient: &filtering.recipient,
+                account: filtering.account.as_str(),
+                delimiters: &filtering.delimiters,
+                trace: &filtering.trace,
+                content: &kept,
+                bytes: bytes + filtering.trace.len() as u64,
+                folders: &folders,
+            };
+            script.run(&message, fuel)
+        };
+        let result = match content.header_bytes {
+            None => Err(candor_sieve::Error {
+                line: 1,
+                problem: Problem::TooCostly,
+            }),
+            Some(header_bytes) => {
+                match (header_bytes <= INLINE_HEADER_BYTES).then(|| run(INLINE_FUEL)) {
+                    Some(result)
+                        if !result
+                            .as_ref()
+                            .is_err_and(|it| it.problem == Problem::TooCostly) =>
+                    {
+                        result
+                    }
+                    _ => tokio::task::spawn_blocking(move || run(MAX_FUEL))
+                        .await
+                        .ok()?,
+                }
+            }
+        };
+        let account = &self.account;
+        result
+            .inspect_err(
+                |error| tracing::info!(%account, %error, "a script failed; the message is kept"),
+            )
+            .ok()
+    }
+}
+
+/// A folder gets a message once, with the flags that were named last (RFC 5232, section 3).
+fn add(filings: &mut Vec<Filing>, folder: &str, names: Vec<String>, creates: Option<Uses>) {
+    let (folder, mut flags) = (canonical_name(folder), Flags::default());
+    for name in names {
+        match name.as_str() {
+            "\\Seen" => flags.system |= Flags::SEEN,
+            "\\Answered" => flags.system |= Flags::ANSWERED,
+            "\\Flagged" => flags.system |= Flags::FLAGGED,
+            "\\Deleted" => flags.system |= Flags::DELETED,
+            "\\Draft" => flags.system |= Flags::DRAFT,
+            _ => flags.keywords.push(name),
+        }
+    }
+    match filings.iter_mut().find(|it| it.folder == folder) {
+        Some(same) => (same.flags, same.creates) = (flags, creates.or(same.creates)),
+        None => filings.push(Filing {
+            folder,
+            flags,
+            creates,
+        }),
+    }
+}
+
+async fn folders(service: &impl MailService, account: &Address) -> Result<Arc<[Folder]>, Refusal> {
+    let query = Query::Names {
+        with_subscriptions: false,
+        even_if_many: true,
+    };
+    let Answer::Names(names) = service.ask(account, Operation::Query(query)).await? else {
+        return Err(Refusal::Unavailable);
+    };
+    let folders = names
+        .into_iter()
+        .filter(|it| it.is_folder)
+        .map(|listed| Folder {
+            uses: USES
+                .iter()
+                .filter(|it| listed.uses.has(it.1))
+                .map(|it| it.0)
+                .collect(),
+            name: listed.name,
+        });
+    Ok(folders.collect())
+}

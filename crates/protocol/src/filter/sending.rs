@@ -1,0 +1,147 @@
+//! Sends redirects and vacation responses, before the message is saved.
+//!
+//! The mail server that brought the message is the queue: until it hears 250 it will bring it again.
+//! The account notes each sending, so that the next try leaves it out, or marks it if it is in doubt.
+
+use candor_mail::{Answer, Change, Operation, Refusal, Sending, SendingId, SendingStep};
+use candor_sieve::{Outcome, Response};
+
+use super::relay::{Failure, Letter};
+use super::{Content, Filtering, Relay};
+use crate::{MailService, pace};
+
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+/// Longer than mail servers go on trying.
+const REDIRECT_KEPT_SECONDS: u64 = 7 * DAY_SECONDS;
+const REPEAT_FIELD: &str = "X-Sieve-Possible-Repeat: yes\r\n";
+const HASHED_AT_ONCE_BYTES: usize = 64 << 10;
+
+pub(super) struct Sender<'a, S> {
+    pub service: &'a S,
+    pub relay: &'a Relay,
+    pub filtering: &'a Filtering,
+    pub content: &'a Content,
+}
+
+pub(super) enum Unsent {
+    ForNow(Refusal),
+    ForGood,
+}
+
+fn short(hash: blake3::Hash) -> [u8; 16] {
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+fn id_of(parts: [&[u8]; 3]) -> SendingId {
+    SendingId(short(blake3::hash(&parts.join(&0))))
+}
+
+impl<S: MailService> Sender<'_, S> {
+    pub async fn send(&self, outcome: &Outcome) -> Result<(), Unsent> {
+        let (filtering, kept) = (self.filtering, &self.content.kept[..]);
+        for to in &outcome.redirects {
+            let cause = self.cause(kept).await;
+            // Only the last server of a message's way adds Return-Path, which is the trace's first line.
+            let trace = filtering
+                .trace
+                .splitn(2, |&it| it == b'\n')
+                .last()
+                .unwrap_or_default();
+            let letter = Letter {
+                from: &filtering.sender,
+                to,
+                parts: vec![trace, kept],
+            };
+            self.send_once(
+                id_of([b"redirect", to.as_bytes(), &cause]),
+                cause,
+                REDIRECT_KEPT_SECONDS,
+                letter,
+            )
+            .await?;
+        }
+        match &outcome.response {
+            Some(response) => match self.respond(response).await {
+                Err(Unsent::ForGood) => Ok(()),
+                result => result,
+            },
+            None => Ok(()),
+        }
+    }
+
+    async fn respond(&self, response: &Response) -> Result<(), Unsent> {
+        let to = response.to.to_lowercase();
+        let id = id_of([b"vacation", to.as_bytes(), response.handle.as_bytes()]);
+        // The header alone, since the body is there only if some recipient's script needs it.
+        let cause = self
+            .cause(&self.content.kept[..self.content.header_bytes.unwrap_or(0)])
+            .await;
+        // A repeat has the same Message-ID.
+        let name =
+            blake3::hash(&[self.filtering.account.as_str().as_bytes(), &id.0, &cause].concat())
+                .to_hex();
+        let fields = format!(
+            "Date: {}\r\nMessage-ID: <{name:.32}@{}>\r\n",
+            candor_mime::format_date(jiff::Timestamp::now().as_second()),
+            self.relay.hostname,
+        );
+        let letter = Letter {
+            from: "",
+            to: &response.to,
+            parts: vec![fields.as_bytes(), response.message.as_bytes()],
+        };
+        self.send_once(id, cause, response.days * DAY_SECONDS, letter)
+            .await
+    }
+
+    async fn cause(&self, bytes: &[u8]) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(self.filtering.sender.as_bytes()).update(&[0]);
+        for slice in bytes.chunks(HASHED_AT_ONCE_BYTES) {
+            pace::spend(slice.len()).await;
+            hasher.update(slice);
+        }
+        short(hasher.finalize())
+    }
+
+    async fn send_once(
+        &self,
+        id: SendingId,
+        cause: [u8; 16],
+        kept_seconds: u64,
+        mut letter: Letter<'_>,
+    ) -> Result<(), Unsent> {
+        let account = &self.filtering.account;
+        let note = |step| {
+            self.service
+                .ask(account, Operation::Change(Change::NoteSending { id, step }))
+        };
+        let unix_seconds = jiff::Timestamp::now().as_second().max(0) as u64;
+        let begin = SendingStep::Begin {
+            cause,
+            unix_seconds,
+            kept_seconds,
+        };
+        let is_in_doubt = match note(begin).await.map_err(Unsent::ForNow)? {
+            Answer::Sending(Sending::Needless) => return Ok(()),
+            answer => answer != Answer::Sending(Sending::New),
+        };
+        if is_in_doubt {
+            tracing::warn!(%account, "a script's mail may have been sent before; it goes again, marked");
+            letter.parts.insert(0, REPEAT_FIELD.as_bytes());
+        }
+        // A note that is not saved leaves the sending in doubt, which is safe.
+        let Err(failure) = self.relay.send(&letter).await else {
+            _ = note(SendingStep::Finish).await;
+            return Ok(());
+        };
+        tracing::warn!(%account, relay = self.relay.address, %failure, "a script's mail was not sent");
+        if !is_in_doubt && !matches!(failure, Failure::Unanswered(_)) {
+            _ = note(SendingStep::Withdraw).await;
+        }
+        Err(match failure {
+            Failure::Refused(_) => Unsent::ForGood,
+            Failure::PutOff(_) | Failure::Unanswered(_) => Unsent::ForNow(Refusal::Unavailable),
+        })
+    }
+}
