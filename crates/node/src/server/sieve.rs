@@ -50,10 +50,12 @@ pub async fn serve(
         }
         tokio::time::sleep(BIND_RETRY_INTERVAL).await;
     };
+    let host = service.host.clone();
     let door = Door {
         listener,
         limit: CONNECTIONS,
         refusal: REFUSAL,
+        has_time: Box::new(move || host.takes_connection()),
         connections: Connections::default(),
     };
     let session = move |stream, peer| {

@@ -1,0 +1,296 @@
+"""Sieve at delivery, and ManageSieve."""
+
+import email
+import itertools
+import os
+import random
+import re
+import subprocess
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import PASSWORD, address
+from harness.dovecot import Dovecot
+from harness.lmtp import LmtpError, stuffed
+from harness.sieve import ManageSieve, Relay, plain
+from harness.sieve_samples import MESSAGES, REQUIRE, SCRIPTS, SITE
+from harness.system import wait_until
+
+USER = address(0)
+REPEAT = b"X-Sieve-Possible-Repeat: yes\r\n"
+PIGEONHOLE = """
+postmaster_address = postmaster@example.test
+protocol lda {{
+  mail_plugins = sieve
+}}
+plugin {{
+  sieve = ~/main.sieve
+  sieve_before = {}
+  sieve_extensions = +special-use
+}}
+"""
+
+
+def send(node, recipients, message, sender="sender@client.test"):
+    """The reply for each recipient."""
+    lmtp = node.lmtp()
+    for line in [f"MAIL FROM:<{sender}>", *(f"RCPT TO:<{it}>" for it in recipients)]:
+        lmtp.send(line.encode() + b"\r\n")
+        lmtp.expect(250)
+    lmtp.send(b"DATA\r\n" + stuffed(message))
+    lmtp.expect(354)
+    replies = [lmtp.reply() for _ in recipients]
+    lmtp.close()
+    return replies
+
+
+def filed(imap):
+    """Each message as its folder, its X-Number and its flags."""
+    found = []
+    for *_, name in imap.ok('LIST "" *').parsed("LIST"):
+        name = name.decode() if isinstance(name, bytes) else name
+        if imap.run(f'EXAMINE "{name}"').status == "OK":
+            for items in imap.ok("UID FETCH 1:* (FLAGS BODY.PEEK[HEADER])").fetched():
+                number = re.search(rb"X-Number: (\S+)", items["BODY[HEADER]"])[1].decode()
+                flags = sorted(set(map(str.lower, items["FLAGS"])) - {"\\recent"})
+                found.append((name, number, " ".join(flags)))
+    return sorted(found)
+
+
+def numbered(number, size=500):
+    return f"X-Number: {number}\r\n".encode() + mail.message(str(number), size)
+
+
+class SieveCase(ClusterCase):
+    def start_with(self, users, site=None, has_relay=False):
+        self.nodes, settings = self.start(users=users, databases=3).nodes, "[delivery]\n"
+        if site:
+            (self.folder / "site.sieve").write_text(site)
+            settings += f'site_script = "{self.folder}/site.sieve"\n'
+        if has_relay:
+            self.relay = Relay()
+            self.addCleanup(self.relay.shutdown)
+            settings += f'relay = "{self.relay.address}"\n'
+        for node in self.nodes:
+            config = Path(node.entry["config"])
+            config.write_text(config.read_text().replace("[delivery]\n", settings))
+            node.kill()
+            node.start()
+        self.cluster.wait_healthy()
+        self.node = self.nodes[0]
+
+    def codes(self, message, sender="sender@client.test", recipients=(USER,)):
+        return [code for code, _ in send(self.node, recipients, message, sender)]
+
+
+class Filing(SieveCase):
+    def test_mail_is_filed_as_pigeonhole_files_it(self):
+        self.start_with(len(SCRIPTS), site=SITE)
+        junk = "mailbox Junk {\n special_use = \\Junk\n }"
+        dovecot = Dovecot(self.folder, namespace=junk, more=PIGEONHOLE.format("~/site.sieve"))
+        self.addCleanup(dovecot.destroy)
+        dovecot.start()
+        for index, script in enumerate(SCRIPTS):
+            user = address(index)
+            ours, theirs = self.nodes[index % 3].imap(user), dovecot.imap(user)
+            for imap, name in itertools.product((ours, theirs), ("Work", "Junk")):
+                imap.ok(f"CREATE {name}")
+            ManageSieve(self.nodes[1], user).install(REQUIRE + script)
+            (dovecot.home / "users" / user / "main.sieve").write_text(REQUIRE + script)
+            (dovecot.home / "users" / user / "site.sieve").write_text(SITE)
+            dovecot.adopt(user)
+            for number, (sender, detail, text) in enumerate(MESSAGES):
+                message = f"X-Number: {number}\n{text}".replace("\n", "\r\n").encode()
+                recipient = user.replace("@", detail + "@")
+                self.assertEqual(self.codes(message, sender, [recipient]), [250])
+                lda = ["/usr/lib/dovecot/dovecot-lda", "-c", dovecot.home / "dovecot.conf", "-d", user]
+                lda += ["-f", sender or "<>", "-a", recipient, "-r", recipient]
+                result = subprocess.run(lda, input=message, capture_output=True)
+                self.assertEqual(result.returncode, 0, result.stderr)
+            with self.subTest(script=index):
+                self.maxDiff = None
+                self.assertEqual(filed(ours), filed(theirs))
+
+    def test_a_script_that_goes_wrong_keeps_the_message(self):
+        self.nodes = self.start(users=6).nodes
+        self.node = self.nodes[0]
+        scripts = [
+            'fileinto "A"; reject "both";',
+            f'if body :matches "*{"a" * 5000}b" {{ discard; }} fileinto "A";',
+            'fileinto "A"; fileinto :create "B//C";',
+            'reject text:\nNot\nhere\n.\n;',
+            'fileinto "A"; keep;',
+        ]
+        users = [address(number) for number in range(6)]
+        for user, script in zip(users, scripts):
+            self.node.imap(user).ok("CREATE A")
+            ManageSieve(self.node, user).install('require ["fileinto", "reject", "body", "mailbox"];' + script)
+        message = numbered(1, 3_000_000) + b"a" * 100_000 + b"\r\n"
+        replies = send(self.nodes[1], users, message)
+        self.assertEqual([code for code, _ in replies], [250, 250, 250, 550, 250, 250])
+        self.assertIn("Not here", replies[3][1])
+        kept, copy = [("INBOX", "1", "")], [("A", "1", "")]
+        self.assertEqual([filed(self.node.imap(it)) for it in users], [kept] * 3 + [[], copy + kept, kept])
+        # The copies share their bytes, which must outlive one of them.
+        imap = self.node.imap(users[4])
+        imap.ok("DELETE A")
+        self.assertEqual(mail.digest(mail.without_trace(imap.bodies()[1])), mail.digest(message))
+
+    def test_filing_and_redirects_under_kills(self):
+        self.start_with(6, has_relay=True)
+        users = [address(number) for number in range(6)]
+        script = 'require ["fileinto", "mailbox", "copy"]; fileinto :create "A"; fileinto :create "B"; keep;'
+        for index, user in enumerate(users):
+            ManageSieve(self.node, user).install(script + 'redirect :copy "far@away.test";' * (index % 2))
+        tries, stopping = Counter(), threading.Event()
+
+        def deliver(index):
+            """As a mail server does: again, until it hears 250."""
+            choice, sent = random.Random(index).choice, []
+            while not stopping.is_set():
+                sent.append(number := f"{index}-{len(sent)}")
+                deadline = time.monotonic() + 90
+                while True:
+                    try:
+                        lmtp = choice(self.nodes).lmtp()
+                        lmtp.begin(users[index])
+                        tries[number] += 1
+                        lmtp.finish(numbered(number))
+                        lmtp.close()
+                        break
+                    except (OSError, LmtpError) as error:
+                        assert getattr(error, "retryable", True) and time.monotonic() < deadline, error
+                time.sleep(0.002)
+            return sent
+
+        with ThreadPoolExecutor(len(users)) as pool:
+            senders = [pool.submit(deliver, index) for index in range(len(users))]
+            try:
+                for _ in range(4):
+                    before = len(tries)
+                    wait_until(lambda: len(tries) > before + 60, "deliveries")
+                    victim = max(self.nodes, key=lambda it: len(self.cluster.active_on(it)))
+                    victim.kill()
+                    wait_until(lambda: not self.cluster.active_on(victim), "a failover")
+                    victim.start()
+                    self.cluster.wait_healthy()
+            finally:
+                stopping.set()
+        relayed = [(re.search(rb"X-Number: (\S+)", it)[1].decode(), it.startswith(REPEAT)) for *_, it in self.relay.taken]
+        unmarked, all_relayed = Counter(it for it, is_marked in relayed if not is_marked), Counter(it for it, _ in relayed)
+        for index, (user, sender) in enumerate(zip(users, senders)):
+            copies = Counter((folder, number) for folder, number, _ in filed(self.node.imap(user)))
+            for number in sender.result():
+                [count] = {copies[folder, number] for folder in ("A", "B", "INBOX")}
+                self.assertTrue(1 <= count <= tries[number], f"{number}: {count} copies")
+                self.assertTrue(index % 2 <= all_relayed[number] <= tries[number] * (index % 2), number)
+                self.assertLessEqual(unmarked[number], 1, number)
+        self.assert_copies_identical()
+
+
+class Sending(SieveCase):
+    def test_redirect_and_vacation_through_a_relay_that_fails(self):
+        self.start_with(1, has_relay=True)
+        relay, imap = self.relay, self.node.imap(USER)
+        ManageSieve(self.node, USER).install('redirect "far@away.test";')
+        message = numbered(1, 2_000_000)
+        for relay.mood in ("down", "450"):
+            self.assertEqual(self.codes(message), [451])
+        relay.mood = "250"
+        self.assertEqual(self.codes(message) + self.codes(message), [250, 250])
+        [(sender, recipient, text)] = relay.taken
+        self.assertEqual((sender, recipient), ("sender@client.test", "far@away.test"))
+        self.assertTrue(text.startswith(b"Delivered-To") and mail.without_trace(text) == message)
+
+        relay.taken.clear()
+        for relay.mood, code in (("mute", 451), ("250", 250)):
+            self.assertEqual(self.codes(numbered(2)), [code])
+        self.assertEqual([text.startswith(REPEAT) for *_, text in relay.taken], [False, True])
+        self.assertEqual(filed(imap), [])
+
+        # Refused for good, and in a loop.
+        self.assertEqual(self.codes(relay.taken[0][2]), [250])
+        relay.mood = "550"
+        self.assertEqual(self.codes(numbered(3)), [250])
+        self.assertEqual(filed(imap), [("INBOX", "2", ""), ("INBOX", "3", "")])
+
+        relay.mood, relay.taken = "250", []
+        ManageSieve(self.node, USER).install('require "vacation"; vacation :addresses "bob@example.test" "Bin weg, Grüße";')
+        self.assertEqual(self.codes(numbered(4)), [250])
+        database = self.cluster.database_of(USER)
+        self.cluster.node(self.cluster.databases()[database]["active"]).kill()
+        self.node = self.cluster.living()
+        self.assertEqual(self.codes(numbered(5)) + self.codes(numbered(6), "cy@client.test"), [250, 250])
+        self.assertEqual([it[:2] for it in relay.taken], [("", "sender@client.test"), ("", "cy@client.test")])
+        response = email.message_from_bytes(relay.taken[0][2])
+        self.assertEqual((response["Subject"], response.get_payload(decode=True).decode()), ("Auto: 4", "Bin weg, Grüße"))
+        self.assertEqual(len(filed(self.node.imap(USER))), 5)
+
+
+class Managing(SieveCase):
+    def test_sieve_connect_manages_scripts_over_tls(self):
+        nodes = itertools.cycle(self.start(tls=True, users=1).nodes)
+        session = ManageSieve(next(nodes))
+        self.assertIn('"SASL" ""', session.greeting)
+        self.assertIn("ENCRYPT-NEEDED", session.run(f'AUTHENTICATE "PLAIN" "{plain(USER)}"'))
+
+        def connect(*arguments, password=PASSWORD):
+            port = next(nodes).entry["sieve"].split(":")[1]
+            command = ["sieve-connect", "--nosrv", "-4", "-s", "localhost", "-p", port, "-u", USER, "--passwordfd", "0"]
+            command += ["--tlscafile", self.cluster.description["ca_file"], *arguments]
+            environment = os.environ | {"HOME": str(self.folder)}
+            result = subprocess.run(command, input=password + "\n", capture_output=True, text=True, timeout=60, env=environment)
+            return result.returncode == 0, result.stdout + result.stderr
+
+        def succeed(*arguments):
+            is_done, output = connect(*arguments)
+            self.assertTrue(is_done, output)
+            return output
+
+        local, back, name = self.folder / "a.sieve", self.folder / "b.sieve", ["--remotesieve", "mine"]
+        local.write_text("keep;\n\nfileinto;\n")
+        self.assertIn("line 3", connect("--upload", "--localsieve", local, *name)[1])
+        local.write_text('# Grüße\nrequire "fileinto";\n' + 'if false { fileinto "A"; }\n' * 1000)
+        succeed("--checkscript", "--localsieve", local)
+        succeed("--upload", "--localsieve", local, *name)
+        succeed("--activate", *name)
+        self.assertIn('"mine" ACTIVE', succeed("--list"))
+        succeed("--download", "--localsieve", back, *name)
+        self.assertEqual(back.read_text().rstrip(), local.read_text().rstrip())
+        self.assertFalse(connect("--delete", *name)[0])
+        succeed("--deactivate")
+        succeed("--delete", *name)
+        self.assertNotIn("mine", succeed("--list"))
+        self.assertFalse(connect("--list", password="wrong")[0])
+
+    def test_bad_commands_change_nothing(self):
+        node = self.start(users=2).nodes[0]
+        self.assertTrue(ManageSieve(node).run("LISTSCRIPTS").startswith("NO"))
+        session = ManageSieve(node, USER)
+        self.assertNotIn("vacation", session.greeting)
+        for number in range(32):
+            session.ok(f'PUTSCRIPT "{number}"', "keep;")
+        session.ok('SETACTIVE "0"')
+        session.ok('RENAMESCRIPT "0" "a\\"é"')
+        listed = session.ok("LISTSCRIPTS")
+        self.assertIn('"a\\"é" ACTIVE', listed)
+        for command, script, words in [
+            ('PUTSCRIPT "1"', '\nredirect "a@b.test";', "line 2: redirect: this server has no relay"),
+            ('PUTSCRIPT "1"', "LOGOUT\r\n" * 20_000, "(QUOTA/MAXSIZE)"),
+            ('PUTSCRIPT "new"', "keep;", "(QUOTA/MAXSCRIPTS)"),
+            ('HAVESPACE "1" 999999', None, "(QUOTA/MAXSIZE)"),
+            ('PUTSCRIPT ""', "keep;", "A name"),
+            ('RENAMESCRIPT "1" "2"', None, "(ALREADYEXISTS)"),
+            ('SETACTIVE "0"', None, "(NONEXISTENT)"),
+            ('DELETESCRIPT "a\\"é"', None, "(ACTIVE)"),
+            ('GETSCRIPT "1', None, "Malformed"),
+        ]:
+            self.assertRegex(session.run(command, script), "^NO.*" + re.escape(words))
+        self.assertEqual(session.ok("LISTSCRIPTS"), listed)
+        self.assertIn("keep;", session.ok('GETSCRIPT "1"'))
+        self.assertIn("(NONEXISTENT)", ManageSieve(node, address(1)).run('GETSCRIPT "1"'))
