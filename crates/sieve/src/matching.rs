@@ -9,6 +9,8 @@ use crate::{Fuel, Problem};
 
 /// `${0}` to `${9}`.
 const MAX_CAPTURES: usize = 10;
+/// Such a value is searched where it lies, which beats making folded copies.
+const SHORT_VALUE_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Matcher {
@@ -52,6 +54,12 @@ impl Matcher {
             }
             MatchType::Contains if comparator == Comparator::Octet => {
                 memmem::find(value, key).is_some()
+            }
+            MatchType::Contains if value.len() <= SHORT_VALUE_BYTES && !key.is_empty() => {
+                fuel.spend(value.len() * key.len().min(value.len()) / 8)?;
+                value
+                    .windows(key.len())
+                    .any(|it| it.eq_ignore_ascii_case(key))
             }
             MatchType::Contains => {
                 memmem::find(&value.to_ascii_uppercase(), &key.to_ascii_uppercase()).is_some()

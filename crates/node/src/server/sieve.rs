@@ -30,6 +30,7 @@ pub fn filter_settings(config: &Config) -> anyhow::Result<filter::Settings> {
     Ok(filter::Settings {
         site_script: site_script.transpose()?.map(Arc::new),
         relay,
+        compiled: Default::default(),
         memory: Memory::for_messages_of(config.limits.max_message_bytes as usize),
     })
 }

@@ -6,6 +6,7 @@
 //! | a folder is missing, or the copies don't fit | is kept in INBOX, by `intake` |
 //! | the database or the relay can't be reached; no memory is free | gets "try again" |
 
+mod compiled;
 mod relay;
 mod sending;
 mod transcript;
@@ -20,6 +21,7 @@ use candor_sieve::{Folder, Message, Outcome, Problem};
 
 use crate::MailService;
 pub use candor_sieve::Script;
+pub use compiled::Compiled;
 pub use relay::Relay;
 use sending::{Sender, Unsent};
 pub use transcript::Memory;
@@ -46,6 +48,7 @@ pub struct Settings {
     pub site_script: Option<Arc<Script>>,
     pub relay: Option<Relay>,
     pub memory: Memory,
+    pub compiled: Compiled,
 }
 
 /// One message to one recipient.
@@ -73,18 +76,14 @@ impl Settings {
     /// Those that run for an account, in their order.
     pub(crate) fn scripts(&self, account: &Address, own: Option<&[u8]>) -> Vec<Arc<Script>> {
         let own = own.and_then(|source| {
-            let script = Script::compile(source, self.relay.is_some());
+            let script = self.compiled.get(source, self.relay.is_some());
             script
                 .inspect_err(
                     |error| tracing::warn!(%account, %error, "a script no longer compiles"),
                 )
                 .ok()
         });
-        self.site_script
-            .iter()
-            .cloned()
-            .chain(own.map(Arc::new))
-            .collect()
+        self.site_script.iter().cloned().chain(own).collect()
     }
 }
 

@@ -130,9 +130,12 @@ impl<'a> Run<'a> {
             Source::Header => {
                 for field in fields {
                     fuel.spend(Fuel::STEP + UNITS_PER_PARSED_BYTE * field.raw.len())?;
-                    values.push(owned(
-                        candor_mime::decode_header(&field.value()).trim_ascii(),
-                    ));
+                    values.push(match field.value() {
+                        Cow::Borrowed(plain) if plain.is_ascii() && !plain.contains(&b'=') => {
+                            plain.trim_ascii().into()
+                        }
+                        value => owned(candor_mime::decode_header(&value).trim_ascii()),
+                    });
                 }
             }
             Source::Address(part) => {
