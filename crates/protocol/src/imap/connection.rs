@@ -64,8 +64,8 @@ pub struct Connection<T> {
     unread: Option<Literal>,
     /// The command that is being refused may go on for this long, even beyond the usual limit.
     pub excused_bytes: u64,
-    /// When the latest destructive change was asked for.
-    pub change_began: Instant,
+    /// When the latest command was read. Whatever it has waited for since, its client has too.
+    command_began: Instant,
     has_been_probed: bool,
     is_broken: bool,
     pub out: Output,
@@ -82,7 +82,7 @@ impl<T: Transport> Connection<T> {
             input: Input::default(),
             unread: None,
             excused_bytes: 0,
-            change_began: Instant::now(),
+            command_began: Instant::now(),
             has_been_probed: false,
             is_broken: false,
             out: Output::default(),
@@ -133,7 +133,7 @@ impl<T: Transport> Connection<T> {
                 }
                 is_cut_short = true;
             }
-            self.unread = line.literal;
+            (self.unread, self.command_began) = (line.literal, Instant::now());
             let text = self.input.take_command(&line);
             return Ok(Frame { text, is_cut_short });
         }
@@ -285,7 +285,7 @@ impl<T: Transport> Connection<T> {
 /// same as leaving, until the server writes something.
 impl<T: Transport> Caller for Connection<T> {
     async fn still_waits(&mut self) -> bool {
-        if !self.stream.has_hung_up() && self.change_began.elapsed() < PROBE_AFTER_WAIT {
+        if !self.stream.has_hung_up() && self.command_began.elapsed() < PROBE_AFTER_WAIT {
             return true;
         }
         let probe = Box::pin(within(PROBE_TIMEOUT, self.probe()));

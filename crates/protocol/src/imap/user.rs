@@ -1,7 +1,6 @@
 use std::sync::{Arc, OnceLock};
 
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
-use tokio::time::Instant;
 
 use super::connection::Connection;
 use super::outflow::{Outflow, Reader};
@@ -72,10 +71,7 @@ impl<S: MailService> User<S> {
         let is_destructive = change.is_destructive();
         let request = self.request(Operation::Change(change), view.as_deref());
         let reply = match is_destructive {
-            true => {
-                connection.change_began = Instant::now();
-                self.service.call_for(request, connection).await?
-            }
+            true => self.service.call_for(request, connection).await?,
             false => self.service.call(request).await?,
         };
         Ok(take_news(reply, view, &mut connection.out))

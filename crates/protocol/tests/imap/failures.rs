@@ -1,6 +1,7 @@
 //! When the store says to try again.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use candor_mail::{Answer, Change, Operation, Query, Refusal, Reply};
 use candor_protocol::MailService;
@@ -77,6 +78,29 @@ async fn a_busy_server_makes_no_call_asks_for_no_message_and_keeps_the_session()
     world.is_busy.store(false, Relaxed);
     client.check("FETCH 1 UID", &["a BAD"]).await;
     client.run("SELECT INBOX").await;
+}
+
+/// This transport shows no hang-up until it is written to, like one behind a partition.
+#[tokio::test(start_paused = true)]
+async fn a_command_that_waited_for_its_turn_destroys_nothing_once_its_client_has_left() {
+    let wait = Duration::from_secs(3);
+    for (admission_delay, delay, command) in [
+        (wait, Duration::ZERO, "STORE 1 FLAGS ()"),
+        (wait, Duration::ZERO, "EXPUNGE"),
+        (wait, Duration::ZERO, "CLOSE"),
+        // It asks for news first, and that call may wait for the account's share.
+        (Duration::ZERO, wait, "UID STORE 1:* FLAGS ()"),
+    ] {
+        let (mut world, _) = World::with_messages(1).await;
+        (world.admission_delay, world.delay) = (admission_delay, delay);
+        let mut client = world.selected().await;
+        world.take_calls();
+        client.send(format!("a {command}\r\n")).await;
+        drop(client);
+        tokio::time::sleep(10 * wait).await;
+        let is_change = |call: &Operation| matches!(call, Operation::Change(_));
+        assert!(!world.take_calls().iter().any(is_change), "{command}");
+    }
 }
 
 #[tokio::test]

@@ -25,6 +25,8 @@ pub struct World {
     changes: watch::Sender<()>,
     /// How long each call takes, in the sessions that start afterwards.
     pub delay: Duration,
+    /// The same, for being let in.
+    pub admission_delay: Duration,
     pub budget: Budget,
     pub is_busy: Arc<AtomicBool>,
 }
@@ -39,6 +41,7 @@ impl World {
             meddler: Arc::new(Mutex::new(Box::new(LocalMail::call))),
             changes: watch::Sender::new(()),
             delay: Duration::ZERO,
+            admission_delay: Duration::ZERO,
             budget: Budget::default(),
             is_busy: Arc::default(),
         };
@@ -132,6 +135,9 @@ impl World {
 
 impl MailService for World {
     async fn admit(&self, _: &Address, _: bool) -> Result<candor_protocol::Pass, Refusal> {
+        if !self.admission_delay.is_zero() {
+            tokio::time::sleep(self.admission_delay).await;
+        }
         match self.is_busy.load(Relaxed) {
             true => Err(Refusal::Busy),
             false => Ok(Box::new(())),
