@@ -68,6 +68,29 @@ within this noise, and spares the peers, so it stays.
 The guess that the log would take most of a storm was wrong here: a 64 MiB ring holds only the end of the 170 MB that
 each database lost, and new mail soon overwrites that.
 
+## The first second
+
+Its p99 was up to half a second, while no I/O took over 20 ms. Timing each wait showed why: background repair had given the page
+to the log, in a batch of hundreds of reads in a row, and a page was asked of one supplier at a time. Now a reader's page is
+asked of a peer as well. Three runs each, in turn, on one disk. Both sides hand the liar's actives over, and the second also hedges reads.
+
+    TMPDIR=/dev/shm candor-bench mix basic --fault storm --rate 3000 --seconds 15 --data-mib 512 --cache-mib 128
+    TMPDIR=/dev/shm candor-bench mix basic --fault storm --rate 500 --seconds 15 --data-mib 256 --cache-mib 4 --disk-ms 10
+
+|p99, ms|Before (61d0f00)|After|`--fault no-storm`|
+|---|---|---|---|
+|The struck databases, over the storm|26, 41, 48|27, 36, 41||
+|Their worst second|163, 184, 230|39, 51, 64||
+|Slow disks: their worst second|661, 370, 538|148, 131, 146|57, 70, 59|
+|Slow disks: opens in other databases|24, 31, 32|28, 27, 26|23, 22, 22|
+|Slow disks: opens of older mail in the struck ones|119, 44, 90|63, 55, 49|29, 33, 33|
+
+The last row misses the goal of 1.25 times. Those opens may need lost index pages, and all sit through a switchover.
+
+It seemed that patches would push clients' pages out of a source's small cache. But with them kept out of it, the struck
+databases' p99 on slow disks was 176 to 301 against 108 to 133, in three pairs of runs on a busy machine. Probably they warm the cache of
+the copy that takes over. So they are still cached.
+
 ## Open
 
 The last tenth of the damage goes several times more slowly than the rest, at about 1,000 pages a second even on an idle
