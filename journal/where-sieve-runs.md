@@ -19,3 +19,16 @@ The mail server in front is a durable queue already. So the node sends first and
 before and after. The same notes keep vacation to one response a sender. The price: two more commits for a sending, and
 mail for such accounts waits while the relay is down.
 
+**Measured** with `tests/measure-sieve`: ten rules, 8 kB messages, the processor time of all three nodes. Other work kept the machine
+at three to four times its cores, and the quartiles of every run are over 20 points apart, so the target of 10% is not yet shown.
+
+| build | rounds | median cost of the script |
+|---|---|---|
+| no script on either side | 80 | +1.0% |
+| compiled for each delivery | 80; 120 | +12.5%; +13.8% |
+| with a cache of compiled scripts (4 MiB of source) | 150 | +11.8% |
+| the same, the two sides in random order | 25 | -0.4% |
+
+A profile put Sieve's own functions at under 4% of a delivery before the cache. I guessed that compiling and its allocations were the rest, and
+the cache gained little. A second profile showed twice the page reads and checksums on the script's side. That may be read-back, which
+comes by bytes of log, falling in step with the turns: hence the random order. Repeat this on a quiet machine, and drop the cache if it does not pay.
