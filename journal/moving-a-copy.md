@@ -20,7 +20,7 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
 5. **Or reopen**, back to step 2, if the move is cancelled or D is unfit for 5 s. Two of A, B and D must have echoed a probe
    since, and this active never finishes afterwards. The number rises by two, past a finish that some node may have seen.
 6. **A copy is deleted** only on a linearizable read of a published record that lacks it, and is no older than a saved
-   placement that has it. If its log has a later epoch or version, or the database was forced since, it is set aside instead.
+   placement that has it. That record's active must also answer, with an acker and no page pending. If its log has a later epoch or version, or the database was forced since, it is set aside instead.
 7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
    and D, never for C. A node runs a copy by the later of the record and its own file, so the first three stay empty.
 
@@ -29,7 +29,8 @@ every commit, and the swap shows that nobody has replaced it, so nothing is lost
 Move the dead copies in either order. A forced activation gives up closing, and leaves D out.
 
 **Not survived.** A move that ended with two copies absent, together with a restore from before its end: those two and the
-coordinator have then all forgotten it. A test holds this. If a restore undoes a finish and the move is then cancelled, C may be
+coordinator have then all forgotten it. A test holds this. To those two it looks like an active that died while the coordinator
+was away, after which they must fail over, so they cannot be made to wait. If a restore undoes a finish and the move is then cancelled, C may be
 gone already. It is seeded again, and until then there are two whole copies.
 
 ## Choices

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_replica::{Assignment, CoordinatorRequest, Input, Move, MoveRefusal, NodeId, Placement};
+use candor_replica::{
+    Assignment, CoordinatorRequest, Input, Move, MoveRefusal, NodeId, Placement, RoleName,
+};
 use candor_store::{LogPoint, StoreError};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::{HostedCopy, Work};
 use crate::placements::Placements;
 use crate::wire::Frame;
-use crate::{Host, lifecycle};
+use crate::{CopyReport, Host, lifecycle};
 
 /// Long enough for a failover.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -132,11 +134,20 @@ impl Host {
         if is_wanted && !is_known {
             self.save_placement(database, &saved).await?;
         }
+        // A first node with a new disk must learn again that its copy has moved. Otherwise three
+        // such nodes and a wiped coordinator would make an empty database.
+        if let Some(record) = record.filter(|it| it.placement_number > 0)
+            && is_known
+            && !is_wanted
+            && saved.number == 0
+        {
+            self.save_placement(database, &record.placement()).await?;
+        }
         // Files that are left run as a copy without a voice, until a record dismisses them.
         Ok((is_wanted || (is_known && has_files)).then_some(saved))
     }
 
-    /// Saves each later placement than `saved`, until a record dismisses the copy.
+    /// Saves each later placement than `saved`, until a record dismisses the copy and its active agrees.
     pub(crate) async fn await_dismissal(
         &self,
         copy: &Arc<HostedCopy>,
@@ -163,10 +174,13 @@ impl Host {
                 }
                 // A watch may show an old record, so only a read decides.
                 if record.dismisses(self.me(), saved) {
-                    match self.read_assignment(copy.id).await {
-                        Some(record) if record.dismisses(self.me(), saved) => return record,
-                        _ => must_retry = true,
+                    if let Some(record) = self.read_assignment(copy.id).await
+                        && record.dismisses(self.me(), saved)
+                        && self.is_served_without_me(copy.id, &record).await
+                    {
+                        return record;
                     }
+                    must_retry = true;
                 }
             }
             match must_retry {
@@ -174,6 +188,18 @@ impl Host {
                 false => copy.reassigned.notified().await,
             }
         }
+    }
+
+    /// A record stays published when all its copies are lost, and this one may then be the last.
+    /// So its active must say that it serves, lacks no page, has an acker, and does not feed this node.
+    async fn is_served_without_me(&self, database: DatabaseId, record: &Assignment) -> bool {
+        let report = self.report(record.active).await;
+        let copy = report.and_then(|mut report| report.copies.remove(&database));
+        matches!(copy, Some(CopyReport::Open(active))
+            if (active.role, active.epoch) == (RoleName::Active, record.epoch)
+                && active.pages_pending == 0
+                && active.passives.iter().any(|it| it.is_acker)
+                && active.passives.iter().all(|it| it.node != self.me()))
     }
 
     /// The copy must be closed. `end` is that of its log, if it could be opened.

@@ -116,8 +116,9 @@ impl Assignment {
     /// Whether `node` may delete its copy, if the coordinator has just answered with this record.
     /// `saved` is the placement on that node's disk. An older record has been restored from a backup,
     /// so it counts only where the two agree. One that is not published may still need the copy's log.
+    /// One that has never moved a copy dismisses none of the layout's.
     pub fn dismisses(&self, node: NodeId, saved: &Placement) -> bool {
-        (self.placement_number >= saved.number
+        (self.placement_number >= saved.number.max(1)
             || !saved.has_voter(node)
             || Sabotage::DeleteOnOldRecord.is_on())
             && self.serving().is_some()
@@ -207,6 +208,11 @@ mod tests {
         };
         assert!(record.dismisses(gone, &saved(2)) && !record.dismisses(NodeId(4), &saved(2)));
         assert!(!record.dismisses(gone, &saved(3)) && record.dismisses(NodeId(5), &saved(3)));
+        let unmoved = Assignment {
+            placement_number: 0,
+            ..record.clone()
+        };
+        assert!(!unmoved.dismisses(gone, &saved(0)) && unmoved.dismisses(NodeId(5), &saved(0)));
         let claimed = Assignment {
             epoch: Epoch(6),
             ..record

@@ -1,0 +1,93 @@
+"""What a node keeps of a copy that has moved away, when the operator or the other disks slip."""
+
+import json
+import os
+import time
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.system import wait_until
+from test_moves import Moves
+
+# Several times what a node takes to delete a copy, or three take to make a database.
+SETTLE_SECONDS = 4
+
+
+class MovedCopies(Moves, ClusterCase):
+    uses_etcd = True
+
+    def start_with_mail(self, nodes):
+        self.start(nodes=nodes, databases=1, users=1, cache_mib=4).wait_healthy()
+        self.cluster.living().lmtp().deliver(address(0), mail.message("saved"))
+        return [self.cluster.node(id) for id in self.holders()]
+
+    def start_on_a_slow_new_disk(self, node):
+        """A pipe holds up its first look at the disk, so that it hears the coordinator before."""
+        node.replace_disk()
+        pipe = node.data / "placements/db0"
+        pipe.parent.mkdir()
+        os.mkfifo(pipe)
+        node.start()
+        wait_until(lambda: node.status()["databases"][0].get("preferred"), "the record")
+        with open(pipe, "wb"):
+            pipe.unlink()
+        time.sleep(1)
+
+    def assert_has_the_mail(self):
+        self.cluster.wait_healthy()
+        self.assertEqual(len(self.cluster.living().imap(address(0)).bodies()), 1)
+
+    def test_a_copy_that_has_moved_stays_while_it_may_be_the_last(self):
+        self.start_with_mail(nodes=4)
+        old, (new,) = self.passives()[0], self.strangers()
+        old.kill()
+        self.begin(old, new)
+        self.await_move(old, new)
+        others = self.cluster.others(old)
+        # At one stroke, so that none claims an epoch.
+        self.etcd.pause()
+        for node in others:
+            node.kill()
+        self.etcd.resume()
+        old.start()
+        time.sleep(SETTLE_SECONDS)
+        self.assertTrue(self.has_files(old))
+        for node in others:
+            node.start()
+        self.await_removal(old)
+        self.assert_has_the_mail()
+
+    def test_a_record_that_names_other_nodes_deletes_nothing(self):
+        copies, others = self.start_with_mail(nodes=6), [node.id for node in self.strangers()]
+        ((key, value),) = [it for it in self.etcd.contents().items() if "/databases/" in it[0]]
+        for node in self.cluster.nodes:
+            node.kill()
+        # As in the etcd of a clone of this cluster, which has moved its copies.
+        record = json.loads(value)
+        record["assignment"].update(version=999, placement_number=6, copies=others, members={})
+        record["assignment"].update(active=others[0], candidate=others[0], ackers=others[1:])
+        self.etcd.ask("put", key, json.dumps(record))
+        for node in copies:
+            node.start()
+        time.sleep(SETTLE_SECONDS)
+        self.assertEqual([self.has_files(node) for node in copies], [True] * 3)
+
+    def test_first_nodes_with_new_disks_make_no_empty_database_after_a_wipe(self):
+        old, new = self.start_with_mail(nodes=6), self.strangers()
+        for leaving, joining in zip(old, new):
+            self.begin(leaving, joining)
+            self.await_move(leaving, joining)
+            self.await_removal(leaving)
+            leaving.kill()
+            self.start_on_a_slow_new_disk(leaving)
+        for node in self.cluster.nodes:
+            node.kill()
+        self.etcd.wipe()
+        for node in old:
+            node.start()
+        time.sleep(SETTLE_SECONDS)
+        self.assertEqual([self.has_files(node) for node in old], [False] * 3)
+        for node in new:
+            node.start()
+        self.assert_has_the_mail()
