@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use candor_mail::{PIECE_BYTES, UPLOAD_LEASE};
-use candor_replica::{NodeId, RepairSettings, RoleName};
+use candor_replica::{Input, NodeId, RepairSettings, RoleName};
 use candor_store::PageId;
 use rand::RngExt;
 
@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Leases end on whole seconds, and the active looks at them only now and then.
 const LEASE_SLACK: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// A return that began just before the preference changed has happened by then.
+const RETURN_SHOWS_WITHIN: Duration = Duration::from_secs(2);
 /// One to find damage, one to see it gone, and one for the other slot of the root.
 const VERIFICATIONS: usize = 3;
 
@@ -51,8 +53,10 @@ impl Cluster {
             let took = self.deliver(NODES[0]);
             assert!(took.is_some(), "hang: no mail is taken {}", self.describe());
             // Further faults restart copies, which would wipe out what the storm left in memory.
+            let preferred = self.assignment().preferred();
             self.check_at_rest();
             if self.swarm.single_faults > 0 {
+                self.input(self.assignment().active, Input::Prefer(preferred));
                 self.set_repair(RepairSettings::default());
                 self.survive_single_faults();
                 self.check_at_rest();
@@ -85,6 +89,7 @@ impl Cluster {
 
     /// All mail can be read, the copies go quiet, and their pages are the same.
     fn check_at_rest(&mut self) {
+        self.prefer_the_active();
         self.read_everything(|_| false);
         self.await_quiet();
         assert_eq!(
@@ -94,6 +99,21 @@ impl Cluster {
         );
         self.await_health();
         self.compare_page_files();
+    }
+
+    /// A return to the preferred copy would start leases again, and replace an active that is stuck.
+    fn prefer_the_active(&mut self) {
+        let deadline = self.now + PATIENCE;
+        while Some(self.assignment().preferred()) != self.assignment().serving() {
+            assert!(
+                self.now < deadline,
+                "hang: the preference stays {}",
+                self.describe()
+            );
+            let active = self.assignment().active;
+            self.input(active, Input::Prefer(active));
+            self.run_for(RETURN_SHOWS_WITHIN);
+        }
     }
 
     fn end_faults(&mut self) {
@@ -265,22 +285,10 @@ impl Cluster {
             scrub_every: Duration::MAX,
             ..RepairSettings::default()
         });
-        let returns = self.count(Path::TakenBack);
         self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
-        let until_checkpoint = self.swarm.config.checkpoint_interval.mul_f64(1.25);
-        let is_quiet = |it: &Self| it.now > it.stirred_at + STRAGGLERS;
-        self.run_for(until_checkpoint);
-        self.expect("never quiet", |it| {
-            is_quiet(it) || it.count(Path::TakenBack) > returns
-        });
-        // The return to the preferred copy is a later change. There can be only one.
-        if self.count(Path::TakenBack) > returns {
-            self.run_for(until_checkpoint);
-            self.expect("never quiet", is_quiet);
-            let returns = self.count(Path::TakenBack) - returns;
-            assert_eq!(returns, 1, "hang: it keeps returning {}", self.describe());
-        }
+        self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
+        self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
         let has_segments = |&node: &NodeId| self.replica(node).store().has_segments();
         assert!(
             !NODES.iter().any(has_segments),
@@ -291,16 +299,8 @@ impl Cluster {
 
     /// An upload that was given up is freed when its lease ends, and that is the last change.
     fn await_reclaiming(&mut self) {
-        let lease = (UPLOAD_LEASE + LEASE_SLACK).mul_f64(1.25);
-        let (mut deadline, mut returns) = (self.now + lease, Some(self.count(Path::TakenBack)));
+        let deadline = self.now + (UPLOAD_LEASE + LEASE_SLACK).mul_f64(1.25);
         while self.mail_state.has_uploads() {
-            // Leases start again under a new active, so the return to the preferred copy renews them.
-            if returns
-                .take_if(|it| self.count(Path::TakenBack) > *it)
-                .is_some()
-            {
-                deadline = self.now + lease;
-            }
             assert!(
                 self.now < deadline,
                 "hang: an upload stays {}",

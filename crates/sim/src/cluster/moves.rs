@@ -151,10 +151,6 @@ impl Cluster {
                 None => break,
             }
         }
-        // A return to a copy that has just arrived would start every upload's lease again.
-        if let Some(active) = self.active() {
-            self.input(active, Input::Prefer(active));
-        }
         let is_spare = |node: &&NodeId| !NODES.contains(node);
         self.expect("an old copy stays", |it| {
             MACHINES

@@ -32,6 +32,7 @@ fn one_find_gets_a_whole_storm_repaired_while_mail_flows() {
             let lost = storm(cluster, active);
             assert!(cluster.read_inbox(active, COLD).unwrap() < 2 * PROMPT);
             let deadline = cluster.now() + 5 * SECOND;
+            let mut has_moved = false;
             while !cluster.harmed_pages(active).is_empty() {
                 assert!(cluster.now() < deadline);
                 assert_delivers_within(cluster, active, PROMPT);
@@ -40,9 +41,10 @@ fn one_find_gets_a_whole_storm_repaired_while_mail_flows() {
                     leader(it)
                         .is_some_and(|it| it.passives.iter().filter(|it| it.is_acker).count() == 2)
                 };
-                // Only a switchover may be under way.
-                if cluster.count(Path::TakenFromSuspect) > 0 {
-                    cluster.run_until(PROMPT, has_ackers);
+                if cluster.count(Path::TakenFromSuspect) > 0 && !has_moved {
+                    has_moved = cluster
+                        .run_until(PROMPT, |it| it.active() != Some(active) && has_ackers(it));
+                    assert!(has_moved);
                 }
                 assert!(has_ackers(cluster));
                 assert!(
