@@ -73,16 +73,18 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_admin`'s whole-status test is unchanged. `candor dev` said `ready` before its own writes had reached every copy | The product was fixed |
 | `test_long_faults.DisksFillUp` gives the last round's mail 10 s to be freed, as `test_space` does, and allows "try again" from just before its kill, not just after. The disks may still be full then | Right for later rounds, but **looser** in the first, which the suite runs: empty disks could refuse mail for 10 s. The first round is now as it was before |
 | † `a_copy_that_has_lost_its_roots_...` and `test_copies_of_a_tiny_message_...` share a function and a constant with new tests. The rig of `host` gives its folder id through a function | The same values and assertions |
-| The two `the_last_whole_copy_...` scenarios moved from `sources.rs` to `seeds.rs`, word for word | Not checked yet |
-| `each_mismatch_is_named` shows link version 4 as the wrong one, since 5 is now right | Not checked yet |
-| The rig of `host` gives each process a port key. Zero now means "no process", so a link that came after admission was refused, and the rig hung. Holding the links back 300 ms showed that: it hung with zero, and passed with a key | Not checked yet |
-| `an_active_whose_disk_hangs_hands_over`: the passives now take over before the active asks. The old assertions are kept in a second case, in which the votes are already against another node | Not checked yet |
-| The simulator's "never quiet" and "an upload stays" (seed 212: a new active starts leases again, as it always has) start their wait again, once, if the database returns to its preferred copy meanwhile. A second return fails the run | Not checked yet |
-| The model's moves follow the rule as built: saved placements instead of marks, and the old copy leaves the ackers in the finishing swap. So "a move and a restore" has one acker change, not two, of which one was spent on that. Two mutations are renamed to fit. Service must now also resume with one node dead. Placements are saved in groups; `deep` saves them one by one | Not checked yet |
-| The simulator's faults and verdicts ask for the present copies and machines, not the first three. Without moves these are the same, and draw the same random numbers. `cluster.rs` excuses the five new paths, which `moving.rs` demands | Not checked yet |
-| Only in the simulator's runs with moves, which are new: a wiped copy stayed a suspect too briefly, so two disks were lost at once; deleting a copy made the I9 check forget what its twin had read; and the copy that is active once all have moved home becomes the preferred one, since a return restarts the leases that "an upload stays" times | Not checked yet |
-| The simulator allows a repair from the archive if the run has one, and counts it as a patch. Runs without one draw the same random numbers. The published shape of a copy's status has `from_archive` | Not checked yet |
-| A quarter of the stormy runs also draw slow links and throttled disks. Every run now has the judging of slow nodes | Not checked yet |
-| `a_sound_database_has_the_published_shape` expects the new field `preferred` | Not checked yet |
-| The same runs: a move may finish under a lower number than a reopening that a restore has undone for good. The check of deletions took that reopening for the truth, and blamed a right deletion (seed 805) | Not checked yet |
-| A storm now costs a disk its actives at once. `one_find_gets_a_whole_storm_repaired_while_mail_flows` demands exactly one takeover and then the return, where it demanded no move; after the takeover the ackers get 50 ms to be listed. `test_one_disk_lies_in_every_way_and_loses_its_actives` waits for `disk_lies` after the actives have left, and checks again that they are away | Not checked yet |
+| The two `the_last_whole_copy_...` scenarios moved from `sources.rs` to `seeds.rs`, word for word | The same text |
+| `each_mismatch_is_named` shows link version 4 as the wrong one, since 5 is now right | As strict: both ends must still name the version |
+| The rig of `host` gives each process a port key. Zero now means "no process", so a link that came after admission was refused, and the rig hung. Holding the links back 300 ms showed that: it hung with zero, and passed with a key | No assertion or limit changed |
+| `an_active_whose_disk_hangs_hands_over`: the passives now take over before the active asks. The old assertions are kept in a second case, in which the votes are already against another node | As strict: the second case has each old assertion and the same 3 s, and the first only adds |
+| The simulator's "never quiet" and "an upload stays" (seed 212: a new active starts leases again, as it always has) start their wait again, once, if the database returns to its preferred copy meanwhile. A second return fails the run | **Looser.** The return replaced an active that might never have gone quiet or freed its uploads, and the limits began again. Mended in the last row |
+| The model's moves follow the rule as built: saved placements instead of marks, and the old copy leaves the ackers in the finishing swap. So "a move and a restore" has one acker change, not two, of which one was spent on that. Two mutations are renamed to fit. Service must now also resume with one node dead. Placements are saved in groups; `deep` saves them one by one | As strict for the rule as built: one free acker change, as before, and `deep` keeps two. Each old mutation has a successor that must fail. The suite's search tries fewer orders of saving than `deep` |
+| The simulator's faults and verdicts ask for the present copies and machines, not the first three. Without moves these are the same, and draw the same random numbers. `cluster.rs` excuses the five new paths, which `moving.rs` demands | The same without moves. Each old path keeps its least count |
+| Only in the simulator's runs with moves, which are new: a wiped copy stayed a suspect too briefly, so two disks were lost at once; deleting a copy made the I9 check forget what its twin had read; and the copy that is active once all have moved home becomes the preferred one, since a return restarts the leases that "an upload stays" times | No older run is touched. These runs have one liar at a time, and skip the checks at rest if a page is beyond help. Their choice of the preferred copy is replaced by the last row |
+| The simulator allows a repair from the archive if the run has one, and counts it as a patch. Runs without one draw the same random numbers. The published shape of a copy's status has `from_archive` | As strict: no stormy run has an archive, so such a repair still fails there, and adds to no least count |
+| A quarter of the stormy runs also draw slow links and throttled disks. Every run now has the judging of slow nodes | Old harms are drawn somewhat less often in those runs. The seeds and least counts are the same |
+| `a_sound_database_has_the_published_shape` expects the new field `preferred` | Still compared whole |
+| The same runs: a move may finish under a lower number than a reopening that a restore has undone for good. The check of deletions took that reopening for the truth, and blamed a right deletion (seed 805) | Right: it applies only to the swap that finishes a closing move from the same copies, and that move's pages are now checked too |
+| A storm now costs a disk its actives at once. `one_find_gets_a_whole_storm_repaired_while_mail_flows` demands exactly one takeover and then the return, where it demanded no move; after the takeover the ackers get 50 ms to be listed. `test_one_disk_lies_in_every_way_and_loses_its_actives` waits for `disk_lies` after the actives have left, and checks again that they are away | The new promise is the stricter. But the scenario was **looser**: the 50 ms were given again at every turn after the takeover. Mended in the last row. The outside test no longer shows that `disk_lies` alone moves actives; the simulation's `HandedOverLyingDisk` does |
+| † The published shape has `hedged_reads` and `hedged_pages`. The rigs of logins take a `Claim`, and a fingerprint has 16 bytes. The harness claims ports by the number of nodes, and Dovecot's takes more settings. The fuzzers' rig of tampering is shared with that of segments. The simulator sets an alarm again if it is earlier, as the host does | No assertion, limit or default changed |
+| Two mends by the one who checked. Before each check at rest the simulator makes the active the preferred copy, so "never quiet" and "an upload stays" have their old text and limits; the preference is put back for the single faults. The storm's ackers get their 50 ms once, and the active must have moved by then | Not checked yet |
