@@ -31,8 +31,10 @@ also gives the share of a resting copy to the others.
 **Checkpoints** have a moment in the minute that follows from the database's number. A random interval would make them more
 frequent, or later than the limit, and would still let them bunch. The scrubber asks for one, to save its place, only if none came for two minutes.
 
-**Open.** One bad page has every copy on the disk read its last 32 MiB of log at once, without pause. That is probably
-why a node of 4 cores read 727 MB/s in a storm's first second.
+**A sweep of the log** was a third such case. One bad page had every copy on the disk read its last 32 MiB without pause.
+These reads now take turns too, at 64 MiB a second. In a storm on 48 databases at 1,500 operations a second, the p99 of the struck ones fell
+from 36, 53 and 51 ms to 21, 34 and 39, and the most read in a second from 920 to 1,120 MB to 450 to 690. Their worst second did not change (41 to 62 ms).
+The price is that a hole in the log of a full node may be found half a minute later. A walk that anything waits for is not paced.
 
 **Left alone.** Read-back follows the amount of log, which differs enough between databases. Commit positions are one write a node.
 Files grow each at its own time. The first guess, that the kernel's scheduler passes over log writes during the checkpoints, was

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use candor_store::{Finding, Position, ReadId, Record};
 
+use super::scrub_queue::Turn;
 use crate::context::{BATCH_BYTES, Context};
 use crate::{Message, NodeId};
 
@@ -37,6 +38,9 @@ pub(crate) struct LogPatrol {
     wanted: Option<Position>,
     /// The scrubber's walk reads only as much as it is given.
     allowance: Option<u64>,
+    /// A sweep's walk takes turns with those of the disk's other copies, which all start together.
+    is_sweep: bool,
+    turn: Option<Turn>,
 }
 
 impl LogPatrol {
@@ -58,14 +62,23 @@ impl LogPatrol {
 
     /// Walks without pause. It takes the place of the scrubber's walk.
     pub fn walk_from(&mut self, position: Position) {
+        self.is_sweep = false;
         if self.allowance.take().is_some() {
             self.wanted = Some(Position(0));
         }
         self.wanted = Some(self.wanted.map_or(position, |wanted| wanted.min(position)));
     }
 
+    /// Walks at the disk's rate for sweeps, unless a walk without pause is under way.
+    pub fn sweep_from(&mut self, position: Position) {
+        let may_pause = self.is_done() || self.is_sweep || self.allowance.is_some();
+        self.walk_from(position);
+        self.is_sweep = may_pause;
+    }
+
     /// Walks at least that log without pause. It must start at a record.
     pub fn walk_over(&mut self, log: Range<Position>) {
+        self.is_sweep = false;
         match self.is_done() {
             true => (self.at, self.until, self.allowance) = (log.start, log.end, None),
             false => self.walk_from(Position(0)),
@@ -80,7 +93,7 @@ impl LogPatrol {
 
     /// Call it when no walk is under way.
     pub fn scrub(&mut self) {
-        (self.wanted, self.allowance) = (Some(Position(0)), Some(0));
+        (self.wanted, self.allowance, self.is_sweep) = (Some(Position(0)), Some(0), false);
     }
 
     pub fn allow(&mut self, bytes: u64) {
@@ -126,7 +139,11 @@ impl LogPatrol {
             self.until = cx.store.applied().position;
         }
         self.at = self.at.max(cx.store.log_start());
-        if self.at < self.until && self.allowance != Some(0) && !cx.store.is_seeding() {
+        if self.at < self.until
+            && self.allowance != Some(0)
+            && !cx.store.is_seeding()
+            && (!self.is_sweep || cx.pacer.may_sweep_log(&mut self.turn, BATCH_BYTES, cx.now))
+        {
             let id = ReadId(cx.next_id());
             cx.store.inspect_log(id, self.at, BATCH_BYTES);
             self.allowance = self

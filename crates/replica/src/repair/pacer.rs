@@ -32,6 +32,8 @@ const TOLERATED_LAG: Duration = Duration::from_millis(60);
 const LAG_LASTS: Duration = Duration::from_millis(300);
 /// Even when nothing suffers visibly, background work takes no more of one supplier than this.
 const BACKGROUND_PAGES_A_SECOND: f64 = 8192.0;
+/// For the whole disk. One find has each of its copies read 32 MiB of log or more.
+const LOG_SWEEP_BYTES_A_SECOND: u64 = 64 << 20;
 /// Work that was turned away keeps less urgent work out until it has had a tick to come back.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(60);
 
@@ -107,6 +109,7 @@ struct State {
     /// Each copy's replication lag, and when it was seen.
     lags: BTreeMap<DatabaseId, (Duration, Duration)>,
     scrubbing: ScrubQueue,
+    log_sweeping: ScrubQueue,
     hedging: HedgeBudget,
     space: SpaceGauge,
     health: Health,
@@ -205,6 +208,13 @@ impl Pacer {
         let rate = state.settings.scrub_bytes_a_second;
         state.scrubbing.earn(rate, now);
         state.scrubbing.admit(turn, bytes)
+    }
+
+    /// The same for a sweep of the log, which has a rate of its own.
+    pub(crate) fn may_sweep_log(&self, turn: &mut Option<Turn>, bytes: u64, now: Duration) -> bool {
+        let queue = &mut self.0.lock().log_sweeping;
+        queue.earn(LOG_SWEEP_BYTES_A_SECOND, now);
+        queue.admit(turn, bytes)
     }
 
     pub(super) fn hedging<T>(&self, work: impl FnOnce(&mut HedgeBudget) -> T) -> T {

@@ -163,7 +163,7 @@ impl Sweep {
         {
             self.files_checked_at = Some(cx.now);
             cx.store.check_metadata();
-            log.walk_from(Position(
+            log.sweep_from(Position(
                 cx.store
                     .applied()
                     .position
