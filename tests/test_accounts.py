@@ -1,9 +1,12 @@
 """Passwords, imported hashes, quotas, address details and the limits on logins."""
 
 import base64
+import contextlib
 import json
 import re
+import select
 import socket
+import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,7 +16,7 @@ from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
 from harness.imap import Imap
 from harness.lmtp import Lmtp, LmtpError
-from harness.system import wait_until
+from harness.system import connect, wait_until
 
 SCHEMES = (
     "SHA512-CRYPT SHA256-CRYPT MD5-CRYPT BLF-CRYPT CRYPT DES-CRYPT ARGON2I ARGON2ID PBKDF2 "
@@ -43,6 +46,12 @@ def reconfigure(node, **settings):
     node.kill()
     file.write_text(text)
     node.start()
+
+
+def is_reset(connection):
+    watch = select.poll()
+    watch.register(connection, select.POLLERR)
+    return bool(watch.poll(500))
 
 
 def coming_from(source, first=b""):
@@ -184,6 +193,27 @@ class Limits(ClusterCase):
         self.assertEqual([authenticate(it, user, PASSWORD) for it in own], ["OK", "OK", "[LIMIT]"])
         own[0].close()
         wait_until(lambda: authenticate(node.imap(connect=owner), user, PASSWORD) == "OK", "a place")
+
+    def test_a_tls_client_that_is_turned_away_gets_a_close_and_no_reset(self):
+        """A reset is sent once. If it is lost, a client that has said its hello waits for ever."""
+        nodes, outgoing = self.start(tls=True, users=1).nodes, ssl.MemoryBIO()
+        with contextlib.suppress(ssl.SSLWantReadError):
+            tls.trusting(self.cluster.dir / "ca.pem").wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="a").do_handshake()
+        hello = outgoing.read()
+        for node, limit in zip(nodes, ("imap_connections", "connections_per_address")):
+            with self.subTest(limit):
+                # The harness would ask in the clear whether the node is up.
+                node.answers = lambda: "started" in node.log.read_text()
+                reconfigure(node, **{limit: 1})
+                seated = node.imap()
+                self.assertIn(b"* OK", seated.greeting)
+                node.pause()
+                with connect(node.entry["imaps"], 30) as refused:
+                    refused.sendall(hello)
+                    node.resume()
+                    self.assertEqual(refused.recv(1), b"")
+                    # A reset behind the close would end its repetition.
+                    self.assertFalse(is_reset(refused))
 
     def test_a_password_typed_as_the_name_stays_out_of_the_log(self):
         node = self.start(users=1).nodes[0]

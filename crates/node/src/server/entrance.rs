@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::HostService;
+use super::parting::hang_up;
 use super::proxy::find_client;
 use super::seldom::Seldom;
 use super::stream::ClientStream;
@@ -58,6 +59,7 @@ impl ImapEntrance {
             if !starts_with_tls {
                 let _ = rustix::io::write(&stream, self.crowded.as_bytes());
             }
+            hang_up(&stream);
             return None;
         };
         let stream = match starts_with_tls {

@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::parting::hang_up;
 use super::seldom::Seldom;
 use crate::files::PREDECESSOR_PATIENCE;
 
@@ -99,6 +100,7 @@ impl Door {
                 self.connections.refused.inc();
                 // A new socket has room for one line, so this neither waits nor needs a task.
                 let _ = rustix::io::write(&stream, self.refusal.as_bytes());
+                hang_up(&stream);
                 continue;
             }
             self.connections.accepted.inc();

@@ -8,6 +8,7 @@ mod floor;
 mod layout;
 mod listener;
 mod mounts;
+mod parting;
 mod proxy;
 mod seldom;
 mod service;

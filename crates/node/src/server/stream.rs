@@ -12,13 +12,15 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::parting::Parting;
+
 const PROBE_POLL_EVERY: Duration = Duration::from_millis(5);
 
 pub enum ClientStream {
     /// With an acceptor if TLS is on offer.
     Clear(TcpStream, Option<Acceptor>),
     /// Boxed, so that a connection without TLS does not pay for its state.
-    Secure(Box<TlsStream<TcpStream>>),
+    Secure(Box<TlsStream<Parting>>),
     /// The handshake took the socket, and failed.
     Lost,
 }
@@ -27,7 +29,7 @@ impl ClientStream {
     fn socket(&self) -> io::Result<&TcpStream> {
         match self {
             Self::Clear(socket, _) => Ok(socket),
-            Self::Secure(stream) => Ok(stream.get_ref().0),
+            Self::Secure(stream) => Ok(&stream.get_ref().0.0),
             Self::Lost => Err(io::ErrorKind::NotConnected.into()),
         }
     }
@@ -89,7 +91,7 @@ impl Transport for ClientStream {
         };
         let client = stream.peer_addr()?;
         // Boxed, or every session would hold room for a handshake all its life.
-        let stream = Box::pin(acceptor.accept(stream)).await;
+        let stream = Box::pin(acceptor.accept(Parting(stream))).await;
         let failed = |error: &_| tracing::debug!(%client, %error, "a TLS handshake failed");
         *self = Self::Secure(Box::new(stream.inspect_err(failed)?));
         Ok(())
