@@ -67,10 +67,11 @@ the page writes of six databases: 250 to 900 ms for a write that takes 25. The r
 | three tests at once, 110 s | kills done | median, worst failover |
 |---|--:|---|
 | Segment writes in arrival order | 6 | 2.8 s, 5.5 s |
-| In a queue of their own, beside the pages' | 3 in 70 s | 1.7 s, 1.9 s; but no returning copy ever caught up |
+| In a queue of their own, and a copy that is catching up counted as sound | 3 in 70 s | 1.7 s, 1.9 s; but no returning copy ever caught up |
 | **In the pages' queue, at its front** | 12 | 2.1 s, 4.2 s |
 
-The queue of their own failed because the shared queue is also what holds the two survivors to half speed, so that the third
-can catch up. The first guess, that the ring is read twice, is an eighth of the I/O and was not the stall. What is left is
+The queue of their own failed, probably because the shared queue is also what holds the two survivors to half speed, so that the third
+can catch up. The first guess, that the ring is read twice, is a seventh of the I/O and was not the stall. What is left is
 the price of I9 on a disk that is overloaded threefold: with a node down a byte is moved seven times on each copy, not three.
-Without segments (78fa4cc) the worst was 1.7 s.
+Without segments (78fa4cc) the worst was 1.7 s. These are single runs. At that overload one returning copy in twelve still took
+over 60 s to catch up, because the active writes as fast as it does.
