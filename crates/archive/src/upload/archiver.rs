@@ -57,6 +57,8 @@ pub(super) struct State {
     pub wanted_set: Option<BTreeSet<PackName>>,
     pub damaged_objects: u64,
     problems: [Option<String>; 3],
+    /// Set by each poll of a flush, which a long pause between tries would fail with an old problem.
+    pub is_flush_waiting: bool,
 }
 
 impl State {
@@ -280,6 +282,7 @@ impl<C: LiveCopy> Archiver<C> {
             let is_there = {
                 let mut state = self.state.lock();
                 state.wait_for(through.position);
+                state.is_flush_waiting = true;
                 let progress = state.progress.clone().filter(|_| !state.is_outdated);
                 if progress.as_ref().is_some_and(Progress::lacks_pages) && !has_asked_for_set {
                     has_asked_for_set = true;

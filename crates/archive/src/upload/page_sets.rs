@@ -68,7 +68,12 @@ impl<C: LiveCopy> Archiver<C> {
                 state.wanted_set.take_if(|it| Some(&*it) == wanted.as_ref());
                 retry_after = RETRY_AFTER;
             } else {
-                sleep(retry_after).await;
+                for _ in 0..retry_after.div_duration_f32(RETRY_AFTER) as u32 {
+                    sleep(RETRY_AFTER).await;
+                    if std::mem::take(&mut self.state.lock().is_flush_waiting) {
+                        break;
+                    }
+                }
                 retry_after = MAX_RETRY_AFTER.min(2 * retry_after);
             }
         }
