@@ -57,6 +57,23 @@ class FolderCase(ClusterCase):
         self.assertIn("are the disks mounted?", self.database()["reason"])
 
 
+class DamagedOwner(FolderCase):
+    def test_it_is_written_again_so_that_the_folder_is_not_taken_for_a_new_one(self):
+        owner = self.c.data / "owner"
+        text = owner.read_bytes()
+        owner.write_bytes(bytes(len(text)))
+        wait_until(lambda: owner.read_bytes() == text, "the owner file")
+        for node in self.cluster.nodes:
+            node.pause()
+        for node in self.cluster.nodes:
+            node.kill()
+        shutil.rmtree(self.b.data)
+        for node in self.cluster.nodes:
+            node.start()
+        self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+
+
 class RemovedFiles(FolderCase):
     def test_page_files_removed_in_turn_are_whole_again_once_the_copy_is_healthy(self):
         for _ in range(LOG_BYTES // 4_000_000 + 4):

@@ -143,14 +143,31 @@ impl DataFolder {
     /// For a folder that was emptied while the node ran. Its copies catch up under `folder`, so the
     /// next start must find that id.
     pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+        if matches!(path.join(OWNER_FILE).try_exists(), Ok(false)) {
+            Self::write_owner(path, node, layout, folder);
+        }
+    }
+
+    /// Reads the owner file from the disk, and writes it again if it is there but damaged.
+    /// Otherwise the next start would take a full folder for a new one.
+    pub fn scrub_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+        let Ok(file) = File::open(path.join(OWNER_FILE)) else {
+            return;
+        };
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        if matches!(read_checked(&path.join(OWNER_FILE)), Ok(None)) {
+            tracing::warn!(folder = %path.display(), "the owner file is damaged, and is written again");
+            Self::write_owner(path, node, layout, folder);
+        }
+    }
+
+    fn write_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
         let owner = Owner {
             cluster_id: layout.cluster_id,
             node,
             folder,
         };
-        if matches!(path.join(OWNER_FILE).try_exists(), Ok(false))
-            && let Err(error) = write_checked(path, OWNER_FILE, &owner.to_text())
-        {
+        if let Err(error) = write_checked(path, OWNER_FILE, &owner.to_text()) {
             tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
         }
     }

@@ -86,7 +86,8 @@ async fn serve(
     // On a thread, so that a hung disk does not keep a signal from being heard.
     let claim = move || DataFolder::claim(&path, node, &layout);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
-    let mounts = Mounts::new(&config, folder.clone(), lock);
+    let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
+    tokio::spawn(mounts.clone().keep_scrubbing_owner());
     let settings = config.clone();
     let (disk, injector) = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
     let peer_listener = bind(config.listen.peer, "peers").await?;

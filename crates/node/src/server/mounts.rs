@@ -6,6 +6,8 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use candor_cluster::Layout;
 use candor_replica::{FolderId, NodeId};
@@ -14,6 +16,8 @@ use parking_lot::Mutex;
 use super::data_folder::{DataFolder, FolderError};
 use crate::config::Config;
 use crate::files::{FolderLock, Inode};
+
+const OWNER_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Mounts {
     path: PathBuf,
@@ -30,6 +34,25 @@ impl Mounts {
             node: config.node,
             layout: config.cluster.layout(),
             claimed: Mutex::new(vec![(hold(lock), first)]),
+        }
+    }
+
+    /// Never returns. A disk can lose the owner file's one write like any other.
+    pub async fn keep_scrubbing_owner(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(OWNER_SCRUB_INTERVAL).await;
+            let mounts = self.clone();
+            let _ = tokio::task::spawn_blocking(move || mounts.scrub_owner()).await;
+        }
+    }
+
+    fn scrub_owner(&self) {
+        let inode = std::fs::metadata(&self.path).ok().map(|it| Inode::of(&it));
+        let id = (self.claimed.lock().iter())
+            .find(|(known, folder)| Some(*known) == inode && !folder.is_unread)
+            .map(|(_, folder)| folder.id);
+        if let Some(id) = id {
+            DataFolder::scrub_owner(&self.path, self.node, &self.layout, id);
         }
     }
 
