@@ -45,15 +45,19 @@ impl Host {
         if !self.nodes().contains(&wanted.joining) {
             return Err(MoveRefusal::UnknownNode(wanted.joining));
         }
-        let mut was_ordered = false;
+        let mut first_seen = None;
         self.order_move(database, Some(wanted), |record| {
-            let has_finished = was_ordered
-                && record.copies.contains(&wanted.joining)
-                && !record.copies.contains(&wanted.leaving);
-            was_ordered = true;
-            match has_finished {
-                true => Ok(true),
-                false => (record.check_move(wanted)).map(|()| record.moving == Some(wanted)),
+            let has_begun = record.move_begun_in > *first_seen.get_or_insert(record.version);
+            let has_finished =
+                record.copies.contains(&wanted.joining) && !record.copies.contains(&wanted.leaving);
+            if has_begun && has_finished {
+                return Ok(true);
+            }
+            record.check_move(wanted)?;
+            match record.moving {
+                // Ordering it again would undo a cancel.
+                None if has_begun => Err(MoveRefusal::Overtaken),
+                moving => Ok(moving.is_some()),
             }
         })
         .await
@@ -63,9 +67,10 @@ impl Host {
     pub async fn cancel_move(&self, database: DatabaseId) -> Result<(), MoveRefusal> {
         let mut first_seen = None;
         self.order_move(database, None, |record| {
-            first_seen = first_seen.or(record.moving);
+            let current = record.moving.map(|it| (it, record.move_begun_in));
+            first_seen = first_seen.or(current);
             match first_seen {
-                Some(it) if !record.copies.contains(&it.joining) => Ok(record.moving != Some(it)),
+                Some((it, _)) if !record.copies.contains(&it.joining) => Ok(current != first_seen),
                 _ => Err(MoveRefusal::NothingToCancel),
             }
         })
@@ -249,5 +254,32 @@ pub(crate) async fn find_moved_copies(host: Host) {
             Ok(databases) => return databases.into_iter().for_each(|id| host.attend(id, false)),
             Err(_) => sleep(RETRY_DELAY).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use super::*;
+    use crate::push::tests::hosts::Rig;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_order_does_not_undo_a_cancel_that_falls_between_two_of_its_looks() {
+        let (rig, database) = (Rig::start().await, DatabaseId(0));
+        let (host, leaving, joining) = (&rig.near, rig.near.me(), NodeId(4));
+        host.add_node(joining, "127.0.0.1:1");
+        let moving = async || host.read_assignment(database).await.map(|it| it.moving);
+        let mut ordering = pin!(host.move_copy(database, Move { leaving, joining }));
+        // Once the move is recorded, the order gets no turn until it has been cancelled.
+        let is_ordering = tokio::select! {
+            () = async { while moving().await.flatten().is_none() {} } => true,
+            _ = &mut ordering => false,
+        };
+        host.cancel_move(database).await.unwrap();
+        if is_ordering {
+            _ = ordering.await;
+        }
+        assert_eq!(moving().await, Some(None));
     }
 }

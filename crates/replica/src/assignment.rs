@@ -44,6 +44,10 @@ pub struct Assignment {
     /// The move that has been ordered. Its new copy is fed, and has no voice until it is `closing`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moving: Option<Move>,
+    /// The version of the record that began the latest move. It stays when that ends, and tells
+    /// apart two moves between the same nodes.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub move_begun_in: u64,
     /// The move whose new copy has been verified. Two of the copies-to-be must agree to a failover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub closing: Option<Move>,
@@ -75,6 +79,7 @@ impl Assignment {
             preferred: None,
             doubted: false,
             moving: None,
+            move_begun_in: 0,
             closing: None,
             placement_number: 0,
         }

@@ -86,6 +86,8 @@ pub enum MoveRefusal {
     UnknownNode(NodeId),
     #[error("no move is under way. If there was one, it has ended")]
     NothingToCancel,
+    #[error("a move has begun and ended since this order was given; it may have been cancelled")]
+    Overtaken,
     #[error(
         "no active copy has recorded the order, though one still may. A move needs the database's \
          active copy and the coordinator; see `candor status`"

@@ -18,7 +18,7 @@ mod debts;
 mod interests;
 mod lookouts;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::time::Duration;
 

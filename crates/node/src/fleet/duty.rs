@@ -74,9 +74,13 @@ impl Duty {
             overseer.observe(seen.clone()).await;
         }
         if self.may_have_work(&seen) && self.hold_lease().await? {
-            let Observation { fleet, plan, .. } =
-                overseer.observe(coordinator.orders().await?).await;
+            let orders = coordinator.orders().await?;
+            let Observation { fleet, plan, .. } = overseer.observe(orders.clone()).await;
             self.surveyed_at = Instant::now();
+            // A drain that was cancelled during the survey would have its moves begun again.
+            if !plan.begin.is_empty() && coordinator.orders().await? != orders {
+                return Ok(());
+            }
             self.carry_out(&fleet, &plan).await?;
         }
         Ok(())

@@ -99,10 +99,12 @@ impl Active {
         }
         if let Some(order) = (self.mover.order.take()).filter(|it| it.applies_to(&self.assignment))
         {
-            return Some(Assignment {
-                moving: order.wanted,
-                ..self.assignment.successor()
-            });
+            let mut next = self.assignment.successor();
+            next.moving = order.wanted;
+            if order.wanted.is_some() {
+                next.move_begun_in = next.version;
+            }
+            return Some(next);
         }
         let Some(closing) = self.assignment.closing else {
             return self.close(cx, self.assignment.moving?);

@@ -29,9 +29,9 @@ const SECRET: Secret = Secret([7; 32]);
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 
-struct Rig {
+pub(crate) struct Rig {
     active: Host,
-    near: Host,
+    pub near: Host,
     far: Host,
     _folder: TempDir,
 }
@@ -43,7 +43,7 @@ async fn listen() -> (TcpListener, String) {
 }
 
 impl Rig {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let folder = TempDir::new().unwrap();
         let (listener, address) = listen().await;
         let file = folder.path().join("coordinator");

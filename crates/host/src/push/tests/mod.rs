@@ -1,2 +1,2 @@
-mod hosts;
+pub(crate) mod hosts;
 mod tables;
