@@ -17,7 +17,7 @@ in one change, so the receipt that makes a delivery happen once covers filing to
 sender that follows the active; and it would still repeat a message if that died between the relay's 250 and its own commit.
 The mail server in front is a durable queue already. So the node sends first and saves afterwards, and notes each sending in the account
 before and after. The same notes keep vacation to one response a sender. The price: two more commits for a sending, and
-mail for such accounts waits while the relay is down.
+mail that is redirected waits while the relay is down.
 
 **Measured** with `tests/measure-sieve`: ten rules, 8 kB messages, the processor time of all three nodes. Other work kept the machine
 at three to four times its cores, and the quartiles of every run are over 20 points apart, so the target of 10% is not yet shown.

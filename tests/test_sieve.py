@@ -14,6 +14,7 @@ from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase
+from harness.clock import HOUR, Clock
 from harness.cluster import PASSWORD, address
 from harness.dovecot import Dovecot
 from harness.lmtp import LmtpError, stuffed
@@ -230,6 +231,27 @@ class Sending(SieveCase):
         response = email.message_from_bytes(relay.taken[0][2])
         self.assertEqual((response["Subject"], response.get_payload(decode=True).decode()), ("Auto: 4", "Bin weg, Grüße"))
         self.assertEqual(len(filed(self.node.imap(USER))), 5)
+
+    def test_mail_does_not_wait_for_a_vacation_response(self):
+        self.start_with(1, has_relay=True)
+        ManageSieve(self.node, USER).install('require "vacation"; vacation :addresses "bob@example.test" "Away";')
+        for number, self.relay.mood in enumerate(("450", "down", "250")):
+            self.assertEqual(self.codes(numbered(number)), [250])
+        self.assertEqual((len(filed(self.node.imap(USER))), len(self.relay.taken)), (3, 1))
+
+    def test_mail_is_kept_once_its_redirect_has_been_put_off_for_hours(self):
+        self.start_with(1, has_relay=True)
+        clock = Clock(self.folder)
+        self.node.entry["command"] = clock.prefix + self.node.entry["command"]
+        self.node.kill()
+        self.node.start()
+        self.cluster.wait_healthy()
+        ManageSieve(self.node, USER).install('require "copy"; redirect :copy "far@lapsed.test";')
+        message = numbered(1)
+        for hours, self.relay.mood, code in ((0, "450", 451), (3, "450", 451), (5, "down", 451), (5, "450", 250)):
+            clock.jump_wall(hours * HOUR)
+            self.assertEqual(self.codes(message), [code], hours)
+        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", "1", "")])
 
 
 class Managing(SieveCase):

@@ -2,6 +2,7 @@
 //! noted before and after: one that is repeated is then known to be.
 
 use candor_store::WritePages;
+use candor_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use super::mailbox::Mailbox;
@@ -49,20 +50,32 @@ impl Mailbox<'_> {
                 },
                 _,
             ) => {
-                for other in records::keys(pages, tree, keys::sendings_from(id), SAMPLED_NOTES)? {
-                    if records::require::<Note>(pages, tree, &other)?.until_unix_seconds
-                        <= unix_seconds
-                    {
-                        records::delete(pages, tree, &other)?;
-                    }
-                }
-                disk_space::require(pages, NOTE_BYTES)?;
                 let note = Note {
                     until_unix_seconds: unix_seconds.saturating_add(kept_seconds),
                     cause: Some(cause),
                 };
-                records::put(pages, tree, &key, &note)?;
-                return Ok(Answer::Sending(Sending::New));
+                return add(pages, tree, id, &note, unix_seconds);
+            }
+            (
+                SendingStep::PutOff {
+                    unix_seconds,
+                    kept_seconds,
+                    patience_seconds,
+                },
+                first,
+            ) => {
+                let note = Note {
+                    until_unix_seconds: unix_seconds.saturating_add(kept_seconds),
+                    cause: None,
+                };
+                let Some(first) = first.filter(|it| it.until_unix_seconds > unix_seconds) else {
+                    return add(pages, tree, id, &note, unix_seconds);
+                };
+                if (note.until_unix_seconds).saturating_sub(first.until_unix_seconds)
+                    >= patience_seconds
+                {
+                    return Ok(Answer::Sending(Sending::Overdue));
+                }
             }
             (SendingStep::Finish, Some(note)) => records::put(
                 pages,
@@ -80,4 +93,21 @@ impl Mailbox<'_> {
         }
         Ok(Answer::Done)
     }
+}
+
+fn add(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    id: SendingId,
+    note: &Note,
+    unix_seconds: u64,
+) -> Result<Answer> {
+    for other in records::keys(pages, tree, keys::sendings_from(id), SAMPLED_NOTES)? {
+        if records::require::<Note>(pages, tree, &other)?.until_unix_seconds <= unix_seconds {
+            records::delete(pages, tree, &other)?;
+        }
+    }
+    disk_space::require(pages, NOTE_BYTES)?;
+    records::put(pages, tree, &keys::sending(id), note)?;
+    Ok(Answer::Sending(Sending::New))
 }

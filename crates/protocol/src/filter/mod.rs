@@ -2,9 +2,9 @@
 //!
 //! | what happens | the message |
 //! |---|---|
-//! | a script fails, loops or is too costly; the relay refuses a redirect for good | is kept in INBOX |
+//! | a script fails, loops or is too costly; the relay refuses a redirect, or puts it off for hours | is kept in INBOX |
 //! | a folder is missing, or the copies don't fit | is kept in INBOX, by `intake` |
-//! | the database or the relay can't be reached; no memory is free | gets "try again" |
+//! | the database can't be reached, or the relay for a redirect; no memory is free | gets "try again" |
 
 mod compiled;
 mod relay;

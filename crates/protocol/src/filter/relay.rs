@@ -33,8 +33,11 @@ pub(super) struct Letter<'a> {
 pub(super) enum Failure {
     #[error("the relay refused it with {0}")]
     Refused(u16),
+    /// The relay works, but does not take this letter now.
+    #[error("the relay put it off with {0}")]
+    PutOff(u16),
     #[error("{0}")]
-    PutOff(#[from] io::Error),
+    Down(#[from] io::Error),
     /// The relay may have taken the message.
     #[error("no reply came to the end of the message: {0}")]
     Unanswered(io::Error),
@@ -61,6 +64,8 @@ fn expect(wanted: u16, code: u16) -> Result<(), Failure> {
     match code {
         _ if code / 10 == wanted / 10 => Ok(()),
         500..600 => Err(Failure::Refused(code)),
+        // A 421 is about the relay itself.
+        400..500 if code != 421 => Err(Failure::PutOff(code)),
         _ => Err(io::Error::other(format!("the relay answered {code}")).into()),
     }
 }

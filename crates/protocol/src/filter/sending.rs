@@ -13,6 +13,8 @@ use crate::{MailService, pace};
 const DAY_SECONDS: u64 = 24 * 60 * 60;
 /// Longer than mail servers go on trying.
 const REDIRECT_KEPT_SECONDS: u64 = 7 * DAY_SECONDS;
+/// Longer than greylisting lasts, and far shorter than mail servers go on trying.
+const PUT_OFF_PATIENCE_SECONDS: u64 = 4 * 60 * 60;
 const REPEAT_FIELD: &str = "X-Sieve-Possible-Repeat: yes\r\n";
 const HASHED_AT_ONCE_BYTES: usize = 64 << 10;
 
@@ -28,6 +30,16 @@ pub(super) enum Unsent {
     ForGood,
 }
 
+impl From<Refusal> for Unsent {
+    fn from(refusal: Refusal) -> Self {
+        Self::ForNow(refusal)
+    }
+}
+
+fn unix_seconds() -> u64 {
+    jiff::Timestamp::now().as_second().max(0) as u64
+}
+
 fn short(hash: blake3::Hash) -> [u8; 16] {
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
@@ -39,6 +51,8 @@ fn id_of(parts: [&[u8]; 3]) -> SendingId {
 impl<S: MailService> Sender<'_, S> {
     pub async fn send(&self, outcome: &Outcome) -> Result<(), Unsent> {
         let (filtering, kept) = (self.filtering, &self.content.kept[..]);
+        // One address that fails does not hold back the others.
+        let (mut must_wait, mut is_refused) = (false, false);
         for to in &outcome.redirects {
             let cause = self.cause(kept).await;
             // Only the last server of a message's way adds Return-Path, which is the trace's first line.
@@ -52,24 +66,50 @@ impl<S: MailService> Sender<'_, S> {
                 to,
                 parts: vec![trace, kept],
             };
-            self.send_once(
-                id_of([b"redirect", to.as_bytes(), &cause]),
-                cause,
-                REDIRECT_KEPT_SECONDS,
-                letter,
-            )
-            .await?;
+            let id = id_of([b"redirect", to.as_bytes(), &cause]);
+            let sent = self.send_once(id, cause, REDIRECT_KEPT_SECONDS, letter);
+            match sent.await? {
+                Ok(()) => {}
+                Err(Failure::Refused(_)) => is_refused = true,
+                Err(Failure::PutOff(_)) if self.is_overdue(id).await? => is_refused = true,
+                Err(Failure::PutOff(_)) => must_wait = true,
+                Err(Failure::Down(_) | Failure::Unanswered(_)) => {
+                    return Err(Refusal::Unavailable.into());
+                }
+            }
         }
         match &outcome.response {
-            Some(response) => match self.respond(response).await {
-                Err(Unsent::ForGood) => Ok(()),
-                result => result,
-            },
+            _ if must_wait => Err(Refusal::Unavailable.into()),
+            _ if is_refused => Err(Unsent::ForGood),
+            Some(response) => Ok(self.respond(response).await?),
             None => Ok(()),
         }
     }
 
-    async fn respond(&self, response: &Response) -> Result<(), Unsent> {
+    /// Notes that the relay has put a redirect off, and says whether it has done so for too long.
+    async fn is_overdue(&self, redirect: SendingId) -> Result<bool, Refusal> {
+        let step = SendingStep::PutOff {
+            unix_seconds: unix_seconds(),
+            kept_seconds: REDIRECT_KEPT_SECONDS,
+            patience_seconds: PUT_OFF_PATIENCE_SECONDS,
+        };
+        let answer = self.note(id_of([b"put off", &redirect.0, b""]), step);
+        let is_overdue = answer.await? == Answer::Sending(Sending::Overdue);
+        if is_overdue {
+            let account = &self.filtering.account;
+            tracing::warn!(%account, "a redirect has been put off for hours; the message is kept");
+        }
+        Ok(is_overdue)
+    }
+
+    async fn note(&self, id: SendingId, step: SendingStep) -> Result<Answer, Refusal> {
+        let change = Operation::Change(Change::NoteSending { id, step });
+        self.service.ask(&self.filtering.account, change).await
+    }
+
+    /// The message does not wait for a response that the relay does not take.
+    /// The sender's next message gets one instead.
+    async fn respond(&self, response: &Response) -> Result<(), Refusal> {
         let to = response.to.to_lowercase();
         let id = id_of([b"vacation", to.as_bytes(), response.handle.as_bytes()]);
         // The header alone, since the body is there only if some recipient's script needs it.
@@ -92,6 +132,7 @@ impl<S: MailService> Sender<'_, S> {
         };
         self.send_once(id, cause, response.days * DAY_SECONDS, letter)
             .await
+            .map(drop)
     }
 
     async fn cause(&self, bytes: &[u8]) -> [u8; 16] {
@@ -104,26 +145,23 @@ impl<S: MailService> Sender<'_, S> {
         short(hasher.finalize())
     }
 
+    /// The outer error is the database's, and the inner the relay's.
     async fn send_once(
         &self,
         id: SendingId,
         cause: [u8; 16],
         kept_seconds: u64,
         mut letter: Letter<'_>,
-    ) -> Result<(), Unsent> {
+    ) -> Result<Result<(), Failure>, Refusal> {
         let account = &self.filtering.account;
-        let note = |step| {
-            self.service
-                .ask(account, Operation::Change(Change::NoteSending { id, step }))
-        };
-        let unix_seconds = jiff::Timestamp::now().as_second().max(0) as u64;
+        let note = |step| self.note(id, step);
         let begin = SendingStep::Begin {
             cause,
-            unix_seconds,
+            unix_seconds: unix_seconds(),
             kept_seconds,
         };
-        let is_in_doubt = match note(begin).await.map_err(Unsent::ForNow)? {
-            Answer::Sending(Sending::Needless) => return Ok(()),
+        let is_in_doubt = match note(begin).await? {
+            Answer::Sending(Sending::Needless) => return Ok(Ok(())),
             answer => answer != Answer::Sending(Sending::New),
         };
         if is_in_doubt {
@@ -133,15 +171,12 @@ impl<S: MailService> Sender<'_, S> {
         // A note that is not saved leaves the sending in doubt, which is safe.
         let Err(failure) = self.relay.send(&letter).await else {
             _ = note(SendingStep::Finish).await;
-            return Ok(());
+            return Ok(Ok(()));
         };
         tracing::warn!(%account, relay = self.relay.address, %failure, "a script's mail was not sent");
         if !is_in_doubt && !matches!(failure, Failure::Unanswered(_)) {
             _ = note(SendingStep::Withdraw).await;
         }
-        Err(match failure {
-            Failure::Refused(_) => Unsent::ForGood,
-            Failure::PutOff(_) | Failure::Unanswered(_) => Unsent::ForNow(Refusal::Unavailable),
-        })
+        Ok(Err(failure))
     }
 }
