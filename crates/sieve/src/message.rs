@@ -105,6 +105,26 @@ impl<'a> Message<'a> {
         candor_mime::fields(self.trace).chain(candor_mime::fields(self.content))
     }
 
+    /// Whether the address is the account's, with any detail or none. The recipient may spell the domain otherwise.
+    pub(crate) fn is_for_account(&self, address: &[u8]) -> bool {
+        let address = String::from_utf8_lossy(address).to_ascii_lowercase();
+        let [account, recipient] = [self.account, self.recipient].map(str::to_ascii_lowercase);
+        let [Some((local, domain)), Some((user, own)), Some((_, spelled))] =
+            [&address, &account, &recipient].map(|it| it.rsplit_once('@'))
+        else {
+            return false;
+        };
+        let is_detail = |rest: &str| {
+            (rest.chars().next()).is_none_or(|first| {
+                self.delimiters
+                    .chars()
+                    .any(|it| it.eq_ignore_ascii_case(&first))
+            })
+        };
+        address == recipient
+            || ([own, spelled].contains(&domain) && local.strip_prefix(user).is_some_and(is_detail))
+    }
+
     pub(crate) fn raw_body(&self) -> Option<&'a [u8]> {
         header_bytes(self.content).map(|start| &self.content[start..])
     }

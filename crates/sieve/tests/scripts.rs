@@ -9,6 +9,7 @@ fn run(script: &str, sender: &str, content: &str) -> Result<Outcome, Error> {
         sender,
         recipient: "ann@a.test",
         account: "ann@a.test",
+        delimiters: "+",
         trace: b"Delivered-To: ann@a.test\r\n",
         content: content.as_bytes(),
         ..Message::default()
@@ -79,6 +80,20 @@ fn a_redirect_neither_loops_nor_injects() {
     let script =
         "require \"variables\"; if header :matches \"subject\" \"*\" { redirect \"${1}\"; }";
     assert!(run(script, "", "Subject: =?utf-8?q?a@b>=0D=0ADATA?=\r\n\r\n").is_err());
+}
+
+#[test]
+fn redirects_do_not_multiply() {
+    let after = |earlier: &[&str], script| {
+        let fields = String::from_iter(earlier.iter().map(|it| format!("Delivered-To: {it}\r\n")));
+        run(script, "", &(fields + LETTER)).map(|it| it.redirects.len())
+    };
+    let (one, two) = (r#"redirect "a@c";"#, r#"redirect "a@c"; redirect "b@c";"#);
+    assert!(after(&["Ann+x@a.test"], one).is_err());
+    let others = ["anne@a.test", "ann+x@b.test", "bob@a.test", "cy@a.test"];
+    assert_eq!(after(&others[..3], two), Ok(2));
+    assert_eq!(after(&others, one), Ok(1));
+    assert!(after(&others, two).is_err());
 }
 
 #[test]

@@ -16,6 +16,8 @@ pub const MAX_REDIRECTS: usize = 4;
 const MAX_FILINGS: usize = 32;
 /// A message with more `Received` fields is taken to be in a loop.
 const MAX_HOPS: usize = 50;
+/// After more deliveries a message goes on to one address only, so that a ring of accounts can't multiply it.
+const MAX_BRANCHING_DELIVERIES: usize = 4;
 
 /// With nothing in it, the message is discarded.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -187,25 +189,28 @@ impl Run<'_> {
     fn redirect(&mut self, address: &str) -> Result<(), Problem> {
         let address = mailbox(&self.expand(address)?)
             .ok_or_else(|| Problem::invalid("redirect: this is no address"))?;
+        if self.outcome.redirects.contains(&address) {
+            return Ok(());
+        }
         self.fuel.spend(Fuel::STEP * self.fields.len())?;
-        let recipient = self.message.recipient.as_bytes();
-        let count = |name, is_counted: &dyn Fn(&Field) -> bool| {
-            self.fields
-                .iter()
-                .filter(|it| it.is(name) && is_counted(it))
-                .count()
-        };
-        // The trace of this delivery names the recipient once.
-        if count("delivered-to", &|it| {
-            it.value().eq_ignore_ascii_case(recipient)
-        }) > 1
-            || count("received", &|_| true) > MAX_HOPS
-        {
+        let named = |name| self.fields.iter().filter(move |it| it.is(name));
+        let mut own_deliveries = 0;
+        for field in named("delivered-to") {
+            self.fuel.spend(4 * field.raw.len())?;
+            own_deliveries += usize::from(self.message.is_for_account(&field.value()));
+        }
+        // The trace of this delivery names the account once.
+        if own_deliveries > 1 || named("received").count() > MAX_HOPS {
             return Err(Problem::invalid("redirect: the message is in a loop"));
         }
-        if !self.outcome.redirects.contains(&address) {
-            self.outcome.redirects.push(address);
+        if !self.outcome.redirects.is_empty()
+            && named("delivered-to").count() > MAX_BRANCHING_DELIVERIES
+        {
+            return Err(Problem::invalid(
+                "redirect: a message that was passed on so often goes to one address only",
+            ));
         }
+        self.outcome.redirects.push(address);
         Ok(())
     }
 
