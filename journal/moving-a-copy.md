@@ -20,7 +20,8 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
 5. **Or reopen**, back to step 2, if the move is cancelled or D is unfit for 5 s. Two of A, B and D must have echoed a probe
    since, and this active never finishes afterwards. The number rises by two, past a finish that some node may have seen.
 6. **A copy is deleted** only on a linearizable read of a published record that lacks it, and is no older than a saved
-   placement that has it. That record's active must also answer, with an acker and no page pending. If its log has a later epoch or version, or the database was forced since, it is set aside instead.
+   placement that has it. That record's active must also answer, with an acker and no page pending. It is set aside instead if its log has a later epoch or version, the database was forced since,
+   the active's history lacks its last epoch or its commits (`replica/src/history.rs`), or it cannot be opened.
 7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
    and D, never for C. A node runs a copy by the later of the record and its own file, so the first three stay empty.
 

@@ -58,6 +58,36 @@ class MovedCopies(Moves, ClusterCase):
         self.await_removal(old)
         self.assert_has_the_mail()
 
+    def test_a_moved_copy_with_mail_that_the_database_lacks_is_set_aside(self):
+        """The fork passes its epoch and version, so those numbers show nothing."""
+        copies, (new,) = self.start_with_mail(nodes=4), self.strangers()
+        old, others = copies[0], copies[1:]
+        self.cluster.checkpoint()
+        before = {node: node.copy_disk(self.folder / f"before-{node.id}") for node in copies}
+        self.cluster.living().lmtp().deliver(address(0), mail.message("in the first epoch"))
+        self.cluster.switch_over(0, others[0])
+        others[0].lmtp().deliver(address(0), mail.message("forgotten"))
+        self.cluster.wait_healthy()
+        self.cluster.checkpoint()
+        for node in self.cluster.nodes:
+            node.kill()
+        forked = old.copy_disk(self.folder / "forked")
+        self.etcd.wipe()
+        for node in copies:
+            node.replace_disk(before[node])
+        for node in self.cluster.nodes:
+            node.start()
+        for heir in (*others, *others):
+            self.cluster.wait_healthy()
+            self.cluster.switch_over(0, heir)
+        old.kill()
+        self.begin(old, new)
+        self.await_move(old, new)
+        old.replace_disk(forked)
+        old.start()
+        self.await_removal(old)
+        self.assertEqual(len(list(old.data.glob("set-aside/db0-*/log"))), 1)
+
     def test_a_record_that_names_other_nodes_deletes_nothing(self):
         copies, others = self.start_with_mail(nodes=6), [node.id for node in self.strangers()]
         ((key, value),) = [it for it in self.etcd.contents().items() if "/databases/" in it[0]]

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_mail::Database;
-use candor_replica::{FolderId, Input, Placement, Replica, TICK};
+use candor_replica::{FolderId, History, Input, Placement, Replica, TICK};
 use candor_store::sabotage::Sabotage;
 use candor_store::{Config, Damage, OpenMode, OpeningRetries, Store, StoreError};
 
@@ -70,15 +70,18 @@ async fn serve(host: &Host, copy: &Arc<HostedCopy>, saved: &mut Placement) {
     let (failure, dismissal) = tokio::select! {
         failure = run(host, copy) => (failure, None),
         record = host.await_dismissal(copy, saved) => {
-            let end = copy.inspect(|database| database.replica().store().end());
+            let log = copy.inspect(|database| {
+                let store = database.replica().store();
+                (store.end(), History::of(store))
+            });
             copy.drive(host, [Work::Input(Input::Dismiss)]);
-            (run(host, copy).await, Some((record, end.ok())))
+            (run(host, copy).await, Some((record, log.ok())))
         }
     };
     copy.close(failure.to_string());
     match (&failure, dismissal) {
         (StoreError::Diverged { .. }, _) => host.set_aside(copy, &failure).await,
-        (_, Some((record, end))) => host.remove_copy(copy, &record, end).await,
+        (_, Some((record, log))) => host.remove_copy(copy, &record, log).await,
         (_, None) => {}
     }
 }

@@ -5,22 +5,23 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use candor_disk::DatabaseId;
+use candor_disk::{DatabaseId, FileId, FileKind};
 use candor_replica::{
-    Assignment, CoordinatorRequest, Input, Move, MoveRefusal, NodeId, Placement, RoleName,
+    Assignment, CoordinatorRequest, History, Input, Move, MoveRefusal, NodeId, Placement, RoleName,
 };
 use candor_store::{LogPoint, StoreError};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::copy::{HostedCopy, Work};
 use crate::placements::Placements;
-use crate::wire::Frame;
+use crate::wire::{Frame, Question, Response};
 use crate::{CopyReport, Host, lifecycle};
 
 /// Long enough for a failover.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
 const ORDER_AGAIN_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Host {
     /// The database's three copies, by the coordinator's record as last seen.
@@ -207,15 +208,41 @@ impl Host {
                 && active.passives.iter().all(|it| it.node != self.me()))
     }
 
-    /// The copy must be closed. `end` is that of its log, if it could be opened.
+    pub(crate) fn tell_history(&self, database: DatabaseId) -> Response {
+        let history = self.0.copies.get(&database).map(|copy| {
+            copy.inspect(|it| (it.replica().serving()).map(|_| History::of(it.replica().store())))
+        });
+        match history {
+            Some(Ok(Some(history))) => Response::History(history),
+            _ => Response::Nothing,
+        }
+    }
+
+    async fn is_blank(&self, database: DatabaseId) -> bool {
+        let disk = self.0.disk.disk.clone();
+        let is_empty = move |kind| disk.length(FileId { database, kind }) == Ok(0);
+        let looking = move || is_empty(FileKind::Log) && is_empty(FileKind::Pages);
+        tokio::task::spawn_blocking(looking).await.unwrap_or(false)
+    }
+
+    /// The copy must be closed. If it could not be opened there is no `log`, and nobody can tell
+    /// what it holds. If the active does not answer it stays, and is dismissed again.
     pub(crate) async fn remove_copy(
         &self,
         copy: &HostedCopy,
         record: &Assignment,
-        end: Option<LogPoint>,
+        log: Option<(LogPoint, History)>,
     ) {
         let (database, gauge) = (copy.id, self.0.pacer.space());
-        if !record.has_history_of(end) {
+        let asking = self.ask(record.active, Question::History(database));
+        let Ok(Response::History(kept)) = timeout(HISTORY_TIMEOUT, asking).await else {
+            return;
+        };
+        let is_kept = match log {
+            Some((end, own)) => record.has_history_of(end) && kept.includes(&own),
+            None => self.is_blank(database).await,
+        };
+        if !is_kept {
             return self.set_aside(copy, &StoreError::Moved).await;
         }
         let (placement, disk) = (record.placement(), self.0.disk.disk.clone());

@@ -160,6 +160,7 @@ impl Host {
                 self.obey_force(database, &loss);
                 self.respond(asker, Response::Nothing);
             }
+            Question::History(database) => self.respond(asker, self.tell_history(database)),
             Question::Keeper(message) => self.respond(asker, self.keeper_response(&message)),
             Question::Archive(ask) => self.answer_about_archive(ask, asker),
             Question::Report => self.respond(asker, Response::Report(self.own_report())),

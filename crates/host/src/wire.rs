@@ -8,7 +8,7 @@ use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
 use candor_replica::{
-    Chore, ChoreReport, HealthMessage, Loss, Message, MoveOrder, NodeId, Witness,
+    Chore, ChoreReport, HealthMessage, History, Loss, Message, MoveOrder, NodeId, Witness,
 };
 use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,8 @@ pub(crate) enum Question {
     /// With the end of the log that a forced activation keeps.
     KeepEvidence(DatabaseId, Lsn),
     Force(DatabaseId, Box<Loss>),
+    /// Only a copy that serves answers it.
+    History(DatabaseId),
     Archive(archive::Ask),
     Keeper(Vec<u8>),
 }
@@ -63,6 +65,7 @@ pub(crate) enum Response {
     Incidents(IncidentExtract),
     /// Where it is kept, or why it could not be.
     Evidence(Result<Option<String>, String>),
+    History(History),
     Archive(archive::Told),
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,

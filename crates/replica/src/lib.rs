@@ -12,6 +12,7 @@ mod context;
 mod coordinator;
 mod failover;
 mod health;
+mod history;
 mod identity;
 mod interface;
 mod invariant;
@@ -40,6 +41,7 @@ pub use failover::{Force, Loss, WaitReason, Waiting};
 pub use health::{
     Evidence, Health, HealthActions, HealthMessage, PacketCounts, Suspicion, Symptom,
 };
+pub use history::History;
 pub use identity::{FolderId, InstanceId, Member};
 pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
 pub use message::{Message, Witness};

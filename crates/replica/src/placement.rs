@@ -1,7 +1,7 @@
 //! Where a database's copies are, and the orders that change that: `journal/moving-a-copy.md`.
 
+use candor_store::LogPoint;
 use candor_store::sabotage::Sabotage;
-use candor_store::{Epoch, LogPoint};
 use serde::{Deserialize, Serialize};
 
 use crate::{Assignment, NodeId};
@@ -127,11 +127,11 @@ impl Assignment {
             && self.hosts().all(|host| host != node)
     }
 
-    /// Whether all that a dismissed copy has committed is still the database's, given the end of
-    /// its log if that is known. If not, its files are set aside instead of deleted (I11).
-    pub fn has_history_of(&self, end: Option<LogPoint>) -> bool {
-        let (epoch, version) = end.map_or((Epoch(0), 0), |end| (end.last.epoch, end.mark));
-        let is_empty = end == Some(LogPoint::GENESIS);
+    /// Whether this record is as late as a dismissed copy's log, and on its timeline. Only if so, and
+    /// if the active's [`crate::History`] includes the copy's, is it deleted and not set aside (I11).
+    pub fn has_history_of(&self, end: LogPoint) -> bool {
+        let (epoch, version) = (end.last.epoch, end.mark);
+        let is_empty = end == LogPoint::GENESIS;
         let was_forced_since = self.published_epoch.starts_timeline(epoch);
         is_empty || (epoch <= self.published_epoch && version <= self.version && !was_forced_since)
     }
@@ -186,7 +186,7 @@ impl Assignment {
 
 #[cfg(test)]
 mod tests {
-    use candor_store::Lsn;
+    use candor_store::{Epoch, Lsn};
 
     use super::*;
 
@@ -229,16 +229,16 @@ mod tests {
                 epoch: Epoch(epoch),
                 ..Lsn::NEVER
             };
-            Some(LogPoint {
+            LogPoint {
                 last,
                 mark,
                 ..LogPoint::GENESIS
-            })
+            }
         };
         let (plain, forced) = (published(5), published(5 + Epoch::TIMELINE_GAP));
-        assert!(plain.has_history_of(end(5, 20)) && plain.has_history_of(None));
+        assert!(plain.has_history_of(end(5, 20)));
         assert!(!plain.has_history_of(end(6, 20)) && !plain.has_history_of(end(5, 21)));
-        assert!(!forced.has_history_of(end(5, 20)) && !forced.has_history_of(None));
+        assert!(!forced.has_history_of(end(5, 20)));
         assert!(forced.has_history_of(end(forced.epoch.0, 20)));
     }
 

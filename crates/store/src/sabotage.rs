@@ -63,6 +63,8 @@ pub enum Sabotage {
     ZeroUnreadableBlock,
     /// What cannot be read at start, or for a peer, is at once taken to be gone.
     ReadErrorMeansGone,
+    /// A dismissed copy is deleted if the record's epoch and version are as high as its own.
+    DeleteByNumbers,
     /// A move finishes as soon as its new copy is trusted.
     FinishMoveUnverified,
     /// A copy is deleted on any record that lacks it, even one from a backup.

@@ -34,7 +34,7 @@ pub(super) fn rank(log: &[Run], published: Epoch) -> Option<(Epoch, Position)> {
     log.iter().rfind(counts).map(|run| (run.epoch, run.end))
 }
 
-fn is_only_opened(run: &Run) -> bool {
+pub(crate) fn is_only_opened(run: &Run) -> bool {
     run.end - run.start <= Record::EMPTY_BYTES
 }
 

@@ -19,6 +19,7 @@ mod rule;
 pub(crate) use candidate::{Candidate, Outcome};
 pub(crate) use canvass::Canvass;
 pub use canvass::claim;
+pub(crate) use chain::is_only_opened;
 pub use chain::outranks;
 pub(crate) use force::PendingForce;
 pub use force::{Force, Loss};

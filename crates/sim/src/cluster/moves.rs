@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_disk::MemoryDisk;
-use candor_replica::{Assignment, Input, Move, NodeId, Placement};
-use candor_store::{LogPoint, PageId, Position};
+use candor_replica::{Assignment, History, Input, Move, NodeId, Placement};
+use candor_store::{PageId, Position};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -298,9 +298,13 @@ impl Cluster {
             self.input(node, Input::PlacementSaved(placement));
         }
         if record.dismisses(node, &self.nodes[node].device.placement)
-            && let Some(end) = self.nodes[node].replica().map(|it| it.store().end())
+            && let Some(own) = self.nodes[node].replica().map(|it| it.store())
+            && let Some(active) = self.nodes[record.active].replica()
+            && active.serving().is_some()
         {
-            self.process(node).dismissal = Some((record, end));
+            let is_kept = record.has_history_of(own.end())
+                && History::of(active.store()).includes(&History::of(own));
+            self.process(node).dismissal = Some((record, is_kept));
             self.input(node, Input::Dismiss);
         }
     }
@@ -318,7 +322,7 @@ impl Cluster {
     }
 
     /// The copy has closed.
-    pub(super) fn remove_copy(&mut self, node: NodeId, record: &Assignment, end: LogPoint) {
+    pub(super) fn remove_copy(&mut self, node: NodeId, record: &Assignment, is_kept: bool) {
         self.story(format_args!("{node} removes its copy"));
         let was_let_go = record.placement_number >= self.moves.latest.number;
         assert!(
@@ -326,9 +330,7 @@ impl Cluster {
             "lost copy: node {node} removes its files on an old record"
         );
         assert!(
-            record.has_history_of(Some(end))
-                || self.swarm.has_operator
-                || self.count(Path::CoordinatorRestored) > 0,
+            is_kept || self.swarm.has_operator || self.count(Path::CoordinatorRestored) > 0,
             "false alarm: node {node} sets aside a copy that has only moved"
         );
         self.totals.hit(Path::CopyRemoved);

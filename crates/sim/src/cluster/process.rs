@@ -12,7 +12,7 @@ use candor_replica::{
 };
 use candor_store::sabotage::Sabotage;
 use candor_store::{
-    IoId, LogPoint, OpenMode, Opening, OpeningRetries, PageCache, Routine, Step, Store, StoreError,
+    IoId, OpenMode, Opening, OpeningRetries, PageCache, Routine, Step, Store, StoreError,
 };
 use rand::RngExt;
 
@@ -68,7 +68,7 @@ pub(super) struct Process {
     /// Its copy has moved away, or has never been here.
     pub has_no_copy: bool,
     /// The record that has dismissed its copy, and the end of that copy's log.
-    pub dismissal: Option<(Assignment, LogPoint)>,
+    pub dismissal: Option<(Assignment, bool)>,
     copy: Copy,
     opening_retries: OpeningRetries,
     cache: Arc<PageCache>,
@@ -339,7 +339,7 @@ impl Cluster {
             (process.copy, process.requests) = (Copy::Closed, process.requests + 1);
             match process.dismissal.take() {
                 _ if has_diverged => self.set_copy_aside(node),
-                Some((record, end)) => self.remove_copy(node, &record, end),
+                Some((record, is_kept)) => self.remove_copy(node, &record, is_kept),
                 None => {}
             }
             self.totals.hit(Path::CopyReopened);

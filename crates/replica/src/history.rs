@@ -1,0 +1,93 @@
+//! Whether the database still has all that a dismissed copy has committed (I11).
+//!
+//! A fork uses the same epochs and versions again, so comparing those numbers proves nothing.
+
+use candor_store::sabotage::Sabotage;
+use candor_store::{Position, Run, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::failover::is_only_opened;
+use crate::standing::common_end;
+
+/// Where each epoch of a copy's log began and ended, from the very first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    runs: Vec<Run>,
+    islands: Vec<Run>,
+    known_commit: Position,
+}
+
+impl History {
+    pub fn of(store: &Store) -> Self {
+        Self {
+            runs: store.runs_from(Position::START),
+            islands: store.islands().to_vec(),
+            known_commit: store.known_commit(),
+        }
+    }
+
+    /// Whether this history, the active's, has `other`'s last epoch and reaches its commits.
+    ///
+    /// An epoch with more than its opening record was published, so every later active has it.
+    /// That shows a fork even where `other` was never told that its last mail was committed.
+    pub fn includes(&self, other: &Self) -> bool {
+        let has = |run: &Run, is_start: bool| {
+            let mut same = self.runs.iter().filter(|it| it.epoch == run.epoch);
+            same.any(|it| it.start == run.start || (!is_start && it.start < run.start))
+        };
+        let mut written = other.runs.iter().filter(|run| !is_only_opened(run));
+        let mut islands = other.islands.iter().filter(|run| !is_only_opened(run));
+        let end = other.runs.last().map_or(Position::START, |run| run.end);
+        (written.next_back().is_none_or(|run| has(run, true))
+            && islands.all(|island| has(island, false))
+            && common_end(&self.runs, &other.runs) >= other.known_commit.min(end))
+            || Sabotage::DeleteByNumbers.is_on()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_store::{Epoch, Record};
+
+    use super::*;
+
+    /// Each epoch with the number of its records, and how many records are known to be committed.
+    fn history(epochs: &[(u32, u64)], committed: u64) -> History {
+        let (mut end, mut parent) = (Position::START, Epoch(0));
+        let runs = epochs.iter().map(|&(epoch, records)| {
+            let (epoch, start) = (Epoch(epoch), end);
+            end = start + records * Record::EMPTY_BYTES;
+            Run {
+                epoch,
+                start,
+                end,
+                parent: std::mem::replace(&mut parent, epoch),
+            }
+        });
+        History {
+            runs: runs.collect(),
+            islands: Vec::new(),
+            known_commit: Position::START + committed * Record::EMPTY_BYTES,
+        }
+    }
+
+    #[test]
+    fn a_prefix_is_included_with_any_tail_that_was_never_committed() {
+        let active = history(&[(1, 5), (3, 9)], 14);
+        assert!(active.includes(&history(&[], 0)));
+        assert!(active.includes(&history(&[(1, 5), (3, 4)], 9)));
+        assert!(active.includes(&history(&[(1, 7)], 5)));
+        assert!(active.includes(&history(&[(1, 5), (2, 1)], 5)));
+    }
+
+    #[test]
+    fn a_fork_is_not_included_whatever_its_numbers() {
+        let active = history(&[(1, 5), (3, 9)], 14);
+        assert!(!active.includes(&history(&[(1, 7)], 6)));
+        assert!(!active.includes(&history(&[(1, 4), (2, 3)], 4)));
+        assert!(!active.includes(&history(&[(1, 4), (3, 3)], 4)));
+        let mut beyond_a_hole = history(&[(1, 4), (2, 3)], 4);
+        beyond_a_hole.islands = beyond_a_hole.runs.split_off(1);
+        assert!(!active.includes(&beyond_a_hole));
+    }
+}
