@@ -47,7 +47,7 @@ impl History {
             let mut sets = timeline.sets().await?;
             sets.retain(|set| set.kind != SetKind::Partial);
             earliest = sets.iter().map(|set| set.time).chain(earliest).min();
-            let newest = sets.last().map(|set| set.from).unwrap_or_default();
+            let newest = sets.iter().map(|set| set.through).max().unwrap_or_default();
             sets.retain(|set| set.time <= at);
             for set in sets.into_iter().rev() {
                 let chain = Chain::new(&timeline.segments_from(set.from).await?, set.from);

@@ -1,9 +1,11 @@
 //! Each object in turn, spoilt in each way.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 
 use super::rig::*;
-use crate::{Bucket, History, UnixMs};
+use crate::{ArchiveError, Bucket, History, UnixMs};
 
 async fn archived() -> Rig {
     let rig = Rig::new();
@@ -118,4 +120,29 @@ async fn a_flush_notices_an_archive_that_has_been_emptied() {
     }
     rig.flush().await;
     (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+/// Mail flows while the newest set is taken, and the log of that time is then lost.
+async fn without_the_log_of_the_newest_set() -> Rig {
+    let mut rig = Rig::new();
+    rig.copy.fill(0..200);
+    rig.flush().await;
+    rig.copy.edit(0..200, 5);
+    rig.flush().await;
+    rig.copy.is_busy.store(true, Ordering::Relaxed);
+    rig.take_set().await;
+    rig.stop();
+    let timeline = rig.timeline();
+    let set = timeline.sets().await.unwrap().pop().unwrap();
+    for name in timeline.segments_from(set.from + 1).await.unwrap() {
+        rig.replace(&timeline.segment_object(name), None).await;
+    }
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_set_does_not_hide_that_the_end_of_the_log_is_missing() {
+    let rig = without_the_log_of_the_newest_set().await;
+    let restored = rig.restore(UnixMs::LATEST).await.map(drop);
+    assert!(matches!(restored, Err(ArchiveError::LogEnds { .. })));
 }
