@@ -53,6 +53,12 @@ pub enum ArchiveError {
          Give each cluster a folder or prefix of its own"
     )]
     OtherCluster { url: String, cluster: String },
+    #[error(
+        "the archive at {0} is that of a cluster with this id and another peer_secret, so it is \
+         not used. If this is a copy of that cluster, give it another archive or none. If the \
+         secret has been changed, run `candor archive claim`"
+    )]
+    OtherOwner(String),
     #[error("there is no archive at {0}")]
     Empty(String),
     #[error("{problem}. Choose one with --history: {}", histories.join(", "))]

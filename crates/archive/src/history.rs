@@ -99,6 +99,32 @@ impl History {
     /// Makes sure that the archive is this cluster's to write to, and that it describes the
     /// cluster. Returns the descriptions that had to be written again.
     pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
+        self.describe(false).await
+    }
+
+    /// Makes this cluster the history's owner, whichever `peer_secret` it was written under.
+    pub async fn claim(&self) -> Result<()> {
+        self.describe(true).await.map(drop)
+    }
+
+    /// When the history began, if the archive has a sound description of it. Fails if a copy of
+    /// this cluster owns it, or its original: their pages have our versions, and other contents.
+    pub async fn began(&self) -> Result<Option<UnixMs>> {
+        match Catalogue::one(self.bucket(), &self.0.key, &self.description().name()).await {
+            Ok((described, began)) => self.check_owner(&described).map(|()| Some(began)),
+            Err(ArchiveError::Damaged(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn check_owner(&self, described: &Description) -> Result<()> {
+        match described.owner.is_none() || described.owner == self.description().owner {
+            true => Ok(()),
+            false => Err(ArchiveError::OtherOwner(self.bucket().url())),
+        }
+    }
+
+    async fn describe(&self, claims: bool) -> Result<Vec<Damaged>> {
         let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
         let (name, mut found) = (ours.name(), Vec::new());
         for object in description_objects(&name) {
@@ -109,7 +135,8 @@ impl History {
             found.push((object, read));
         }
         let began = match found.iter().find_map(|(_, read)| read.as_ref().ok()) {
-            Some(&(_, began)) => began,
+            Some((_, began)) if claims => *began,
+            Some((described, began)) => self.check_owner(described).map(|()| *began)?,
             None => {
                 for (_, read) in &found {
                     _ = damage(read.clone())?;

@@ -45,6 +45,10 @@ pub struct Description {
     pub nodes: u32,
     pub databases: u32,
     pub log_bytes: u64,
+    /// Follows from the `peer_secret`, which is all that tells a cluster from a copy of it. Early
+    /// descriptions end without one.
+    #[serde(skip)]
+    pub owner: Option<[u8; 16]>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -62,7 +66,9 @@ impl Description {
     /// `began` is when the cluster first wrote to this archive.
     pub(crate) fn encode(&self, began: UnixMs, key: &Key) -> Vec<u8> {
         let mut object = [&MAGIC[..], &FORMAT.to_le_bytes(), &key.fingerprint()].concat();
-        Seal::new(&key.0, &self.name()).append(&mut object, &super::encode(&(self, began)));
+        let mut content = super::encode(&(self, began));
+        content.extend(self.owner.iter().flatten());
+        Seal::new(&key.0, &self.name()).append(&mut object, &content);
         object.extend(*blake3::hash(&object).as_bytes());
         object
     }
@@ -83,6 +89,16 @@ impl Description {
             return Err(Refusal::OtherKey { is_encrypted });
         }
         let content = Seal::new(&key.0, name).open_last(block, HEADER_BYTES as u64);
-        (content.and_then(|content| super::decode(&content))).map_err(Refusal::Flawed)
+        let content = content.map_err(Refusal::Flawed)?;
+        let ((description, began), owner): ((Self, _), _) =
+            postcard::take_from_bytes(&content).map_err(|_| Refusal::Flawed(Flaw::Inconsistent))?;
+        let owner = owner.try_into().ok();
+        Ok((
+            Self {
+                owner,
+                ..description
+            },
+            began,
+        ))
     }
 }

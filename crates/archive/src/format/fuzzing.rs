@@ -48,6 +48,7 @@ pub fn samples(records: &[Record]) -> Vec<Vec<u8>> {
         nodes: 3,
         databases: 6,
         log_bytes: 1 << 26,
+        owner: Some([2; 16]),
     };
     let description = description.encode(time, &Key::NONE);
     let log = Vec::from_iter(records.iter().flat_map(|it| it.bytes().to_vec()));

@@ -28,6 +28,8 @@ type Listings<K, T> = Cache<(K, u64), Arc<Vec<T>>>;
 
 pub(crate) struct Caches {
     started: Instant,
+    /// The periods in which the history was found to be ours.
+    owned: Cache<u64, ()>,
     timelines: Listings<DatabaseId, Epoch>,
     sets: Listings<String, SetName>,
     shards: Listings<String, SegmentName>,
@@ -41,6 +43,7 @@ impl Default for Caches {
     fn default() -> Self {
         Self {
             started: Instant::now(),
+            owned: Cache::new(MAX_LISTINGS),
             timelines: Cache::new(MAX_LISTINGS),
             sets: Cache::new(MAX_LISTINGS),
             shards: Cache::new(MAX_LISTINGS),
@@ -59,6 +62,14 @@ impl Caches {
 }
 
 impl History {
+    pub(super) async fn check_recent_owner(&self) -> Result<()> {
+        let (caches, check) = (&self.0.caches, async { self.began().await.map(drop) });
+        caches
+            .owned
+            .get_or_insert_async(&caches.period(), check)
+            .await
+    }
+
     pub(super) async fn recent_timelines(&self, database: DatabaseId) -> Result<Arc<Vec<Epoch>>> {
         let caches = &self.0.caches;
         let list = async { self.timelines(database).await.map(Arc::new) };

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use candor_disk::DatabaseId;
 use candor_store::{Identity, Lsn, PageChange, PageId, Position, Record, VerifiedPage};
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use futures_util::{StreamExt, stream};
 
 use crate::error::damage;
@@ -24,6 +24,17 @@ const MAX_CHANGE_BYTES: usize = 64 << 20;
 pub(super) type Images = BTreeMap<PageId, VerifiedPage>;
 
 impl History {
+    /// [`Self::find_pages`] for a running cluster, which must not take those of its copy.
+    pub async fn find_own_pages(
+        &self,
+        database: DatabaseId,
+        identity: Identity,
+        wanted: &[(PageId, Lsn)],
+    ) -> Result<BTreeMap<PageId, VerifiedPage>> {
+        let search = self.find_pages(database, identity, wanted);
+        Ok(try_join(self.check_recent_owner(), search).await?.1)
+    }
+
     /// For each page, the image of that version, or else the newest older one that was found. A
     /// copy's own log may be able to bring that forward.
     pub async fn find_pages(

@@ -264,3 +264,54 @@ async fn other_keys_clusters_and_clones_are_refused() {
     }
     assert!(rig.all_objects().await == before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_cluster_uses_the_archive_only_once_it_has_claimed_it() {
+    let mut rig = Rig::new();
+    rig.copy.fill(0..16);
+    rig.flush().await;
+    let (original, before) = (rig.history.clone(), rig.all_objects().await);
+    let mut description = description(1, 1);
+    description.owner = Some([2; 16]);
+    rig.history = History::new(original.bucket().clone(), KEY, description);
+    rig.start();
+    rig.copy.edit(0..8, 1);
+    let refusal = rig.try_flush().await.unwrap_err().to_string();
+    assert!(refusal.contains("another peer_secret"), "{refusal}");
+    assert!(rig.all_objects().await == before);
+    let wanted = rig.copy.versions();
+    let found = rig
+        .history
+        .find_own_pages(DATABASE, IDENTITY, &wanted)
+        .await;
+    assert!(matches!(found, Err(ArchiveError::OtherOwner(_))));
+
+    rig.history.claim().await.unwrap();
+    rig.flush().await;
+    assert!(original.join().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_history_without_an_owner_is_read_and_taken_over() {
+    let mut description = description(1, 1);
+    description.owner = None;
+    let mut early = Rig::beside(Default::default(), description);
+    early.flush().await;
+    early.stop();
+    let rig = Rig::beside(early.objects.clone(), rig::description(1, 1));
+    rig.flush().await;
+    assert!(early.history.join().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_fails_once_a_clone_has_opened_a_later_timeline() {
+    let rig = Rig::new();
+    rig.flush().await;
+    let clone = Rig::beside(rig.objects.clone(), description(1, 1));
+    clone.copy.lead(Epoch(Epoch::TIMELINE_GAP + 1));
+    clone.flush().await;
+    assert!(matches!(
+        rig.try_flush().await,
+        Err(ArchiveError::Diverged(_))
+    ));
+}

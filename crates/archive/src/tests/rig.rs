@@ -56,6 +56,7 @@ pub fn description(cluster: u8, secret: u8) -> Description {
         storage_secret: [secret; 32],
         nodes: 3,
         databases: 1,
+        owner: Some([1; 16]),
         log_bytes: MIN_LOG_BYTES,
     }
 }

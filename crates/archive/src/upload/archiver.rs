@@ -181,8 +181,17 @@ impl<C: LiveCopy> Archiver<C> {
         }
     }
 
-    async fn session(&self, timeline: &Timeline) -> Result<Infallible> {
+    async fn join(&self, timeline: &Timeline) -> Result<()> {
         self.history.join().await?;
+        // Every restore would take a later timeline, and none of what is added to this one.
+        match self.history.timelines(self.database).await?.first() > Some(&timeline.epoch) {
+            true => Err(ArchiveError::Diverged(self.database)),
+            false => Ok(()),
+        }
+    }
+
+    async fn session(&self, timeline: &Timeline) -> Result<Infallible> {
+        self.join(timeline).await?;
         let (progress, end) = self.survey(timeline).await?;
         let began = Instant::now();
         while self.inspect(timeline, |store| store.applied().position)? < progress.end {
@@ -236,7 +245,7 @@ impl<C: LiveCopy> Archiver<C> {
     /// Has a new session start if the archive has lost something. Returns whether it is whole.
     pub(super) async fn confirm(&self, timeline: &Timeline) -> Result<bool> {
         let believed = self.with_progress(|it| (it.end, it.restorable()))?;
-        self.history.join().await?;
+        self.join(timeline).await?;
         let (found, _) = self.survey(timeline).await?;
         let is_whole = found.end >= believed.0 && found.restorable() >= believed.1;
         if !is_whole {

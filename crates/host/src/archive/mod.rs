@@ -198,7 +198,7 @@ impl Host {
             let Ok(_room) = room else {
                 return answer(Vec::new());
             };
-            let search = history.find_pages(copy.id, host.identity(copy.id), &wanted);
+            let search = history.find_own_pages(copy.id, host.identity(copy.id), &wanted);
             let mut search = std::pin::pin!(search);
             let found = match tokio::time::timeout(SEARCH_ANSWER_TIMEOUT, &mut search).await {
                 Ok(found) => found,

@@ -60,6 +60,12 @@ pub(super) async fn status(host: &Host) -> Option<ArchiveStatus> {
     Some(ArchiveStatus { url, databases })
 }
 
+pub(super) async fn claim(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
+    let (history, _) = admin.host().archive().ok_or(ApiError::NoArchive)?;
+    history.claim().await?;
+    Ok(Json(serde_json::json!({ "url": history.bucket().url() })))
+}
+
 pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
     let host = admin.host();
     host.archive().ok_or(ApiError::NoArchive)?;

@@ -25,6 +25,8 @@ const EXIT_CODES: &str = "Exit codes:
 pub enum Command {
     /// Wait until all that has been saved could be restored from the archive alone
     Flush,
+    /// Go on archiving after the peer_secret has changed. Never run this in a copy of a cluster
+    Claim,
     /// Read the whole archive back, name what is damaged, and replace that from the copies
     #[command(after_help = EXIT_CODES)]
     Verify {
@@ -72,6 +74,11 @@ impl Command {
                 let _: serde_json::Value =
                     target.client()?.run_chore(&["archive", "flush"]).await?;
                 say("the archive has all that was saved");
+            }
+            Self::Claim => {
+                let _: serde_json::Value =
+                    target.client()?.run_chore(&["archive", "claim"]).await?;
+                say("the archive is now this cluster's");
             }
             Self::Verify {
                 from: Some(url),

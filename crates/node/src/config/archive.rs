@@ -134,7 +134,9 @@ impl Archive {
     /// Makes no request.
     pub fn history(&self, cluster: &Cluster) -> anyhow::Result<History> {
         let layout = cluster.layout();
+        let owner = blake3::derive_key("candor archive owner 1", &cluster.keys.peer_secret);
         let description = Description {
+            owner: owner.first_chunk().copied(),
             cluster_id: layout.cluster_id,
             storage_secret: cluster.keys.storage_secret,
             nodes: layout.nodes.len() as u32,
