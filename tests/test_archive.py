@@ -2,8 +2,11 @@
 
 import contextlib
 import itertools
+import json
 import os
+import re
 import shutil
+import subprocess
 import threading
 import time
 from unittest import mock
@@ -13,9 +16,10 @@ from harness.archive import S3, ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.cluster import address, candor
 from harness.disk import PAGE_BYTES, Pages, holding
+from harness.etcd import Etcd
 from harness.imap import ImapError
-from harness.lmtp import LmtpError
-from harness.system import wait_until
+from harness.lmtp import Lmtp, LmtpError
+from harness.system import claim_ports, wait_until
 from test_sabotage import SABOTAGED
 
 RESTORE_POINT_SECONDS = 10
@@ -170,6 +174,45 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertEqual(self.mailbox(other), bystander)
         result = self.cluster.command("user restore", user, "--at", "2001-01-01T00:00:00Z")
         self.assertIn("It goes back to", result.stderr)
+
+
+class OntoRealHosts(ArchiveCase):
+    def test_the_guide_brings_every_database_to_hosts_in_racks(self):
+        self.start(databases=6, users=60, cache_mib=8)
+        users = self.cluster.one_user_per_database().values()
+        self.flush()
+        self.cluster.destroy()
+        port, out, new = claim_ports(30), self.folder / "hosts", self.folder / "new/cluster"
+        self.addCleanup(shutil.rmtree, out, ignore_errors=True)
+        hosts = [f"127.0.0.1:{port + 5 * index}=rack{index // 2}" for index in range(6)]
+
+        def check(result):
+            self.assertEqual(result.returncode, 0, result.stderr)
+
+        check(self.try_restore("new", "--archive-key", self.key, "--hosts", *hosts))
+        etcd = Etcd(self.folder)
+        self.addCleanup(etcd.kill)
+        etcd.start()
+        check(candor("init", *hosts, "--etcd", etcd.url, "--data-dir", out, "--out", out))
+        identity = json.loads((new / "identity.json").read_text())
+        values = {"id": identity["keys"]["cluster_id"], "storage_secret": identity["keys"]["storage_secret"]}
+        values |= {"databases": identity["databases"], "log_mib": identity["log_mib"], "cache_mib": 8}
+        for id in range(1, 7):
+            config = out / f"node{id}.toml"
+            text = config.read_text()
+            for name, value in values.items():
+                text = re.sub(rf"(?m)^{name} = .*$", f"{name} = {json.dumps(value)}", text, count=1)
+            config.write_text(text)
+            check(candor("certify", "--config", config, "--ca-key", out / "ca.key"))
+            (new / f"node{id}/data").rename(out / f"node{id}")
+            with open(self.folder / f"host{id}.log", "wb") as log:
+                process = subprocess.Popen([cluster.CANDOR, "node", "--config", config], stderr=log)
+            self.addCleanup(process.wait)
+            self.addCleanup(process.kill)
+        wait_until(lambda: candor("status", "--config", out / "node1.toml").stdout.count(" online ") == 6, "them", 60)
+        with contextlib.closing(Lmtp(f"127.0.0.1:{port + 1}")) as session:
+            for user in users:
+                session.deliver(user, mail.message("after", 1000))
 
 
 class InS3(Anywhere, ArchiveCase):

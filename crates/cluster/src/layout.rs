@@ -47,6 +47,12 @@ pub enum LayoutError {
     LogSize(u64),
 }
 
+fn with_bound_mark(mut id: [u8; 16]) -> [u8; 16] {
+    let mark = blake3::derive_key("candor bound cluster id 1", &id[..11]);
+    id[11..].copy_from_slice(&mark[..5]);
+    id
+}
+
 impl Layout {
     pub fn validate(&self) -> Result<(), LayoutError> {
         let mut seen = BTreeSet::new();
@@ -86,6 +92,25 @@ impl Layout {
             hasher.update(b"rack").update(&rack.to_le_bytes());
         }
         hasher.finalize().into()
+    }
+
+    /// Ties the id of a restored cluster to this layout, under which its copies are placed. With
+    /// another, nodes that were given no files would start some databases anew, and empty.
+    pub fn bind_id(&mut self) {
+        self.cluster_id = self.bound_id();
+    }
+
+    /// Whether the id is tied to some other layout.
+    pub fn is_id_bound_to_another(&self) -> bool {
+        self.cluster_id == with_bound_mark(self.cluster_id) && self.cluster_id != self.bound_id()
+    }
+
+    /// Seven random bytes, four that follow from the layout, and five that follow from those.
+    fn bound_id(&self) -> [u8; 16] {
+        let (mut id, mut nameless) = (self.cluster_id, self.clone());
+        nameless.cluster_id = [0; 16];
+        id[7..11].copy_from_slice(&nameless.fingerprint()[..4]);
+        with_bound_mark(id)
     }
 
     /// Each database has one range of slots, and the ranges differ in length by one at most.

@@ -12,12 +12,14 @@ use candor_store::{Config, PAGE_BYTES};
 
 use super::archive::{Source, archived_identity};
 use super::client::Client;
+use super::init::{Host, parse_host};
 use super::words::count;
 use crate::admin::user_restore::{RestoreUser, UserRestored};
-use crate::config::{Keys, check_archive_url};
+use crate::config::{Keys, check_archive_url, number_racks};
 use crate::dev::Identity;
 use crate::files::FolderLock;
 use crate::process::say;
+use crate::server::DataFolder;
 
 /// The copies are made here, and moved into place once all are whole.
 const UNFINISHED: &str = "unfinished";
@@ -38,6 +40,10 @@ pub struct Options {
     at: Option<UnixMs>,
     #[command(flatten)]
     source: Source,
+    /// For real hosts: the list that `candor init` gets [default: those of `candor dev`]
+    #[arg(long, value_name = "HOST[:PORT][=RACK],..")]
+    #[arg(num_args = 1.., value_delimiter = ',', value_parser = parse_host)]
+    hosts: Vec<Host>,
     /// Restore only these databases. The others are empty [default: all]
     #[arg(long, value_name = "N,..", value_delimiter = ',')]
     database: Vec<u32>,
@@ -83,10 +89,13 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     }
     identity.save(dir)?;
     std::fs::remove_dir(&unfinished)?;
-    say(format_args!(
-        "restored. Serve it with:\n  candor dev --dir {}",
-        dir.display()
-    ));
+    match options.hosts.is_empty() {
+        true => say(format_args!(
+            "restored. Serve it with:\n  candor dev --dir {}",
+            dir.display()
+        )),
+        false => say("restored. docs/archive.md says how to put it on those hosts"),
+    }
     Ok(())
 }
 
@@ -97,9 +106,21 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
         ..Keys::generate()
     };
     let secret = candor_cluster::StorageSecret(keys.storage_secret);
-    let identity = Identity::restored(keys, old.nodes.try_into()?, old.databases, old.log_bytes);
-    let layout = identity.layout();
+    let hosts = Vec::from_iter(options.hosts.iter().map(Host::member));
+    let nodes = match hosts.len() {
+        0 => old.nodes.try_into()?,
+        count => count.try_into()?,
+    };
+    let mut identity = Identity::restored(keys, nodes, old.databases, old.log_bytes);
+    let mut layout = identity.layout();
+    layout.racks = number_racks(hosts.iter().filter_map(|it| it.rack.as_ref()));
     layout.validate()?;
+    layout.bind_id();
+    identity.keys.cluster_id = layout.cluster_id;
+    for &node in &layout.nodes {
+        // So that the folder refuses another node's config, or one that was not edited.
+        DataFolder::claim(&dir.join(format!("node{node}/data")), node, &layout)?;
+    }
     let is_wanted =
         |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
     for database in layout.database_ids().filter(is_wanted) {

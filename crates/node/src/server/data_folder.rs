@@ -60,6 +60,12 @@ pub enum FolderError {
         found: String,
         configured: String,
     },
+    #[error(
+        "this cluster was restored for another layout than the config's, which has {0}. Its mail \
+         would not be found, so nothing was changed. Correct the config, or restore again and give \
+         --hosts the list that `candor init` got"
+    )]
+    RestoredForAnother(String),
     #[error("cannot use the data folder {folder}: {cause}")]
     Unusable { folder: PathBuf, cause: io::Error },
 }
@@ -76,6 +82,9 @@ impl DataFolder {
         node: NodeId,
         layout: &Layout,
     ) -> Result<(Self, FolderLock), FolderError> {
+        if layout.is_id_bound_to_another() {
+            return Err(FolderError::RestoredForAnother(describe(layout)));
+        }
         let folder = path.to_owned();
         let unusable = |cause| FolderError::Unusable {
             folder: path.to_owned(),
@@ -345,6 +354,17 @@ mod tests {
             assert!(matches!(refusal, Err(FolderError::OtherLayout { .. })));
         }
         assert!(claim(folder.path()).unwrap().knows_layout);
+    }
+
+    #[test]
+    fn a_restored_cluster_refuses_another_layout_even_in_an_empty_folder() {
+        let (folder, mut restored) = (tempfile::tempdir().unwrap(), layout());
+        restored.bind_id();
+        let mut other = restored.clone();
+        other.nodes.push(NodeId(4));
+        let refusal = DataFolder::claim(folder.path(), NodeId(4), &other);
+        assert!(matches!(refusal, Err(FolderError::RestoredForAnother(_))));
+        DataFolder::claim(folder.path(), ME, &restored).unwrap();
     }
 
     #[test]
