@@ -11,4 +11,6 @@ pub use audit::Audit;
 pub(crate) use audit::Defects;
 pub(crate) use caches::Caches;
 pub use restore::Restored;
+#[cfg(test)]
+pub(crate) use restore::new_timeline;
 pub use snapshot::Snapshot;

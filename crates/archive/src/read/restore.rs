@@ -80,6 +80,14 @@ impl History {
     }
 }
 
+/// As in a forced activation, the time is above whatever epochs the archive has not seen. It is
+/// raised by whole gaps only, so that two restores differ even where `last` is ahead of the clock.
+pub(crate) fn new_timeline(now: UnixMs, last: Epoch) -> Epoch {
+    let now = (now.0 / 1000).min(MAX_UNIX_SECONDS) as u32;
+    let gaps = last.0.saturating_sub(now).div_ceil(Epoch::TIMELINE_GAP) + 1;
+    Epoch(now.saturating_add(gaps.saturating_mul(Epoch::TIMELINE_GAP)))
+}
+
 impl Copies<'_> {
     async fn restore(mut self, point: Point, accepts_loss: bool) -> Result<Restored> {
         let (timeline, database) = (&point.timeline, self.config.database);
@@ -100,11 +108,8 @@ impl Copies<'_> {
         }
         self.write_out()?;
 
-        // As in a forced activation, the time is above whatever epochs the archive has not seen.
-        let now = (UnixMs::now().0 / 1000).min(MAX_UNIX_SECONDS) as u32;
         let last = timeline.history.last_timeline(database).await?;
-        let epoch = now.max(last.max(reached.point.last.epoch).0);
-        let epoch = Epoch(epoch.saturating_add(Epoch::TIMELINE_GAP));
+        let epoch = new_timeline(UnixMs::now(), last.max(reached.point.last.epoch));
         let lost_pages = Vec::from_iter(self.lost);
         let image = (self.map).branch(reached.point, epoch, self.config.identity, &lost_pages);
         let image = image.ok_or_else(|| Flaw::Inconsistent.of(&timeline.set_object(point.set)))?;

@@ -1,7 +1,8 @@
-use candor_store::Position;
+use candor_store::{Epoch, Position};
 use proptest::prelude::*;
 
 use crate::format::{SegmentName, SetKind, SetName};
+use crate::read::new_timeline;
 use crate::rules::{Chain, Progress, anchors};
 use crate::{UnixMs, uploader};
 
@@ -61,4 +62,12 @@ fn a_passive_uploads_if_one_is_up() {
     assert_eq!(uploader(3, &[1, 2], without(&[])), Some(1));
     assert_eq!(uploader(2, &[1, 3], without(&[3])), Some(1));
     assert_eq!(uploader(2, &[3], without(&[3])), Some(2));
+}
+
+#[test]
+fn two_restores_after_a_rehearsal_get_different_timelines() {
+    let at = |seconds: u64| UnixMs((1_800_000_000 + seconds) * 1000);
+    let rehearsal = new_timeline(at(0), Epoch(7));
+    let [first, second] = [60, 63].map(|it| new_timeline(at(it), rehearsal));
+    assert!(first.starts_timeline(rehearsal) && second > first);
 }

@@ -1,0 +1,12 @@
+# Two restores shared a UIDVALIDITY
+
+**What broke.** A first attempt served clients, and a second gave the same UIDVALIDITY and UID to another message.
+
+**Cause.** The new timeline was `max(time, newest in the archive) + gap`. For 48 days after a forcing or a rehearsal, the time
+played no part.
+
+**Fix.** It is the time plus as many whole gaps as it takes.
+
+**Tests.** `two_restores_after_a_rehearsal_get_different_timelines`.
+
+**Cost.** A restore may use up two gaps of epochs, not one.
