@@ -239,6 +239,14 @@ class Sending(SieveCase):
             self.assertEqual(self.codes(numbered(number)), [250])
         self.assertEqual((len(filed(self.node.imap(USER))), len(self.relay.taken)), (3, 1))
 
+    def test_a_message_to_many_details_is_answered_and_redirected_once(self):
+        self.start_with(1, has_relay=True)
+        script = 'require "vacation"; vacation :addresses "bob@example.test" "Away"; redirect "far@away.test";'
+        ManageSieve(self.node, USER).install(script)
+        details = [USER.replace("@", f"+{number}@") for number in range(20)]
+        self.assertEqual(self.codes(numbered(1), recipients=details), [250] * 20)
+        self.assertEqual([it[1] for it in self.relay.taken], ["far@away.test", "sender@client.test"])
+
     def test_mail_is_kept_once_its_redirect_has_been_put_off_for_hours(self):
         self.start_with(1, has_relay=True)
         clock = Clock(self.folder)

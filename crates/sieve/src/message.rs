@@ -9,6 +9,7 @@ use crate::{Fuel, Problem};
 
 /// Finding structure is faster than comparing.
 const SCANNED_BYTES_PER_UNIT: usize = 4;
+const SCANNED_AT_ONCE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub struct Message<'a> {
@@ -132,7 +133,10 @@ impl<'a> Message<'a> {
     pub(crate) fn structure(&self, fuel: &mut Fuel) -> Result<Structure, Problem> {
         fuel.spend(self.content.len() / SCANNED_BYTES_PER_UNIT)?;
         let mut scanner = Scanner::new();
-        scanner.feed(self.content);
+        for slice in self.content.chunks(SCANNED_AT_ONCE_BYTES) {
+            scanner.feed(slice);
+            fuel.spend(scanner.take_work())?;
+        }
         Ok(scanner.finish())
     }
 
@@ -165,7 +169,11 @@ impl<'a> Message<'a> {
                 let charset = (part.content.parameters.iter())
                     .find(|it| it.name.eq_ignore_ascii_case(b"charset"));
                 let mut decoder = TextDecoder::new(charset.map_or(&[], |it| &it.value));
-                Ok(decoder.decode(&bytes, true).into_bytes().into())
+                let mut text = decoder.decode(&bytes, true).into_bytes();
+                // Some characters take three times their bytes.
+                fuel.spend(2 * text.len().saturating_sub(body.len()))?;
+                text.shrink_to_fit();
+                Ok(text.into())
             }
         }
     }
@@ -182,7 +190,8 @@ pub(crate) fn is_of_type(part: &Part, wanted: &str) -> bool {
 
 pub(crate) fn without_tags(html: &[u8]) -> Vec<u8> {
     let mut pieces = html.split(|&it| it == b'<');
-    let mut text = pieces.next().unwrap_or_default().to_vec();
+    let mut text = Vec::with_capacity(html.len());
+    text.extend(pieces.next().unwrap_or_default());
     for piece in pieces {
         text.extend(memchr::memchr(b'>', piece).map_or(piece, |end| &piece[end + 1..]));
     }

@@ -7,6 +7,8 @@ pub struct Script {
     pub(crate) commands: Block,
     pub(crate) has_variables: bool,
     pub needs: Needs,
+    /// The memory that it takes, on the high side.
+    pub bytes: usize,
 }
 
 /// What a run must be given, beside the envelope and the header.

@@ -129,3 +129,36 @@ fn vacation_answers_only_personal_mail_from_people() {
     }
     assert_eq!(respond("bob@b.test", &LETTER.replace("ann@", "all@")), None);
 }
+
+#[test]
+fn work_on_a_hostile_message_is_charged() {
+    let levels = (0..98)
+        .map(|it| format!("Content-Type: multipart/mixed; boundary={it:02}\r\n\r\n--{it:02}\r\n"));
+    let nested =
+        String::from_iter(levels) + "Content-Type: image/png\r\n\r\n" + &"--zz\r\n".repeat(20_000);
+    let name = "n".repeat(1000);
+    for (test, content) in [
+        ("body :contains \"x\"".into(), nested),
+        (
+            "header \"a\" \"x\"".into(),
+            format!("a: {}\r\n\r\n", "=?a?q?x".repeat(2000)),
+        ),
+        (
+            format!("exists \"{name}\""),
+            format!("{name}: x\r\n").repeat(1000),
+        ),
+        ("true".into(), "a:\r\n".repeat(100_000)),
+    ] {
+        let error = run(&format!("require \"body\"; if {test} {{}}"), "", &content).unwrap_err();
+        assert_eq!(error.problem, Problem::TooCostly, "{test:.20}");
+    }
+}
+
+#[test]
+fn an_outcome_is_small() {
+    let (name, many) = ("x".repeat(4000), "${a}".repeat(32));
+    let script = format!(
+        "require [\"variables\", \"fileinto\"]; set \"a\" \"{name}\"; fileinto \"{many}\";"
+    );
+    assert!(run(&script, "", LETTER).is_err());
+}

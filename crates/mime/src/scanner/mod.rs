@@ -15,6 +15,9 @@ use outline::{Line, Outline, Position};
 pub const MAX_DEPTH: usize = 100;
 /// The rest of a longer line, or of a longer field, is passed over.
 const MAX_FIELD_BYTES: usize = 64 * 1024;
+/// What a line and a byte of a header add to [`Scanner::take_work`].
+const WORK_PER_LINE: usize = 16;
+const WORK_PER_HEADER_BYTE: usize = 16;
 
 static DASH_AT_LINE_START: LazyLock<Finder> = LazyLock::new(|| Finder::new(b"\n-"));
 
@@ -32,6 +35,7 @@ pub struct Scanner {
     /// The line that is being gathered into `text`, if one is.
     line: Option<Line>,
     text: Vec<u8>,
+    work: usize,
 }
 
 impl Scanner {
@@ -55,6 +59,11 @@ impl Scanner {
     pub fn finish(mut self) -> Structure {
         self.end_line();
         self.outline.finish(self.position)
+    }
+
+    /// What lines have cost since this was last asked, beyond finding them. A unit is about one byte compared.
+    pub fn take_work(&mut self) -> usize {
+        std::mem::take(&mut self.work)
     }
 
     pub(crate) fn is_in_header(&self) -> bool {
@@ -97,6 +106,9 @@ impl Scanner {
 
     fn end_line(&mut self) {
         if let Some(line) = self.line.take() {
+            let parsed_bytes = usize::from(self.is_in_header()) * self.text.len();
+            let work = WORK_PER_LINE + WORK_PER_HEADER_BYTE * parsed_bytes;
+            self.work = (self.work).saturating_add(work + 2 * self.outline.open_boundaries());
             self.outline.take_line(&self.text, line, self.position);
             self.text.clear();
         }

@@ -83,6 +83,10 @@ impl Outline {
         !self.boundaries.is_empty()
     }
 
+    pub fn open_boundaries(&self) -> usize {
+        self.boundaries.len()
+    }
+
     pub fn take_line(&mut self, text: &[u8], line: Line, end: Position) {
         let text = without_line_ending(text);
         if let Some((index, is_last)) = self.find_boundary(text)

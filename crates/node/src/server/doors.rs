@@ -147,6 +147,7 @@ impl Doors {
             })
         }));
 
+        let turns = self.filter.turns.clone();
         let settings = Arc::new(lmtp::Settings {
             hostname: rustix::system::uname().nodename().to_string_lossy().into(),
             max_message_bytes,
@@ -208,6 +209,7 @@ impl Doors {
             let settings = managesieve::Settings {
                 requires_tls: settings.requires_tls,
                 has_relay: config.delivery.relay.is_some(),
+                turns,
             };
             tokio::spawn(sieve::serve(
                 address,

@@ -31,6 +31,7 @@ pub fn filter_settings(config: &Config) -> anyhow::Result<filter::Settings> {
         site_script: site_script.transpose()?.map(Arc::new),
         relay,
         compiled: Default::default(),
+        turns: Default::default(),
         memory: Memory::for_messages_of(config.limits.max_message_bytes as usize),
     })
 }
@@ -60,7 +61,7 @@ pub async fn serve(
         connections: Connections::default(),
     };
     let session = move |stream, peer| {
-        let (entrance, service) = (entrance.clone(), service.clone());
+        let (entrance, settings, service) = (entrance.clone(), settings.clone(), service.clone());
         async move {
             if let Some((stream, _, login)) = entrance.admit(stream, peer, false).await {
                 managesieve::serve(stream, settings, service, login).await;

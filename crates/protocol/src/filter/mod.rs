@@ -4,12 +4,13 @@
 //! |---|---|
 //! | a script fails, loops or is too costly; the relay refuses a redirect, or puts it off for hours | is kept in INBOX |
 //! | a folder is missing, or the copies don't fit | is kept in INBOX, by `intake` |
-//! | the database can't be reached, or the relay for a redirect; no memory is free | gets "try again" |
+//! | the database can't be reached, or the relay for a redirect; the node has no memory or time for the script | gets "try again" |
 
 mod compiled;
 mod relay;
 mod sending;
 mod transcript;
+mod turns;
 
 use std::sync::Arc;
 
@@ -22,15 +23,20 @@ use candor_sieve::{Folder, Message, Outcome, Problem};
 use crate::MailService;
 pub use candor_sieve::Script;
 pub use compiled::Compiled;
+pub(crate) use compiled::Held;
 pub use relay::Relay;
 use sending::{Sender, Unsent};
 pub use transcript::Memory;
 pub(crate) use transcript::{Content, Transcript};
+pub use turns::Turns;
 
 /// A run that needs more starts again on a thread of its own, so that it holds up no other session.
 const INLINE_FUEL: usize = 200_000;
-const INLINE_HEADER_BYTES: usize = 64 << 10;
+/// Of the header, or of the whole message if the script needs its body.
+const INLINE_BYTES: usize = 64 << 10;
 const MAX_FUEL: usize = 50_000_000;
+/// What a string takes beside its text.
+const STRING_BYTES: usize = 48;
 
 const USES: [(&str, Uses); 5] = [
     ("\\Archive", Uses::ARCHIVE),
@@ -49,6 +55,7 @@ pub struct Settings {
     pub relay: Option<Relay>,
     pub memory: Memory,
     pub compiled: Compiled,
+    pub turns: Turns,
 }
 
 /// One message to one recipient.
@@ -60,7 +67,7 @@ pub(crate) struct Filtering {
     pub trace: Bytes,
     /// Where the message is kept.
     pub folder: String,
-    pub scripts: Vec<Arc<Script>>,
+    pub scripts: Vec<Held>,
 }
 
 pub(crate) enum Verdict {
@@ -72,18 +79,33 @@ pub(crate) enum Verdict {
     Defer(Refusal),
 }
 
+impl Verdict {
+    /// The memory that its filings take.
+    pub fn bytes(&self) -> usize {
+        let Self::File(filings) = self else {
+            return 0;
+        };
+        let strings = (filings.iter()).flat_map(|it| it.flags.keywords.iter().chain([&it.folder]));
+        strings.map(|it| STRING_BYTES + it.len()).sum()
+    }
+}
+
 impl Settings {
     /// Those that run for an account, in their order.
-    pub(crate) fn scripts(&self, account: &Address, own: Option<&[u8]>) -> Vec<Arc<Script>> {
-        let own = own.and_then(|source| {
-            let script = self.compiled.get(source, self.relay.is_some());
-            script
-                .inspect_err(
-                    |error| tracing::warn!(%account, %error, "a script no longer compiles"),
-                )
-                .ok()
-        });
-        self.site_script.iter().cloned().chain(own).collect()
+    pub(crate) async fn scripts(
+        &self,
+        account: &Address,
+        own: Option<Bytes>,
+    ) -> Result<Vec<Held>, Refusal> {
+        let mut scripts = Vec::from_iter(self.site_script.clone().map(Held::uncounted));
+        if let Some(source) = own {
+            let held = (self.compiled).get(&self.turns, account, source, self.relay.is_some());
+            match Box::pin(held).await? {
+                Ok(held) => scripts.push(held),
+                Err(error) => tracing::warn!(%account, %error, "a script no longer compiles"),
+            }
+        }
+        Ok(scripts)
     }
 }
 
@@ -112,17 +134,17 @@ impl Filtering {
         settings: &Settings,
         content: &Content,
     ) -> Result<Verdict, Refusal> {
-        let folders = match self.scripts.iter().any(|it| it.needs.folders) {
+        let folders = match self.scripts.iter().any(|it| it.script.needs.folders) {
             true => folders(service, &self.account).await?,
             false => Arc::default(),
         };
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
-        for script in &self.scripts {
+        for Held { script, .. } in &self.scripts {
             let Some(earlier_flags) = &mut keep else {
                 break;
             };
             // A script that fails counts as one that keeps the message.
-            let Some(outcome) = self.run(script, content, &folders).await else {
+            let Some(outcome) = self.run(&settings.turns, script, content, &folders).await? else {
                 continue;
             };
             match outcome.rejection {
@@ -174,10 +196,20 @@ impl Filtering {
     /// `None` if the script has failed.
     async fn run(
         self: &Arc<Self>,
+        turns: &Turns,
         script: &Arc<Script>,
         content: &Content,
         folders: &Arc<[Folder]>,
-    ) -> Option<Outcome> {
+    ) -> Result<Option<Outcome>, Refusal> {
+        let account = &self.account;
+        let Some(header_bytes) = content.header_bytes else {
+            tracing::info!(%account, "a header is too long for scripts; the message is kept");
+            return Ok(None);
+        };
+        let is_short = match script.needs.body {
+            true => content.kept.len() <= INLINE_BYTES,
+            false => header_bytes <= INLINE_BYTES,
+        };
         let (filtering, script, folders) = (self.clone(), script.clone(), folders.clone());
         let (kept, bytes) = (content.kept.clone(), content.bytes);
         let run = move |fuel| {
@@ -193,32 +225,21 @@ impl Filtering {
             };
             script.run(&message, fuel)
         };
-        let result = match content.header_bytes {
-            None => Err(candor_sieve::Error {
-                line: 1,
-                problem: Problem::TooCostly,
-            }),
-            Some(header_bytes) => {
-                match (header_bytes <= INLINE_HEADER_BYTES).then(|| run(INLINE_FUEL)) {
-                    Some(result)
-                        if !result
-                            .as_ref()
-                            .is_err_and(|it| it.problem == Problem::TooCostly) =>
-                    {
-                        result
-                    }
-                    _ => tokio::task::spawn_blocking(move || run(MAX_FUEL))
-                        .await
-                        .ok()?,
-                }
-            }
-        };
-        let account = &self.account;
-        result
-            .inspect_err(
-                |error| tracing::info!(%account, %error, "a script failed; the message is kept"),
-            )
-            .ok()
+        let (turn, mut result) = (turns.take(account).await?, None);
+        if is_short {
+            result = Some(turn.short(|| run(INLINE_FUEL)).await);
+            result.take_if(|it| {
+                it.as_ref()
+                    .is_err_and(|it| it.problem == Problem::TooCostly)
+            });
+        }
+        if result.is_none() {
+            result = turn.long(move || run(MAX_FUEL)).await?;
+        }
+        if let Some(Err(error)) = &result {
+            tracing::info!(%account, %error, "a script failed; the message is kept");
+        }
+        Ok(result.and_then(Result::ok))
     }
 }
 

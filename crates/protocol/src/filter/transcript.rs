@@ -12,6 +12,7 @@ use super::Filtering;
 const MAX_HEADER_BYTES: usize = 512 << 10;
 /// No more than the connection's own buffer, so short mail is never put off.
 const UNCLAIMED_BYTES: usize = 64 << 10;
+const UNCLAIMED_VERDICT_BYTES: usize = 1 << 10;
 const USUAL_MEMORY_BYTES: usize = 256 << 20;
 
 /// Bounds what a node keeps for scripts. Clones share the one bound.
@@ -22,6 +23,13 @@ impl Memory {
     /// With room for two of the largest messages at least.
     pub fn for_messages_of(bytes: usize) -> Self {
         Self(Arc::new(Semaphore::new(USUAL_MEMORY_BYTES.max(2 * bytes))))
+    }
+
+    /// For what is kept of a verdict until the message is saved.
+    pub(crate) fn claim(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
+        let claim = || self.0.clone().try_acquire_many_owned(bytes as u32);
+        let claim = (bytes > UNCLAIMED_VERDICT_BYTES).then(claim).transpose();
+        claim.or(Err(Refusal::Busy))
     }
 }
 
@@ -56,7 +64,7 @@ impl Transcript {
         Self {
             memory: memory.clone(),
             kept: scripts.peek().map(|_| Vec::new()),
-            needs_body: scripts.any(|it| it.needs.body),
+            needs_body: scripts.any(|it| it.script.needs.body),
             claim: None,
             header_bytes: None,
             bytes: 0,

@@ -18,7 +18,7 @@ mod names;
 mod outcome;
 mod outflow;
 mod output;
-mod per_account;
+pub(crate) mod per_account;
 mod progress;
 mod recent;
 mod rows;

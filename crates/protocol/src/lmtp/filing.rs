@@ -1,13 +1,20 @@
 //! The end of a delivery for which a script runs.
 
+use std::collections::HashMap;
+use std::time::Duration;
+
+use candor_mail::Refusal;
 use futures_util::stream::{self, StreamExt};
+use tokio::time::Instant;
 
 use super::reply::Reply;
 use crate::MailService;
 use crate::filter::{Filtering, Settings, Transcript, Verdict};
 use crate::intake::Intake;
 
-const MAX_FILTERED_AT_ONCE: usize = 16;
+const MAX_ACCOUNTS_AT_ONCE: usize = 16;
+/// A recipient whose scripts have not begun by then is put off, and the others get their replies.
+const FILTERING_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// For each recipient its reply, or the line that rejects the message.
 pub(super) async fn file<S: MailService>(
@@ -18,21 +25,58 @@ pub(super) async fn file<S: MailService>(
     settings: &Settings,
 ) -> Vec<Result<Reply, String>> {
     let content = transcript.finish();
-    let filtered = stream::iter(filterings).map(|it| it.filter(service, settings, &content));
-    let verdicts: Vec<_> = filtered.buffered(MAX_FILTERED_AT_ONCE).collect().await;
+    let deadline = Instant::now() + FILTERING_TIMEOUT;
+    let shared = &content;
+    let filter = |filtering: Filtering| async move {
+        if !filtering.scripts.is_empty() && Instant::now() > deadline {
+            return (Verdict::Defer(Refusal::Busy), None);
+        }
+        match filtering.filter(service, settings, shared).await {
+            Verdict::Reject(reason) => (Verdict::Reject(rejection(&reason)), None),
+            verdict => match settings.memory.claim(verdict.bytes()) {
+                Ok(claim) => (verdict, claim),
+                Err(refusal) => (Verdict::Defer(refusal), None),
+            },
+        }
+    };
+    // The details of one account go one after another, so that each sees what the last has sent.
+    let filter = &filter;
+    let filtered = stream::iter(by_account(filterings)).map(|details| async move {
+        let mut done = Vec::new();
+        for (place, filtering) in details {
+            done.push((place, filter(filtering).await));
+        }
+        done
+    });
+    let mut done = filtered
+        .buffer_unordered(MAX_ACCOUNTS_AT_ONCE)
+        .concat()
+        .await;
+    done.sort_unstable_by_key(|(place, _)| *place);
+    let (verdicts, _claims): (Vec<_>, Vec<_>) = done.into_iter().map(|(_, it)| it).unzip();
     drop(content);
     let results = intake.file(&verdicts).await;
     let replies = verdicts.into_iter().zip(results).map(|pair| match pair {
-        (Verdict::Reject(reason), _) => Err(rejection(&reason)),
+        (Verdict::Reject(line), _) => Err(line),
         (_, result) => Ok(Reply::to_saving(result)),
     });
     replies.collect()
 }
 
+/// Each with its place among the recipients.
+fn by_account(filterings: Vec<Filtering>) -> Vec<Vec<(usize, Filtering)>> {
+    let mut accounts = HashMap::<_, Vec<_>>::new();
+    for (place, filtering) in filterings.into_iter().enumerate() {
+        let details = accounts.entry(filtering.account.clone()).or_default();
+        details.push((place, filtering));
+    }
+    accounts.into_values().collect()
+}
+
 /// The reply for a message that a script has rejected (RFC 5429, section 2.1.1).
 fn rejection(reason: &str) -> String {
     const MAX_REASON_CHARACTERS: usize = 400;
-    let words = Vec::from_iter(reason.split_whitespace()).join(" ");
+    let words = Vec::from_iter(reason.split_whitespace().take(MAX_REASON_CHARACTERS)).join(" ");
     let plain = |it: char| {
         if it.is_ascii_graphic() || it == ' ' {
             it

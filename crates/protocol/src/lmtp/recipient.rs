@@ -1,20 +1,18 @@
 //! Whose mail an address is, with or without a detail (`user+detail@domain`).
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use candor_mail::{Address, Answer, INBOX, Operation, Query, Refusal};
 
 use super::Settings;
 use crate::MailService;
-use crate::filter::Script;
+use crate::filter::Held;
 
 pub(super) struct Recipient {
     pub account: Address,
     pub folder: String,
     /// For the trace fields: the account's address, with the detail put back if there was one.
     name: String,
-    pub scripts: Vec<Arc<Script>>,
+    pub scripts: Vec<Held>,
 }
 
 /// An account that can be sent the message.
@@ -42,7 +40,7 @@ impl Recipient {
         let whole = address.parse().or(Err(Refusal::NoSuchAccount))?;
         if let Some(Found { script }) = find_with_room(service, &whole, message_bytes).await? {
             return Ok(Self {
-                scripts: settings.filter.scripts(&whole, script.as_deref()),
+                scripts: settings.filter.scripts(&whole, script).await?,
                 name: spell(&whole, address),
                 account: whole,
                 folder: INBOX.into(),
@@ -62,7 +60,7 @@ impl Recipient {
                 let name = spell(&account, &given);
                 let (user, domain) = name.rsplit_once('@').ok_or(Refusal::NoSuchAccount)?;
                 return Ok(Self {
-                    scripts: settings.filter.scripts(&account, script.as_deref()),
+                    scripts: settings.filter.scripts(&account, script).await?,
                     account,
                     folder: if is_folder { detail } else { INBOX }.into(),
                     name: format!("{user}{delimiter}{detail}@{domain}"),

@@ -13,6 +13,7 @@ use candor_mail::{
 use candor_sieve::{MAX_REDIRECTS, Script};
 use tokio::time::Instant;
 
+use crate::filter::Turns;
 use crate::lmtp::connection::{Connection, Ending};
 use crate::sasl::{Exchange, Mechanism, Step};
 use crate::{Caller, Denial, Login, MailService, Tls, Transport};
@@ -26,11 +27,13 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_RESPONSE_BYTES: usize = 16 << 10;
 const MAX_ERRORS_BEFORE_LOGIN: usize = 10;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Settings {
     /// No password is taken on a connection without TLS.
     pub requires_tls: bool,
     pub has_relay: bool,
+    /// The same as for deliveries.
+    pub turns: Turns,
 }
 
 struct Session<T, S, L> {
@@ -238,7 +241,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
         let text = |word: &[u8]| String::from_utf8(word.into()).or(Err(ScriptRefusal::BadName));
         let edit = match (verb, arguments) {
             (b"PUTSCRIPT", [name, source]) => {
-                self.check(source)?;
+                self.check(source).await?;
                 ScriptEdit::Put {
                     name: text(name)?,
                     source: source.clone().into(),
@@ -252,7 +255,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
                 from: text(from)?,
                 to: text(to)?,
             },
-            (b"CHECKSCRIPT", [source]) => return self.check(source),
+            (b"CHECKSCRIPT", [source]) => return self.check(source).await,
             (b"HAVESPACE", [name, bytes]) => {
                 let bytes: u64 = text(bytes)?
                     .parse()
@@ -293,10 +296,12 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
             .map(drop)
     }
 
-    fn check(&self, source: &[u8]) -> Result<(), Status> {
-        let script = Script::compile(source, self.settings.has_relay);
-        script
-            .map(drop)
+    async fn check(&mut self, source: &[u8]) -> Result<(), Status> {
+        let (account, _) = self.user.as_ref().expect("only a user manages scripts");
+        let turn = self.settings.turns.take(account).await?;
+        let (source, has_relay) = (source.to_vec(), self.settings.has_relay);
+        let checked = turn.long(move || Script::compile(&source, has_relay).map(drop));
+        (checked.await?.ok_or(Refusal::Unavailable)?)
             .map_err(|error| Status::no(&error.to_string()))
     }
 

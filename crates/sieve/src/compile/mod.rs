@@ -5,7 +5,7 @@ mod conditions;
 
 use crate::message::mailbox;
 use crate::program::{Block, Command, FLAGS_VARIABLE, FlagEdit, Modifier, Test, Vacation};
-use crate::syntax::{self, Call};
+use crate::syntax::{self, Argument, Call};
 use crate::{Error, MAX_SCRIPT_BYTES, Needs, Script, refuse, variables};
 use arguments::Arguments;
 
@@ -56,7 +56,9 @@ impl Script {
             required: Vec::new(),
             needs: Needs::default(),
         };
-        let mut calls = syntax::parse(text)?.into_iter().peekable();
+        let calls = syntax::parse(text)?;
+        let bytes = 2 * source.len() + compiled_bytes(&calls);
+        let mut calls = calls.into_iter().peekable();
         while let Some(call) = calls.next_if(|it| it.name == "require") {
             compiler.require(call)?;
         }
@@ -64,7 +66,27 @@ impl Script {
             commands: compiler.block(calls)?,
             has_variables: compiler.required.contains(&"variables"),
             needs: compiler.needs,
+            bytes,
         })
+    }
+}
+
+/// Without the text of their strings. A list has room for four items at least, and for twice its own at most.
+fn compiled_bytes(calls: &[Call]) -> usize {
+    const CALL_BYTES: usize = 2 * size_of::<(u32, Command)>();
+    const STRING_BYTES: usize = 64;
+    let strings = |argument: &Argument| match argument {
+        Argument::List(list) => list.len() + 1,
+        _ => 1,
+    };
+    let bytes = |call: &Call| {
+        STRING_BYTES * call.arguments.iter().map(strings).sum::<usize>()
+            + compiled_bytes(&call.tests)
+            + compiled_bytes(call.block.as_deref().unwrap_or_default())
+    };
+    match calls.len() {
+        0 => 0,
+        count => CALL_BYTES * count.max(2) + calls.iter().map(bytes).sum::<usize>(),
     }
 }
 

@@ -2,6 +2,9 @@
 
 use std::borrow::Cow;
 
+use candor_mime::Field;
+use memchr::memmem;
+
 use super::Run;
 use crate::matching::{MatchType, Matcher};
 use crate::message::{addresses, is_of_type, without_tags};
@@ -11,8 +14,22 @@ use crate::{Fuel, Problem};
 /// Parsing addresses is slower than comparing.
 const UNITS_PER_PARSED_BYTE: usize = 8;
 const UNITS_PER_FIELD: usize = 2;
+const UNITS_PER_DECODED_PART: usize = 128;
+/// As far as the decoder looks for the end of an encoded word.
+const UNITS_PER_UNFINISHED_WORD: usize = 1024;
 
 type Values<'a> = Vec<Cow<'a, [u8]>>;
+
+/// Only names of the same length are compared.
+fn lookup_units(fields: &[Field], name: &str) -> usize {
+    let alike = fields.iter().filter(|it| it.name.len() == name.len());
+    UNITS_PER_FIELD * fields.len() + alike.count() * name.len()
+}
+
+fn unfinished_word_units(value: &[u8]) -> usize {
+    let [starts, ends] = [b"=?", b"?="].map(|it| memmem::find_iter(value, it).count());
+    UNITS_PER_UNFINISHED_WORD * starts.saturating_sub(ends)
+}
 
 impl<'a> Run<'a> {
     pub(super) fn test(&mut self, test: &Test) -> Result<bool, Problem> {
@@ -26,10 +43,13 @@ impl<'a> Run<'a> {
             Test::SizeOver(bytes) => self.message.bytes > *bytes,
             Test::SizeUnder(bytes) => self.message.bytes < *bytes,
             Test::Exists(names) => {
-                self.fuel
-                    .spend(UNITS_PER_FIELD * names.len() * self.fields.len())?;
-                (self.expand_all(names)?.iter())
-                    .all(|name| self.fields.iter().any(|it| it.is(&**name)))
+                for name in self.expand_all(names)? {
+                    self.fuel.spend(lookup_units(&self.fields, &name))?;
+                    if !self.fields.iter().any(|it| it.is(&*name)) {
+                        return Ok(false);
+                    }
+                }
+                true
             }
             Test::MailboxExists(names) => {
                 self.fuel.spend(Fuel::STEP * names.len() * folders.len())?;
@@ -73,7 +93,7 @@ impl<'a> Run<'a> {
         let (names, mut keys) = (self.expand_all(names)?, self.expand_all(keys)?);
         let mut values = Values::new();
         match source {
-            Source::RawBody => values.extend(self.message.raw_body().map(Cow::from)),
+            Source::RawBody => values.extend(self.raw_body.map(Cow::from)),
             Source::BodyText | Source::BodyContent => {
                 self.add_parts(source, &names, &mut values)?
             }
@@ -90,6 +110,8 @@ impl<'a> Run<'a> {
             values = vec![count.to_string().into_bytes().into()];
         }
         if source == Source::Flags {
+            let bytes: usize = keys.iter().map(|it| it.len()).sum();
+            self.fuel.spend(Fuel::STEP * bytes)?;
             keys = keys
                 .iter()
                 .flat_map(|it| it.split_whitespace())
@@ -124,7 +146,7 @@ impl<'a> Run<'a> {
         let owned = |text: &str| Cow::Owned(text.as_bytes().to_vec());
         let part_of =
             |part: AddressPart, address: &str| part.of(address, message.delimiters).map(owned);
-        fuel.spend(UNITS_PER_FIELD * self.fields.len())?;
+        fuel.spend(lookup_units(&self.fields, name))?;
         let fields = self.fields.iter().filter(|it| it.is(name));
         match source {
             Source::Header => {
@@ -134,7 +156,10 @@ impl<'a> Run<'a> {
                         Cow::Borrowed(plain) if plain.is_ascii() && !plain.contains(&b'=') => {
                             plain.trim_ascii().into()
                         }
-                        value => owned(candor_mime::decode_header(&value).trim_ascii()),
+                        value => {
+                            fuel.spend(unfinished_word_units(&value))?;
+                            owned(candor_mime::decode_header(&value).trim_ascii())
+                        }
                     });
                 }
             }
@@ -181,9 +206,11 @@ impl<'a> Run<'a> {
                 .structure
                 .insert(self.message.structure(&mut self.fuel)?),
         };
+        let type_bytes: usize = types.iter().map(|it| it.len()).sum();
         for part in structure.parts() {
-            self.fuel.spend(Fuel::STEP * types.len())?;
+            self.fuel.spend(Fuel::STEP * types.len() + type_bytes)?;
             if types.iter().any(|it| is_of_type(part, it)) {
+                self.fuel.spend(UNITS_PER_DECODED_PART)?;
                 let decoded = self.message.decoded(part, &mut self.fuel)?;
                 values.push(
                     match source == Source::BodyText && is_of_type(part, "text/html") {

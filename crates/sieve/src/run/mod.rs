@@ -14,6 +14,10 @@ use crate::{Error, Fuel, MAX_SCRIPT_BYTES, Message, Problem, Response, Script};
 
 pub const MAX_REDIRECTS: usize = 4;
 const MAX_FILINGS: usize = 32;
+/// For the names and flags of all filings together.
+const MAX_FILING_BYTES: usize = 64 << 10;
+/// What a string takes beside its text.
+const STRING_BYTES: usize = 48;
 /// A message with more `Received` fields is taken to be in a loop.
 const MAX_HOPS: usize = 50;
 /// After more deliveries a message goes on to one address only, so that a ring of accounts can't multiply it.
@@ -41,9 +45,21 @@ pub struct Filing {
     pub special_use: Option<String>,
 }
 
+impl Filing {
+    fn bytes(&self) -> usize {
+        let strings = self
+            .flags
+            .iter()
+            .chain([&self.folder])
+            .chain(&self.special_use);
+        strings.map(|it| STRING_BYTES + it.len()).sum()
+    }
+}
+
 struct Run<'a> {
     message: &'a Message<'a>,
     fields: Vec<Field<'a>>,
+    raw_body: Option<&'a [u8]>,
     structure: Option<Structure>,
     variables: Variables,
     fuel: Fuel,
@@ -58,6 +74,7 @@ impl Script {
         let mut run = Run {
             message,
             fields: message.fields().collect(),
+            raw_body: message.raw_body(),
             structure: None,
             variables: Variables::new(self.has_variables),
             fuel: Fuel(fuel),
@@ -65,6 +82,7 @@ impl Script {
             keeps_implicitly: true,
             has_vacation: false,
         };
+        (run.fuel.spend(Fuel::STEP * run.fields.len())).map_err(|it| it.at(1))?;
         _ = run.block(&self.commands)?;
         if run.keeps_implicitly && run.outcome.keep.is_none() {
             let line = self.commands.last().map_or(1, |&(line, _)| line);
@@ -97,6 +115,7 @@ impl Run<'_> {
     }
 
     fn act(&mut self, command: &Command) -> Result<(), Problem> {
+        self.fuel.spend(Fuel::STEP)?;
         match command {
             Command::If(_) | Command::Stop => unreachable!("a block runs these itself"),
             Command::Discard => self.keeps_implicitly = false,
@@ -127,6 +146,11 @@ impl Run<'_> {
                     creates,
                     special_use,
                 });
+                let bytes: usize = self.outcome.filings.iter().map(Filing::bytes).sum();
+                if bytes > MAX_FILING_BYTES {
+                    return Err(Problem::invalid("these folders and flags are too long"));
+                }
+                self.fuel.spend(bytes / Fuel::STEP)?;
                 self.keeps_implicitly &= copies;
             }
             Command::Redirect { address, copies } => {
