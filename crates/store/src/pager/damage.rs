@@ -33,7 +33,8 @@ pub enum Patched {
     /// The patch is newer than this copy's log. `Event::Repaired` follows if the log confirms it.
     HeldBack,
     NotNeeded,
-    /// The patch is not the version that the log demands, and cannot be brought to it.
+    /// The patch is not the version that the log demands, and cannot be brought to it. Or it is,
+    /// but the disk holds a later one, which the log may yet confirm.
     Refused(Damage),
 }
 
@@ -192,8 +193,19 @@ impl Pager {
                 }
             }
         };
+        // The disk's image may be the last trace of a lost tail. It stays while the log can reach it.
+        if let Some(&Damage::Ahead { found }) = self.damage(page).map(|fault| &fault.damage)
+            && self.can_reach(found)
+        {
+            return Patched::Refused(Damage::Ahead { found });
+        }
         self.heal(page, Some(image), out);
         Patched::Repaired
+    }
+
+    /// A version from a timeline that was given up has a later position, but an earlier epoch.
+    fn can_reach(&self, version: Lsn) -> bool {
+        version.position >= self.applied.position && version > self.applied.last
     }
 
     /// Caches an image of a page that is not known to be bad, if it is the current version.
@@ -206,10 +218,8 @@ impl Pager {
 
     fn hold_back(&mut self, page: PageId, found: Lsn, image: Buffer) -> Patched {
         let has_room = self.damaged_bytes + PAGE_BYTES <= self.config.backlog_bytes;
-        // A version from a timeline that was given up has a later position, but an earlier epoch.
-        let can_be_reached = found.position >= self.applied.position && found > self.applied.last;
         if has_room
-            && can_be_reached
+            && self.can_reach(found)
             && let Some(mut damaged) = self.take_damaged(page)
         {
             // The earliest patch is confirmed soonest. Taking each newer one could chase for ever.

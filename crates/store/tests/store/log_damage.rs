@@ -2,7 +2,7 @@
 
 use candor_disk::{Fault, FileKind, Filter, Request, Rule};
 use candor_store::{Config, Damage, Epoch, Event, Finding, Interrupt, LogError};
-use candor_store::{MIN_LOG_BYTES, OpenMode};
+use candor_store::{MIN_LOG_BYTES, OpenMode, Patched};
 use candor_store::{PAYLOAD_BYTES, PageFault, PageId, Payload, Position, ReadId, Record, Run};
 
 use crate::harness::{Node, config, fault, file, finding, new_disk};
@@ -339,6 +339,30 @@ fn replay_after_a_restart_does_not_overwrite_a_page_from_beyond_the_log() {
     assert!(node.contents(FileKind::Pages) == evidence);
     node.feed(&node.history.clone());
     node.assert_sound();
+}
+
+#[test]
+fn no_patch_overwrites_a_page_from_beyond_the_log_until_the_log_has_gone_another_way() {
+    let mut node = Node::leader();
+    let (expected, older) = (node.version(PageId(3)), node.image(3));
+    let mut peer = node.peer();
+    let lost = [FileKind::Log, FileKind::MapA, FileKind::Root];
+    node.faulty().start_cache_fault(Filter::kinds(lost));
+    let found = node.edit(3, 2);
+    node.save();
+    node.faulty().lose_cache();
+    node.restart();
+    let evidence = node.contents(FileKind::Pages);
+    node.assert_catches(&fault(3, expected, Damage::Ahead { found }));
+
+    let refused = Patched::Refused(Damage::Ahead { found });
+    assert_eq!(node.patch(PageId(3), &older), refused);
+    node.save();
+    assert!(node.contents(FileKind::Pages) == evidence);
+
+    peer.open_epoch(2);
+    node.feed(&peer.history);
+    assert_eq!(node.patch(PageId(3), &older), Patched::Repaired);
 }
 
 #[test]
