@@ -1,5 +1,6 @@
 """An operator forces a waiting database on, and copies that have diverged are set aside."""
 
+import os
 import shutil
 import time
 from pathlib import Path
@@ -22,6 +23,7 @@ class ForcingCase(ClusterCase):
 
     def setUp(self):
         super().setUp()
+        self.addCleanup(os.umask, os.umask(0o022))
         self.start(databases=1, users=2).wait_healthy()
         self.a = self.cluster.node(self.database()["active"])
         self.b, self.c = self.cluster.others(self.a)
@@ -232,6 +234,7 @@ class LostLog(ForcingCase):
             pages = (folder / "pages").read_bytes()
             self.assertTrue(ahead and all(image in pages for image in ahead.values()))
             self.assertNotIn(kept[0].split(b"\r\n")[30], pages)
+            self.assertEqual([path for path in node.data.rglob("*") if path.is_file() and path.stat().st_mode & 0o077], [])
         for node in nodes:
             node.kill()
         for node in nodes:

@@ -8,9 +8,9 @@
 //! An entry appears by one rename, so a crash leaves it whole or absent. Only an operator removes
 //! one. Every call here blocks.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use candor_disk::{DatabaseId, Disk, FileId, FileKind};
@@ -54,6 +54,10 @@ impl SetAside {
                     entries.extend(database_of(&path).map(|id| (id, path.display().to_string())));
                 }
             }
+        }
+        if !entries.is_empty() {
+            // Earlier builds left it open to all. A read-only disk must not hide the entries.
+            _ = fs::set_permissions(self.folder(), Permissions::from_mode(0o700));
         }
         entries.sort();
         *self.entries.lock() = entries;

@@ -84,3 +84,8 @@ impl FolderLock {
         }
     }
 }
+
+/// All that this process creates from now on is for its owner alone.
+pub fn create_privately() {
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+}

@@ -154,6 +154,12 @@ enum Command {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
+        // What these write holds mail, hashes or addresses.
+        if let Command::Node { command: None, .. } | Command::Dev(_) | Command::Restore(_) =
+            self.command
+        {
+            crate::files::create_privately();
+        }
         let mut builder = match self.command {
             Command::Node {
                 config: Some(config),
