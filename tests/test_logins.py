@@ -191,6 +191,26 @@ class Authorities(LoginCase):
             set_auth(third, {"ldap": slapd.table(**mistake)})
             self.assertEqual(login(third, ANN, "next"), LATER, mistake)
 
+    def test_an_app_password_ends_with_the_ldap_entry(self):
+        node, slapd = self.start(users=1, databases=1).nodes[0], Slapd(self, {ANN: "right"})
+        set_auth(node, {"ldap": slapd.table()})
+        self.user("add", ANN, "--external")
+        phone = self.user("app-password add", ANN, "phone").strip()
+        self.assertEqual(login(node, ANN, phone), "OK")
+        slapd.delete(ANN)
+        self.assertEqual(login(node, ANN, phone), WRONG)
+        slapd.kill()
+        self.assertEqual(login(node, ANN, phone), LATER)
+
+    def test_an_ldap_entry_opens_one_account_however_it_is_spelled(self):
+        (first, second, _), abroad = self.start(users=1, databases=1).nodes, "ann@xn--bcher-kva.test"
+        slapd = Slapd(self, {ANN: "right", abroad: "right"})
+        set_auth(first, {"ldap": slapd.table(), "create_accounts": True})
+        set_auth(second, {"ldap": slapd.table(filter="(cn=%u)"), "create_accounts": True})
+        self.assertEqual([login(first, it, "right") for it in (abroad, "ann@bücher.test")], ["OK", "OK"])
+        full_width = "\N{FULLWIDTH LATIN SMALL LETTER A}" + ANN[1:]
+        self.assertEqual([login(second, it, "right") for it in (ANN.upper(), full_width)], ["OK", WRONG])
+
     def test_only_a_current_token_of_our_issuer_for_that_user_gets_in(self):
         (node, plain, _), user = self.start(users=2).nodes, address(0)
         own, next_key, foreign = Key(self.folder, "1"), Key(self.folder, "2", "ES256"), Key(self.folder, "3")

@@ -84,6 +84,10 @@ class Slapd:
         self.process.kill()
         self.process.wait()
 
+    def delete(self, user):
+        command = ["ldapdelete", "-x", "-H", self.secure_url, "-D", MANAGER, "-w", MANAGER_PASSWORD, f"cn={user},{BASE}"]
+        subprocess.run(command, env={"LDAPTLS_CACERT": str(self.ca)}, check=True)
+
     def set_password(self, user, password):
         command = ["ldappasswd", "-x", "-H", self.secure_url, "-D", MANAGER, "-w", MANAGER_PASSWORD]
         command += ["-s", password, f"cn={user},{BASE}"]

@@ -1,16 +1,18 @@
 //! Checks a password against an LDAP directory: searches for the user's entry, and binds as it.
 //!
-//! Nothing is remembered, so a change in the directory holds at once. Only the directory's own
+//! No password is remembered, so a change in the directory holds at once. Only the directory's own
 //! "no" is a wrong password. All other trouble decides nothing.
 
+mod spelling;
 #[cfg(test)]
 mod tests;
 mod wire;
 
+use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -82,8 +84,11 @@ struct Server {
 }
 
 struct Question<'a> {
+    address: &'a str,
     filter: Vec<u8>,
-    password: &'a [u8],
+    attributes: Vec<&'a str>,
+    /// Without one, it is enough that there is an entry.
+    password: Option<&'a [u8]>,
     was_tried: bool,
 }
 
@@ -94,6 +99,10 @@ pub struct Directory {
     /// The server that answered last is asked first.
     preferred: AtomicUsize,
     turns: Semaphore,
+    /// No server decided the last question.
+    is_down: AtomicBool,
+    /// Users with an app password who were last seen to have no entry.
+    gone: Mutex<HashSet<String>>,
     warnings: Warnings,
 }
 
@@ -170,14 +179,40 @@ impl Directory {
             tls: Arc::new(tls).into(),
             preferred: AtomicUsize::new(0),
             turns: Semaphore::new(MAX_CONNECTIONS),
+            is_down: AtomicBool::new(false),
+            gone: Mutex::default(),
             warnings: Warnings::default(),
         })
     }
 
     pub async fn check(&self, address: &str, password: &[u8]) -> Outcome {
         // A bind without a password succeeds, as nobody. Some servers end a password at a NUL.
-        let is_usable = !password.is_empty() && !password.contains(&0);
-        let Some(filter) = self.settings.filter_for(address).filter(|_| is_usable) else {
+        match password.is_empty() || password.contains(&0) {
+            true => Outcome::Wrong,
+            false => self.ask_any(address, Some(password)).await,
+        }
+    }
+
+    /// Whether a user who has proved who they are still has an entry. While the directory is down,
+    /// its last word holds, or else yes. A queue alone is no outage, since anybody can make one.
+    pub async fn check_entry(&self, address: &str) -> Outcome {
+        let outcome = self.ask_any(address, None).await;
+        let mut gone = self.gone.lock();
+        match outcome {
+            Outcome::Right => _ = gone.remove(address),
+            Outcome::Wrong => _ = gone.insert(address.into()),
+            _ if self.is_down.load(Ordering::Relaxed) && !gone.contains(address) => {
+                return Outcome::Right;
+            }
+            _ => {}
+        }
+        outcome
+    }
+
+    async fn ask_any(&self, address: &str, password: Option<&[u8]>) -> Outcome {
+        let spellings = spelling::spellings(address);
+        let filters = spellings.iter().map(|it| self.settings.filter_for(it));
+        let Some(filters) = filters.collect::<Option<Vec<_>>>() else {
             return Outcome::Wrong;
         };
         let was_tried = false;
@@ -185,7 +220,9 @@ impl Directory {
             return Outcome::Undecided { was_tried };
         };
         let mut question = Question {
-            filter,
+            address,
+            filter: wire::any_of(&filters),
+            attributes: spelling::compared_attributes(&self.settings.filter),
             password,
             was_tried,
         };
@@ -198,10 +235,15 @@ impl Directory {
             match asking.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(outcome) => {
                     self.preferred.store(number, Ordering::Relaxed);
+                    self.is_down.store(false, Ordering::Relaxed);
                     return outcome;
                 }
                 Err(error) => failures.push(format!("{}: {error}", self.settings.urls[number])),
             }
+        }
+        // One user's bind may fail though the search worked.
+        if !question.was_tried {
+            self.is_down.store(true, Ordering::Relaxed);
         }
         if self.warnings.is_due() {
             tracing::warn!(
@@ -265,15 +307,23 @@ async fn decide(
 ) -> io::Result<Outcome> {
     let found = succeeded(
         "the search",
-        connection.search(base, &question.filter).await?,
+        connection
+            .search(base, &question.filter, &question.attributes)
+            .await?,
     )?;
-    let name = match &found.entries[..] {
+    let entry = match &found.entries[..] {
         [] => return Ok(Outcome::Wrong),
-        [name] if !name.is_empty() => name,
+        [entry] if !entry.name.is_empty() => entry,
         _ => return Err(io::Error::other("the filter does not find one entry alone")),
     };
+    if !spelling::is_spelled_alike(question.address, &entry.values) {
+        return Ok(Outcome::Wrong);
+    }
+    let Some(password) = question.password else {
+        return Ok(Outcome::Right);
+    };
     question.was_tried = true;
-    let reply = connection.bind(name, question.password).await?;
+    let reply = connection.bind(&entry.name, password).await?;
     match reply.code {
         INVALID_CREDENTIALS | NO_PASSWORD => Ok(Outcome::Wrong),
         _ => succeeded("the user's bind", reply).map(|_| Outcome::Right),
@@ -295,8 +345,10 @@ fn succeeded(what: &str, reply: Reply) -> io::Result<Reply> {
 pub async fn replay(replies: &[u8]) -> Option<Outcome> {
     let mut connection = wire::Connection::new(tokio::io::join(replies, tokio::io::sink()));
     let mut question = Question {
+        address: "a@b",
         filter: Vec::new(),
-        password: b"secret",
+        attributes: Vec::new(),
+        password: Some(b"secret"),
         was_tried: false,
     };
     decide(&mut connection, "", &mut question).await.ok()

@@ -53,3 +53,24 @@ async fn only_the_directorys_own_no_is_a_wrong_password() {
         assert_eq!(replay(&replies.concat()).await, expected, "{replies:?}");
     }
 }
+
+#[test]
+fn an_entry_opens_only_the_account_that_it_spells() {
+    let filter = "(&(objectClass=person)(|(mail=%u)(uid:caseExactMatch:=%n)))";
+    assert_eq!(spelling::compared_attributes(filter), ["mail", "uid"]);
+    for (address, value, expected) in [
+        ("ann@b", "", true),
+        ("ａnn@b", "", false),
+        ("ａnn@b", "ann@b", false),
+        ("ａnn@b", "ann", false),
+        ("straße@b", "strasse@b", false),
+        ("strasse@b", "Straße@b", false),
+        ("straße@b", "smtp:Straße@B", true),
+        ("ann@straße.test", "ann@strasse.test", false),
+        ("ann@bücher.test", "Ann@xn--bcher-kva.test", true),
+        ("ann@bücher.test", "ann", true),
+    ] {
+        let found = spelling::is_spelled_alike(address, &[value.into()]);
+        assert_eq!(found, expected, "{address} {value}");
+    }
+}

@@ -19,6 +19,7 @@ const INTEGER: u8 = 0x02;
 const STRING: u8 = 0x04;
 const ENUMERATED: u8 = 0x0a;
 const SEQUENCE: u8 = 0x30;
+const SET: u8 = 0x31;
 const BIND: u8 = 0x60;
 const BIND_RESULT: u8 = 0x61;
 const SEARCH: u8 = 0x63;
@@ -29,6 +30,7 @@ const EXTENDED: u8 = 0x77;
 const EXTENDED_RESULT: u8 = 0x78;
 /// A bind's password, or an extended request's name.
 const FIRST_CHOICE: u8 = 0x80;
+const OR: u8 = 0xa1;
 
 const VERSION: u8 = 3;
 const WHOLE_SUBTREE: u8 = 2;
@@ -42,8 +44,13 @@ pub const INVALID_CREDENTIALS: u8 = 49;
 pub struct Reply {
     pub code: u8,
     pub text: String,
-    /// Their names.
-    pub entries: Vec<Vec<u8>>,
+    pub entries: Vec<Entry>,
+}
+
+pub struct Entry {
+    pub name: Vec<u8>,
+    /// Of all the attributes that were asked for.
+    pub values: Vec<String>,
 }
 
 /// One request at a time. After an error, or a request that was dropped, it is of no more use.
@@ -56,6 +63,13 @@ pub fn compile_filter(text: &str) -> Option<Vec<u8>> {
     let mut bytes = BytesMut::new();
     write::encode_into(&mut bytes, ldap3::parse_filter(text).ok()?.into_structure()).ok()?;
     Some(bytes.into())
+}
+
+pub fn any_of(filters: &[Vec<u8>]) -> Vec<u8> {
+    match filters {
+        [filter] => filter.clone(),
+        _ => element(OR, &filters.concat()),
+    }
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
@@ -77,7 +91,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.ask(element(BIND, &fields.concat()), BIND_RESULT).await
     }
 
-    pub async fn search(&mut self, base: &str, filter: &[u8]) -> io::Result<Reply> {
+    pub async fn search(
+        &mut self,
+        base: &str,
+        filter: &[u8],
+        attributes: &[&str],
+    ) -> io::Result<Reply> {
+        let mut wanted = Vec::from_iter(attributes.iter().map(|it| element(STRING, it.as_bytes())));
+        if wanted.is_empty() {
+            wanted.push(element(STRING, NO_ATTRIBUTES));
+        }
         let (follows_aliases, time_limit, names_only) = (0, 0, 0);
         let fields = [
             element(STRING, base.as_bytes()),
@@ -87,7 +110,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             element(INTEGER, &[time_limit]),
             element(BOOLEAN, &[names_only]),
             filter.into(),
-            element(SEQUENCE, &element(STRING, NO_ATTRIBUTES)),
+            element(SEQUENCE, &wanted.concat()),
         ];
         self.ask(element(SEARCH, &fields.concat()), SEARCH_RESULT)
             .await
@@ -107,7 +130,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 return Err(malformed());
             }
             match take(&mut message)? {
-                (SEARCH_ENTRY, mut entry) => entries.push(expect(&mut entry, STRING)?.into()),
+                (SEARCH_ENTRY, entry) => entries.push(parse_entry(entry)?),
                 (SEARCH_REFERENCE, _) => {}
                 (tag, mut result) if tag == result_tag => {
                     let &[code] = expect(&mut result, ENUMERATED)? else {
@@ -140,6 +163,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.stream.read_exact(&mut message).await?;
         Ok(message)
     }
+}
+
+fn parse_entry(mut bytes: &[u8]) -> io::Result<Entry> {
+    let (name, mut values) = (expect(&mut bytes, STRING)?.into(), Vec::new());
+    let mut attributes = expect(&mut bytes, SEQUENCE)?;
+    while !attributes.is_empty() {
+        let mut attribute = expect(&mut attributes, SEQUENCE)?;
+        let _type = expect(&mut attribute, STRING)?;
+        let mut set = expect(&mut attribute, SET)?;
+        while !set.is_empty() {
+            values.push(String::from_utf8_lossy(expect(&mut set, STRING)?).into());
+        }
+    }
+    Ok(Entry { name, values })
 }
 
 fn element(tag: u8, content: &[u8]) -> Vec<u8> {

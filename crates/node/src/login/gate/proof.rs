@@ -3,7 +3,7 @@
 //! | the account | a password is checked against |
 //! |---|---|
 //! | has a hash | its app passwords, then that hash |
-//! | is external | its app passwords, then LDAP; without LDAP it is wrong |
+//! | is external | its app passwords, unless LDAP has no entry; then LDAP; without LDAP it is wrong |
 //! | does not exist | LDAP, if that may create it; otherwise it is wrong, after as much work |
 
 use std::time::Duration;
@@ -158,13 +158,20 @@ impl<Service: MailService> Gate<Service> {
             false => self.throttle.begin(origin, account).await?,
         };
         let app_passwords = found.iter().flat_map(|it| &it.access.app_passwords);
-        if app_password::fits_any(app_passwords.map(|it| &it.digest), password) {
-            attempt.succeed();
-            return Ok(Proof::AppPassword);
-        }
-        let (passwords, rank) = (&self.passwords, attempt.rank);
         let stored = found.map(|it| it.account.password_hash.as_str());
         let hash = stored.filter(|&it| it != EXTERNAL);
+        if app_password::fits_any(app_passwords.map(|it| &it.digest), password) {
+            attempt.succeed();
+            let (None, Some(directory)) = (hash, &self.authorities.directory) else {
+                return Ok(Proof::AppPassword);
+            };
+            return match directory.check_entry(account.as_str()).await {
+                Outcome::Right => Ok(Proof::AppPassword),
+                Outcome::Wrong => Err(Denial::Wrong),
+                Outcome::Undecided { .. } => Err(Denial::Unavailable),
+            };
+        }
+        let (passwords, rank) = (&self.passwords, attempt.rank);
         let guess = passwords.fingerprint(hash.unwrap_or(account.as_str()), password);
         let may_enter = found.is_some() || self.authorities.creates_accounts;
         let verdict = match (hash, &self.authorities.directory) {
