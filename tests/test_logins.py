@@ -127,6 +127,17 @@ class OwnRecords(LoginCase):
         uses = re.findall("a master user logged in (.*)", node.log.read_text())
         self.assertEqual(uses, [f'client=127.0.0.1 protocol="IMAP" master={master} account={user}'] * 2)
 
+    def test_a_masters_sessions_end_when_its_own_would(self):
+        node, (user, master) = self.start(users=2, databases=1).nodes[0], map(address, range(2))
+        set_auth(node, {"master_users": [master]})
+        for command, code in [
+            (("passwd", master, "--password", PASSWORD), "[EXPIRED]"), (("suspend", master), SUSPENDED), (("delete", master), ""),
+        ]:
+            self.user("resume", master)
+            session = node.imap(f"{user}*{master}", PASSWORD)
+            self.user(*command)
+            self.assert_ended(session, code)
+
     def test_guesses_through_webmail_lock_out_only_the_guesser(self):
         node = self.start(users=45).nodes[0]
         set_auth(node, {"trusted_networks": ["127.0.0.2"]}, throttle=True, connections_per_address=40)

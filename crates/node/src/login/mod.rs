@@ -18,7 +18,7 @@ use candor_mail::{Access, Account, Address, Answer, Incarnation, Operation, Quer
 use candor_protocol::MailService;
 
 pub use authorities::Authorities;
-pub use gate::{Gate, Visitor};
+pub use gate::{Gate, Master, Visitor};
 pub use passwords::{Passwords, Undecided, Verdict};
 pub use peers::start_keepers;
 pub use pool::Rank;

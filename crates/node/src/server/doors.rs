@@ -227,6 +227,7 @@ impl Doors {
                 async move {
                     let admitted = entrance.admit(stream, peer, starts_with_tls).await;
                     if let Some((stream, client, login)) = admitted {
+                        let service = service.under(login.master());
                         imap::serve(stream, client, settings, service, login, budget).await;
                     }
                 }

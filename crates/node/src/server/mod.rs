@@ -143,6 +143,7 @@ async fn serve(
         HostService {
             host: host.clone(),
             floor,
+            master: Default::default(),
         },
         coordinator.clone(),
         injector,

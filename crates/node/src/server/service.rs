@@ -3,24 +3,47 @@
 use std::sync::Arc;
 
 use candor_host::Host;
-use candor_mail::{Address, Refusal, Reply, Request};
+use candor_mail::{Address, Operation, Query, Refusal, Reply, Request};
 use candor_protocol::{Caller, Lookout, MailService, Pass, Push};
 
 use super::floor::Floor;
+use crate::login::Master;
 
 #[derive(Clone)]
 pub struct HostService {
     pub host: Host,
     pub floor: Arc<Floor>,
+    pub master: Master,
 }
 
-pub struct HostLookout(candor_host::Lookout);
+pub struct HostLookout(candor_host::Lookout, HostService);
 
 struct HostCaller<'a, C>(&'a mut C);
 
 impl<C: Caller> candor_host::Caller for HostCaller<'_, C> {
     fn still_waits(&mut self) -> impl Future<Output = bool> + Send {
         self.0.still_waits()
+    }
+}
+
+impl HostService {
+    /// For one connection, whose calls must end when its master's own sessions would.
+    pub fn under(self, master: Master) -> Self {
+        Self { master, ..self }
+    }
+
+    async fn check_master(&self) -> Result<(), Refusal> {
+        let Some((account, incarnation)) = self.master.get() else {
+            return Ok(());
+        };
+        let request = Request {
+            account: account.clone(),
+            incarnation: Some(*incarnation),
+            operation: Operation::Query(Query::Account),
+            watch: None,
+        };
+        // Boxed, or every session's future would have room for it.
+        Box::pin(self.host.call(request)).await.map(drop)
     }
 }
 
@@ -31,11 +54,18 @@ impl MailService for HostService {
 
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         let _busy = self.floor.busy();
-        self.host.call(request).await
+        // A master is checked before a change and after a read, which may have waited.
+        if matches!(request.operation, Operation::Change(_)) {
+            self.check_master().await?;
+            return self.host.call(request).await;
+        }
+        let reply = self.host.call(request).await?;
+        self.check_master().await.map(|()| reply)
     }
 
     async fn call_for(&self, request: Request, caller: &mut impl Caller) -> Result<Reply, Refusal> {
         let _busy = self.floor.busy();
+        self.check_master().await?;
         self.host.call_for(request, HostCaller(caller)).await
     }
 }
@@ -44,13 +74,14 @@ impl Push for HostService {
     type Lookout = HostLookout;
 
     fn lookout(&self, account: &Address) -> HostLookout {
-        HostLookout(self.host.lookout(account))
+        HostLookout(self.host.lookout(account), self.clone())
     }
 }
 
 impl Lookout for HostLookout {
-    fn call(&mut self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send {
-        self.0.call(request)
+    async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
+        let reply = self.0.call(request).await?;
+        self.1.check_master().await.map(|()| reply)
     }
 
     fn stirred(&mut self) -> impl Future<Output = ()> + Send {

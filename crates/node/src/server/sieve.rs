@@ -64,6 +64,7 @@ pub async fn serve(
         let (entrance, settings, service) = (entrance.clone(), settings.clone(), service.clone());
         async move {
             if let Some((stream, _, login)) = entrance.admit(stream, peer, false).await {
+                let service = service.under(login.master());
                 managesieve::serve(stream, settings, service, login).await;
             }
         }

@@ -5,7 +5,7 @@ mod proof;
 mod tests;
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use candor_cluster::Origin;
@@ -26,6 +26,9 @@ const ADDRESSES_PER_SITE: u32 = 10;
 /// Sessions from before a change of password can linger, and must not use up the owner's seats.
 type Holder = (Address, Incarnation);
 
+/// The master user who logged in on a connection, if one did.
+pub type Master = Arc<OnceLock<Holder>>;
+
 pub struct Gate<Service> {
     service: Service,
     passwords: Passwords,
@@ -43,6 +46,7 @@ pub struct Visitor<Service> {
     /// For whom a trusted peer speaks.
     named: Option<IpAddr>,
     standing: Standing,
+    master: Master,
 }
 
 enum Standing {
@@ -111,11 +115,16 @@ impl<Service: MailService> Gate<Service> {
             peer,
             named: None,
             standing,
+            master: Master::default(),
         }
     }
 }
 
 impl<Service> Visitor<Service> {
+    pub fn master(&self) -> Master {
+        self.master.clone()
+    }
+
     fn is_trusted(&self) -> bool {
         matches!(self.standing, Standing::Webmail | Standing::MailServer)
     }
@@ -141,7 +150,7 @@ impl<Service: MailService> Login for Visitor<Service> {
         if outcome.is_err() && gate.delays_failures {
             sleep_until(began + FAILURE_TIME).await;
         }
-        let holder = outcome?;
+        let (holder, master) = outcome?;
         if matches!(self.standing, Standing::MailServer) {
             return Ok(holder);
         }
@@ -151,6 +160,9 @@ impl<Service: MailService> Login for Visitor<Service> {
             return Err(Denial::TooManySessions);
         };
         self.standing = Standing::LoggedIn { _seat: seat };
+        if let Some(master) = master {
+            self.master.get_or_init(|| master);
+        }
         Ok(holder)
     }
 

@@ -28,10 +28,15 @@ enum Proof {
 }
 
 impl<Service: MailService> Gate<Service> {
-    pub(super) async fn check(&self, client: Client, claim: Claim) -> Result<Holder, Denial> {
+    /// Gives whose mail is opened, and the master who does that.
+    pub(super) async fn check(
+        &self,
+        client: Client,
+        claim: Claim,
+    ) -> Result<(Holder, Option<Holder>), Denial> {
         let (account, password, acting_as) = match claim {
             Claim::Token { account, token } => {
-                return self.check_token(client, account, &token).await;
+                return Ok((self.check_token(client, account, &token).await?, None));
             }
             Claim::Password {
                 account,
@@ -52,8 +57,11 @@ impl<Service: MailService> Gate<Service> {
         let proof = proof?;
         let holder = self.let_in(client, account, found).await?;
         match acting_as {
-            Some(other) => self.act_as(client, &holder.0, proof, other).await,
-            None => Ok(holder),
+            Some(other) => {
+                let opened = self.act_as(client, &holder.0, proof, other).await?;
+                Ok((opened, Some(holder)))
+            }
+            None => Ok((holder, None)),
         }
     }
 
