@@ -9,6 +9,7 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import BLOCK_BYTES, File, Pages, holding
+from harness.lmtp import LmtpError
 from harness.system import wait_until
 
 USER = address(0)
@@ -130,6 +131,16 @@ class DeadNodes(ForcingCase):
         self.session.socket.sendall(b"f UID FETCH 1:* BODY.PEEK[]\r\n")
         self.assertRegex(self.session.input.read(), rb"\A\* BYE \[UNAVAILABLE\].*\r\n(f NO.*\r\n)?\Z")
         self.assertRegex(self.idler.input.read(), rb"\A(\+.*\r\n)?\* BYE \[UNAVAILABLE\]")
+
+    def test_unknown_addresses_bounce_again_only_on_the_operators_word(self):
+        self.lose_newest_mail()
+        self.force_on()
+        deliver = lambda: self.c.lmtp().deliver("undone@example.test", mail.message("held", 500))
+        self.assertRaisesRegex(LmtpError, "^451", deliver)
+        self.assertIn("confirm-accounts", self.cluster.command("status").stdout)
+        self.assertEqual(self.cluster.command("database confirm-accounts", "--all").returncode, 0)
+        self.assertRaisesRegex(LmtpError, "^550", deliver)
+        self.assertNotIn("confirm-accounts", self.cluster.command("status").stdout)
 
     def test_the_dead_node_returns_amid_a_failover_and_harms_nothing(self):
         self.lose_newest_mail()

@@ -259,19 +259,29 @@ impl Host {
         database: DatabaseId,
         after: Option<Address>,
     ) -> Result<Vec<Address>, Refusal> {
+        let query = Operation::Query(Query::Accounts { after });
+        match self.ask_database(database, query).await? {
+            Answer::Accounts(accounts) => Ok(accounts),
+            _ => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// For what concerns no one account.
+    pub async fn ask_database(
+        &self,
+        database: DatabaseId,
+        operation: Operation,
+    ) -> Result<Answer, Refusal> {
         if database.0 >= self.layout().databases {
             return Err(Refusal::Invalid(format!("there is no database {database}")));
         }
         let request = Request {
             account: "anyone@invalid".parse().expect("a sound address"),
             incarnation: None,
-            operation: Operation::Query(Query::Accounts { after }),
+            operation,
             watch: None,
         };
-        match self.call_database(database, request, false).await?.answer {
-            Answer::Accounts(accounts) => Ok(accounts),
-            _ => Err(Refusal::Unavailable),
-        }
+        Ok(self.call_database(database, request, false).await?.answer)
     }
 
     pub async fn report(&self, node: NodeId) -> Option<NodeReport> {

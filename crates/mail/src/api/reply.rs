@@ -201,6 +201,9 @@ pub enum Refusal {
     /// From the client's own node, which has sent nothing.
     #[error("the server is too busy; try again")]
     Busy,
+    /// Stands for `NoSuchAccount` after a forced activation or a restore, for a recipient.
+    #[error("the database may have lost accounts; try again")]
+    AccountsInDoubt,
 }
 
 impl Refusal {
@@ -211,6 +214,7 @@ impl Refusal {
                 | Self::Unavailable
                 | Self::NoRoom
                 | Self::Busy
+                | Self::AccountsInDoubt
                 | Self::NewEra(_)
                 | Self::NewTimeline
                 | Self::Overtaken(..)

@@ -52,6 +52,8 @@ pub enum Query {
     Quota,
     /// `Accounts`: the next few of the database, in order. None means the end.
     Accounts { after: Option<Address> },
+    /// `Done`, or the refusal `AccountsInDoubt`.
+    AccountsConfirmed,
     /// `Names`: all of them as they are at one moment, each followed by those under it. Or
     /// `ManyNames`, which costs nothing, and lets the asker limit how often it asks for so much.
     Names {
@@ -107,6 +109,8 @@ pub enum Change {
     /// `Created`, with the number that did not exist. The others are left as they are.
     /// At most [`MAX_NEW_ACCOUNTS`], all of this database.
     CreateAccounts(Vec<(Address, Account)>),
+    /// `Done`. The operator's word that the database lacks no account, in this timeline.
+    ConfirmAccounts,
     /// `Done`. Begins a new [`Incarnation`], and revokes the app passwords.
     SetPassword { hash: String },
     /// `Done`. Another hash of the same password. Does nothing unless `from` is still the hash.
@@ -205,6 +209,7 @@ impl Change {
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
+            | Self::ConfirmAccounts
             | Self::CreateFolder { .. }
             | Self::Upload { .. }
             | Self::RenewUpload { .. }

@@ -11,6 +11,7 @@ mod batch;
 mod bulk;
 mod directory;
 mod disk_space;
+mod doubt;
 mod expunges;
 mod fetch;
 mod filing;
@@ -94,7 +95,14 @@ pub(crate) fn query(
             Answer::Access(listing.account, listing.access, incarnation)
         }
         Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
-        Query::Recipient => scripts::recipient(pages, address)?,
+        Query::Recipient => {
+            let recipient = scripts::recipient(pages, address);
+            doubt::unless_in_doubt(pages, timeline, recipient)?
+        }
+        Query::AccountsConfirmed => match doubt::are_confirmed(pages, timeline)? {
+            true => Answer::Done,
+            false => return Err(Refusal::AccountsInDoubt.into()),
+        },
         Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
         Query::Script { name } => {
             let source = open(pages)?.script(pages, name)?;
@@ -269,6 +277,7 @@ fn apply(
             let created = accounts::create(pages, new, now)?;
             return Ok(Some(Answer::Created(created)));
         }
+        Change::ConfirmAccounts => doubt::confirm(pages, now.timeline)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
         Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,

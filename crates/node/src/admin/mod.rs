@@ -3,6 +3,7 @@
 pub mod access;
 pub mod archive;
 pub mod chores;
+pub mod doubt;
 mod error;
 pub mod faults;
 pub mod fleet;
@@ -75,6 +76,8 @@ impl Admin {
             .route("/v1/archive/claim", post(archive::claim))
             .route("/v1/archive/flush", post(archive::flush))
             .route("/v1/databases/{id}/archive/verify", post(archive::verify))
+            .route("/v1/accounts-in-doubt", get(doubt::list))
+            .route("/v1/databases/{id}/confirm-accounts", post(doubt::confirm))
             .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))

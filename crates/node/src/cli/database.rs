@@ -29,12 +29,25 @@ pub enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// Say that no account is missing after a forced activation or a restore. Until then, mail for
+    /// unknown addresses gets "try again" and does not bounce
+    ConfirmAccounts {
+        /// The databases' numbers
+        #[arg(value_name = "DATABASE", required_unless_present = "all")]
+        databases: Vec<u32>,
+        /// Every database that awaits this
+        #[arg(long, conflicts_with = "databases")]
+        all: bool,
+    },
 }
 
 impl Command {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let (mut databases, all, accept_data_loss) = match self {
             Self::Move(arguments) => return arguments.run(client).await,
+            Self::ConfirmAccounts { databases, .. } => {
+                return super::doubt::confirm(client, databases).await;
+            }
             Self::ForceActivate {
                 databases,
                 all,
@@ -131,6 +144,7 @@ fn render(report: &ForceReport) -> String {
             "Database {id} is online on node {}, in epoch {}.",
             done.active, done.epoch
         ));
+        lines.push(super::doubt::ADVICE.to_owned());
     }
     lines.join("\n") + "\n"
 }

@@ -6,6 +6,7 @@ mod certify;
 pub mod client;
 mod database;
 mod disks;
+mod doubt;
 mod fault;
 mod fleet;
 mod import;

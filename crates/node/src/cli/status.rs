@@ -16,6 +16,7 @@ pub async fn run(client: &Client, json: bool) -> anyhow::Result<()> {
             let status = serde_json::from_value(answer)?;
             say(render(&status));
             super::quarantine::tell(client, &status).await?;
+            super::doubt::tell(client, &status).await?;
         }
     }
     Ok(())

@@ -77,6 +77,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::Unavailable
         | Refusal::NoRoom
         | Refusal::Busy
+        | Refusal::AccountsInDoubt
         | Refusal::NewEra(_)
         | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",

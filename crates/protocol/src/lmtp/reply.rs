@@ -18,6 +18,8 @@ impl Reply {
     pub const TIMED_OUT: Self = Self("421 4.4.2 Waited too long; closing");
     pub const TOO_MANY_ERRORS: Self = Self("421 4.7.0 Too many errors; closing");
     pub const TRY_AGAIN: Self = Self("451 4.3.0 The mailbox is not available just now; try again");
+    pub const IN_DOUBT: Self =
+        Self("451 4.3.0 No such user, but accounts may have been lost; see `candor status`");
     pub const BUSY: Self = Self("451 4.3.2 The server is too busy; try again");
     /// Not the 530 of RFC 3207, with which a sender that is set up wrongly would bounce all mail.
     pub const NEED_TLS: Self = Self("451 4.7.0 Mail is taken only over TLS; send STARTTLS first");
@@ -43,7 +45,12 @@ impl Reply {
     pub const TOO_BIG: Self = Self("552 5.3.4 The message is too big");
 
     pub fn to_saving<T>(result: Result<T, Refusal>) -> Self {
-        result.as_ref().map_or_else(Self::from, |_| Self::SAVED)
+        match result {
+            Ok(_) => Self::SAVED,
+            // It was there at RCPT, and only the next RCPT can tell why it has gone.
+            Err(Refusal::NoSuchAccount) => Self::TRY_AGAIN,
+            Err(refusal) => Self::from(&refusal),
+        }
     }
 
     /// Whether it tells of a client that does not keep to the protocol.
@@ -59,6 +66,7 @@ impl From<&Refusal> for Reply {
             Refusal::NoSuchAccount => Self::NO_SUCH_USER,
             Refusal::OverQuota => Self::OVER_QUOTA,
             Refusal::OverLimit(_) => Self::MAILBOX_AT_LIMIT,
+            Refusal::AccountsInDoubt => Self::IN_DOUBT,
             Refusal::Busy => Self::BUSY,
             Refusal::NoRoom => Self::NO_ROOM,
             _ if refusal.is_temporary() => Self::TRY_AGAIN,
