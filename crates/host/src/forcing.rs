@@ -70,10 +70,10 @@ impl Host {
     pub(crate) async fn set_aside(&self, copy: &HostedCopy, why: &StoreError) {
         let database = copy.id;
         loop {
-            let gauge = self.0.pacer.space();
+            let pacer = self.0.pacer.clone();
             match self
                 .on_disk(move |folder, disk| {
-                    gauge.withdraw(database);
+                    pacer.withdraw(database);
                     folder.move_copy(disk, database)
                 })
                 .await

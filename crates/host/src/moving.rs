@@ -233,7 +233,7 @@ impl Host {
         record: &Assignment,
         log: Option<(LogPoint, History)>,
     ) {
-        let (database, gauge) = (copy.id, self.0.pacer.space());
+        let (database, pacer) = (copy.id, self.0.pacer.clone());
         let asking = self.ask(record.active, Question::History(database));
         let Ok(Response::History(kept)) = timeout(HISTORY_TIMEOUT, asking).await else {
             return;
@@ -249,7 +249,7 @@ impl Host {
         let removal = self.on_placements(move |files| {
             // A full disk may have room for this only afterwards.
             let saving = files.save(database, &placement);
-            gauge.withdraw(database);
+            pacer.withdraw(database);
             disk.release(database);
             files.remove_copy(database)?;
             saving.or_else(|_| files.save(database, &placement))

@@ -229,6 +229,12 @@ impl Pacer {
         };
     }
 
+    /// For a closed copy whose files are about to go. It blocks like [`SpaceGauge::withdraw`].
+    pub fn withdraw(&self, database: DatabaseId) {
+        self.note_segment_bytes(database, SegmentBytes::default());
+        self.space().withdraw(database);
+    }
+
     /// Summed over the disk's copies.
     pub(crate) fn segment_bytes(&self) -> SegmentBytes {
         let state = self.0.lock();
@@ -351,6 +357,15 @@ mod tests {
 
     const PEER: Supplier = Supplier::Peer(NodeId(2));
     const NOW: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_copy_that_has_gone_has_no_share_of_the_kept_log() {
+        let (pacer, kept) = (Pacer::default(), SegmentBytes { all: 9, needed: 1 });
+        pacer.note_segment_bytes(DatabaseId(0), kept);
+        pacer.note_segment_bytes(DatabaseId(1), kept);
+        pacer.withdraw(DatabaseId(0));
+        assert_eq!(pacer.segment_bytes(), kept);
+    }
 
     /// Takes all that work of this urgency can get.
     fn fill(pacer: &Pacer, urgency: Urgency) -> Vec<Grant> {
