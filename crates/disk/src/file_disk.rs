@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::block::Span;
+use crate::deleted;
 use crate::handle::Handle;
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::{
@@ -49,8 +50,36 @@ impl FileDisk {
     }
 
     /// Drops the database's handles. Calls under way finish, and a later call opens its file again.
+    /// A deleted file is put back first, or else stays open.
     pub fn close(&self, database: DatabaseId) {
-        self.files.close(database);
+        let mut missed = self.missed_files(database);
+        missed.retain(|&file| {
+            let put_back = |open: Arc<OpenFile>| deleted::put_back(&open.handle, &self.path(file));
+            let result = self.files.get(file).map_or(Ok(()), put_back);
+            match &result {
+                Ok(()) => tracing::error!("{file} was deleted while in use, and has been put back"),
+                Err(error) => {
+                    tracing::error!("{file} was deleted, and cannot be put back: {error}")
+                }
+            }
+            result.is_err()
+        });
+        self.files.close(database, &missed);
+    }
+
+    /// The page file is too large to copy, and the peers have its pages.
+    fn missed_files(&self, database: DatabaseId) -> Vec<FileId> {
+        let file = |kind| FileId { database, kind };
+        let pages = self.path(file(FileKind::Pages));
+        let is_missed = |&file: &FileId| {
+            let open = self.files.get(file);
+            open.is_some_and(|it| deleted::is_missed(&it.handle, &self.path(file), &pages))
+        };
+        FileKind::ALL
+            .map(file)
+            .into_iter()
+            .filter(is_missed)
+            .collect()
     }
 
     /// A killed process leaves the writes that took a [`Shortcut`] to the kernel. Until they have
@@ -206,8 +235,10 @@ impl Disk for FileDisk {
             return synced;
         }
         // The copy will be opened again. It must not find the old descriptors, which may be dead,
-        // nor the kernel's cache of what was never written.
-        synced.inspect_err(|_| self.close(file.database))
+        // nor the kernel's cache of what was never written. A deleted file may still get writes, so it
+        // stays open until the copy is released.
+        let database = file.database;
+        synced.inspect_err(|_| self.files.close(database, &self.missed_files(database)))
     }
 
     fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {

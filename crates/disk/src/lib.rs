@@ -3,6 +3,7 @@
 mod block;
 mod buffer;
 mod counting;
+mod deleted;
 mod error;
 mod faulty;
 mod file;

@@ -69,9 +69,9 @@ impl OpenFiles {
         files.entry(file).or_insert_with(|| open.clone()).clone()
     }
 
-    pub fn close(&self, database: DatabaseId) {
+    pub fn close(&self, database: DatabaseId, but: &[FileId]) {
         let closing: Vec<_> = (self.0.write())
-            .extract_if(|file, _| file.database == database)
+            .extract_if(|file, _| file.database == database && !but.contains(file))
             .collect();
         drop(closing);
     }

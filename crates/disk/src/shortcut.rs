@@ -62,7 +62,7 @@ impl Shortcut {
             }
             // It may have been the sync that failed, and a second one could wrongly succeed.
             (&Request::Write { file, sync, .. }, Err(error)) if sync && !is_refusal(&error) => {
-                self.files.close(file.database);
+                self.files.close(file.database, &[]);
                 Some(Err(DiskError::new(file, Operation::Sync, error)))
             }
             _ => None,

@@ -118,7 +118,10 @@ async fn open(
     };
     let (cache, disk) = (host.0.cache.clone(), host.0.disk.disk.clone());
     // Salvaging is safe in a cluster: the copy starts untrusted, and its peers supply what it lacks.
-    let opening = move || Store::open(config, cache, OpenMode::Salvage).finish(&*disk);
+    let opening = move || {
+        disk.release(config.database);
+        Store::open(config, cache, OpenMode::Salvage).finish(&*disk)
+    };
     match tokio::task::spawn_blocking(opening).await {
         Ok(opened) => openings.judge(opened, host.now().monotonic),
         // The process is shutting down.

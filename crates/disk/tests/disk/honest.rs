@@ -160,6 +160,20 @@ fn a_log_that_was_deleted_alone_is_missed_at_the_next_checkpoint() {
 }
 
 #[test]
+fn a_deleted_log_is_put_back_with_all_that_was_written_to_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    put(&disk, LOG, 0, 7);
+    put(&disk, PAGES, 0, 7);
+    fs::remove_file(folder.path().join(LOG.to_string())).unwrap();
+    disk.sync(PAGES).unwrap_err();
+    put(&disk, LOG, 1, 8);
+    disk.release(LOG.database);
+    let disk = FileDisk::open(folder.path()).unwrap();
+    assert_eq!([0, 1].map(|at| get(&disk, LOG, at)), [page(7), page(8)]);
+}
+
+#[test]
 fn a_cloned_memory_disk_is_independent() {
     let disk = MemoryDisk::new();
     put(&disk, PAGES, 0, 1);
