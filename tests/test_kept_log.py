@@ -145,6 +145,31 @@ class Scrubbed(KeptLogCase):
         wait_until(lambda: not alarm(victim), "the alarm to end with the need for the segment")
         self.assert_stored(OWNER, messages)
 
+    def test_two_disks_with_different_holes_in_their_segments_rebuild_between_them(self):
+        self.start(databases=1, users=2, cache_mib=4, faulty_disks=True).wait_healthy()
+        *liars, third = self.cluster.nodes
+        self.cluster.checkpoint()
+        third.kill()
+        for node in liars:
+            node.fault("start-cache-fault", files=["pages"])
+        messages = [mail.message(f"precious-{number:02}", 20_000) for number in range(12)]
+        for message in messages:
+            liars[0].lmtp().deliver(OWNER, message)
+        self.fill(FILLER, 1.8)
+        self.cluster.checkpoint()
+        for node, subject in zip(liars, (b"precious-03", b"precious-08")):
+            segment = next(path for path in node.data.glob("db0/segment-*") if subject in path.read_bytes())
+            at = segment.read_bytes().index(subject)
+            with open(segment, "r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), bytes(4096), at - at % 4096)
+                os.fsync(file.fileno())
+        for node in liars:
+            node.fault("lose-cache")
+            node.fault("drop-page-cache")
+        third.start()
+        wait_until(lambda: self.cluster.verify(0)["unrepairable"] == 0, self.cluster.summary, seconds=120, pause=1)
+        self.assert_stored(OWNER, messages)
+
 
 class NodeDownForGood(KeptLogCase):
     def test_the_others_keep_their_log_within_its_share_of_the_disk_and_take_all_mail(self):

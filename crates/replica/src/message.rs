@@ -131,6 +131,11 @@ pub enum Message {
         /// The next record boundary that the sender knows. If its log starts later, that is where.
         boundary: Position,
     },
+    /// For a record that a rebuild lacks. It may lie in a segment. Silence means no.
+    FetchKeptRecord {
+        at: Position,
+    },
+    KeptRecord(Bytes),
 }
 
 /// What a leader asks of a copy that has diverged.
@@ -192,6 +197,8 @@ impl Message {
                 | Self::Pages { .. }
                 | Self::FetchOldLog { .. }
                 | Self::OldLog { .. }
+                | Self::FetchKeptRecord { .. }
+                | Self::KeptRecord(_)
                 | Self::Seed { .. }
         )
     }

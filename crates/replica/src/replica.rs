@@ -10,7 +10,7 @@ use crate::chores::Chores;
 use crate::context::Context;
 use crate::failover::Canvass;
 use crate::message::Witness;
-use crate::repair::Repair;
+use crate::repair::{Lending, Repair};
 use crate::roles::Role;
 use crate::{
     Action, CopyStatus, FolderId, Input, Message, NodeId, Notice, Pacer, Proof, RoleName, Room,
@@ -154,7 +154,9 @@ impl Replica {
                 let (images, lag) = (Vec::new(), Duration::ZERO);
                 cx.send(from, Message::Pages { id, images, lag });
             }
-            Message::FetchOldLog { .. } if is_misleading => {}
+            Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}
+            Message::FetchKeptRecord { at } => repair.lending.asked(cx, from, at),
+            Message::KeptRecord(record) => Lending::answered(cx, record),
             Message::FetchPages { id, pages, through } => {
                 repair.source.asked(cx, from, id, pages, through)
             }
@@ -235,6 +237,9 @@ impl Replica {
             Event::LogRead(id, read) if self.repair.log_patrol.is_reading(id) => {
                 self.repair.log_patrol.read(cx, read);
             }
+            Event::LogRead(id, read) if self.repair.lending.is_reading(id) => {
+                self.repair.lending.read(cx, id, read);
+            }
             Event::LogRead(id, read) => self.role.log_read(cx, id, read),
             Event::LogMended => self.repair.log_patrol.mended(cx),
             Event::Fault(fault) => {
@@ -252,11 +257,7 @@ impl Replica {
                 let repair = &mut self.repair;
                 (repair.retention).segment_done(cx, &mut repair.log_patrol, outcome);
             }
-            Event::Rebuilt(id, images) => {
-                if let Some(images) = self.repair.source.rebuilt(cx, id, images) {
-                    self.repair.fetcher.rebuilt(cx, id, images);
-                }
-            }
+            Event::Rebuilt(id, images) => self.repair.rebuilt(cx, id, images),
             Event::Finding(finding) => cx.report(finding),
             Event::Checkpointed(sequence) => self.chores.checkpointed(sequence),
             Event::Checked(report) => {

@@ -101,14 +101,15 @@ impl Patchwork {
 }
 
 /// The newest record goes first, so pages that were written together share one read of it.
+/// It also returns the positions of the records for want of which a page failed.
 pub(crate) async fn rebuild(
     io: &Io,
     config: &Config,
     mut history: History,
     pages: Vec<Patchwork>,
-) -> Vec<(PageId, Buffer)> {
+) -> (Vec<(PageId, Buffer)>, Vec<Position>) {
     let mut waiting = BTreeMap::<Position, Vec<Patchwork>>::new();
-    let mut rebuilt = Vec::new();
+    let (mut rebuilt, mut holes) = (Vec::new(), Vec::new());
     for page in pages {
         let position = page.wanted.version.position;
         let is_wanted = |base: &&Buffer| VerifiedPage::check((*base).clone(), page.wanted).is_ok();
@@ -140,8 +141,11 @@ pub(crate) async fn rebuild(
                 }
                 None => page.over_bases(),
             };
+            if image.is_none() && record.is_none() && holes.last() != Some(&position) {
+                holes.push(position);
+            }
             rebuilt.extend(image.map(|image| (id, image)));
         }
     }
-    rebuilt
+    (rebuilt, holes)
 }

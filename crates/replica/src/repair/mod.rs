@@ -2,6 +2,7 @@
 //!
 //! - `patrol` looks for bad pages, and `log_patrol` for holes in the log, which it also fills.
 //! - `fetcher` gets each pending page from a peer or from the log; `source` supplies the peers'.
+//! - `lending` bridges a hole in the kept log with a peer's record.
 //! - `hedge` asks a peer for a page that this disk is merely late with.
 //! - `retention` keeps the log beyond the ring for as long as repair may need it.
 //! - `pacer` is shared by a node's copies, and keeps all that out of the way of mail.
@@ -13,6 +14,7 @@ mod attempts;
 mod cases;
 mod fetcher;
 mod hedge;
+mod lending;
 mod log_patrol;
 mod pacer;
 mod pass;
@@ -24,12 +26,14 @@ mod source;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_store::{CheckReport, Finding, PageFault, PageId, Position};
+use candor_disk::Buffer;
+use candor_store::{CheckReport, Finding, PageFault, PageId, Position, ReadId};
 
 pub(crate) use cases::Cases;
 pub use cases::{Incident, RepairCounts, RepairSource, SourceFailure};
 use fetcher::Fetcher;
 use hedge::Hedges;
+pub(crate) use lending::Lending;
 use log_patrol::LogPatrol;
 pub use pacer::{Pacer, RepairSettings};
 use patrol::Patrol;
@@ -57,6 +61,7 @@ pub(crate) struct Repair {
     pub hedges: Hedges,
     pub fetcher: Fetcher,
     pub source: Source,
+    pub lending: Lending,
     pub patrol: Patrol,
     pub log_patrol: LogPatrol,
     pub retention: Retention,
@@ -98,6 +103,14 @@ impl Repair {
         if let Some(images) = self.hedges.answered(cx, id, images) {
             self.fetcher.peer_answered(cx, from, id, images, lag);
         }
+    }
+
+    pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Buffer)>) {
+        if let Some(images) = self.source.rebuilt(cx, id, images) {
+            self.fetcher.rebuilt(cx, id, images);
+        }
+        // Only pages that are at risk have been through a whole round of sources.
+        Lending::ask_for_holes(cx, !cx.store.is_complete());
     }
 
     fn advance_repairs(&mut self, cx: &mut Context) -> bool {
@@ -152,6 +165,9 @@ impl Repair {
 
     pub fn page_repaired(&mut self, cx: &mut Context, page: PageId) {
         self.fetcher.repaired(page);
+        if cx.store.pending().is_empty() {
+            cx.store.forget_borrowed_records();
+        }
         cx.actions.extend(cx.cases.close(page, cx.now));
     }
 

@@ -8,6 +8,7 @@
 //! (`replicate.rs`). The caller says what is `committed`. A record is `applied` to the pages once it
 //! is both committed and durable here, so no page is ever ahead of this copy's log (I3, I4).
 
+mod borrowed;
 mod check;
 mod checkpoints;
 mod export;
@@ -64,6 +65,7 @@ pub struct Store {
     check: Option<Check>,
     read_back: ReadBack,
     segments: Segments,
+    borrowed: borrowed::Borrowed,
     bookmark: PageId,
     /// The pages that each inspection has yet to get from the disk.
     inspections: BTreeMap<ReadId, usize>,
@@ -97,7 +99,8 @@ pub(crate) enum Finished {
     LogRead(ReadId, Result<Vec<Record>, Finding>),
     FilesChecked(check::FileFindings),
     MetadataChecked(check::FileFindings),
-    Rebuilt(ReadId, Vec<(PageId, Buffer)>),
+    /// With the positions of the records that it lacked.
+    Rebuilt(ReadId, Vec<(PageId, Buffer)>, Vec<Position>),
     LogMended(Result<Option<Stretch>, DiskError>),
     Segment(segments::SegmentIo),
 }
@@ -110,6 +113,7 @@ impl Store {
         let mut store = Self {
             read_back: ReadBack::default(),
             segments: recovered.segments,
+            borrowed: Default::default(),
             bookmark: recovered.root.bookmark,
             inspections: BTreeMap::new(),
             mend: None,
@@ -284,7 +288,10 @@ impl Store {
                 self.out.push(Event::LogMended);
             }
             Step::Done(Finished::Segment(done)) => self.segment_io_done(done),
-            Step::Done(Finished::Rebuilt(id, pages)) => self.out.push(Event::Rebuilt(id, pages)),
+            Step::Done(Finished::Rebuilt(id, pages, holes)) => {
+                self.borrowed.note_holes(holes);
+                self.out.push(Event::Rebuilt(id, pages));
+            }
             Step::Done(Finished::MetadataChecked(found)) => {
                 for finding in self.weigh(found) {
                     self.out.push(Event::Finding(finding));

@@ -173,16 +173,10 @@ impl Store {
             patchwork
         };
         let pages = pages.into_iter().map(patchwork).collect();
-        let tail = self.log.records_from(Position(0)).cloned().collect();
-        let history = log::History::new(
-            self.rebuild_start(),
-            self.log.epochs.clone(),
-            self.segments.of_log().collect(),
-            tail,
-        );
-        let config = self.config;
+        let (config, history) = (self.config, self.history());
         self.proceed(Routine::start(move |io| async move {
-            Finished::Rebuilt(id, rebuild::rebuild(&io, &config, history, pages).await)
+            let (images, holes) = rebuild::rebuild(&io, &config, history, pages).await;
+            Finished::Rebuilt(id, images, holes)
         }));
     }
 

@@ -1,7 +1,7 @@
 //! Reads the segments again, one part at a time, at the caller's pace.
 //!
 //! No peer has the same segments, so damage is only noted. A damaged segment still serves what is
-//! left of it, and is deleted by the same rule as any other. But it no longer stands in for other log.
+//! left of it, with records borrowed from peers. It is deleted by the same rule as any other. But it no longer stands in for other log.
 //!
 //! | what is wrong | in a segment written since the start | in an older one |
 //! |---|---|---|

@@ -91,6 +91,20 @@ fn a_hole_in_the_chain_gives_no_page_rather_than_a_wrong_one() {
 }
 
 #[test]
+fn a_borrowed_record_bridges_a_hole_in_the_chain() {
+    let (mut node, _) = with_a_lost_chain();
+    let link = node.history[node.history.len() - 5].clone();
+    let offset = link.position().0 % MIN_LOG_BYTES;
+    node.faulty()
+        .flip_bit_at(file(FileKind::Log), offset)
+        .unwrap();
+    assert!(!rebuild(&mut node, 3, None, ANY_LENGTH));
+    assert_eq!(Vec::from_iter(node.store.take_holes()), [link.position()]);
+    node.store.borrow_record(link);
+    assert!(rebuild(&mut node, 3, None, ANY_LENGTH));
+}
+
+#[test]
 fn nothing_is_rebuilt_from_log_that_has_been_recycled() {
     let mut node = Node::leader();
     node.make_stale(3, 1);

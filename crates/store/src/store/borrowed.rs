@@ -1,0 +1,80 @@
+//! Records from other copies, which bridge the holes that rebuilds meet in this copy's kept log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use candor_disk::FileKind;
+
+use super::{Finished, Store};
+use crate::log::History;
+use crate::routine::Routine;
+use crate::{Damage, Finding, Position, ReadId, Record};
+
+const MAX_HOLES: usize = 64;
+const MAX_BYTES: usize = 8 << 20;
+
+#[derive(Default)]
+pub(super) struct Borrowed {
+    /// Met since the caller last asked.
+    holes: BTreeSet<Position>,
+    records: BTreeMap<Position, Record>,
+}
+
+impl Borrowed {
+    pub fn note_holes(&mut self, holes: Vec<Position>) {
+        let room = MAX_HOLES - self.holes.len();
+        self.holes.extend(holes.into_iter().take(room));
+    }
+}
+
+impl Store {
+    /// The log as a rebuild reads it.
+    pub(super) fn history(&self) -> History {
+        let borrowed = self.borrowed.records.range(..self.log.tail_start());
+        let borrowed = borrowed.map(|(_, record)| record);
+        History::new(
+            self.rebuild_start(),
+            self.log.epochs.clone(),
+            self.segments.of_log().collect(),
+            (borrowed.chain(self.log.records_from(Position(0))).cloned()).collect(),
+        )
+    }
+
+    /// Where rebuilds have lacked a record, since the last call.
+    pub fn take_holes(&mut self) -> BTreeSet<Position> {
+        std::mem::take(&mut self.borrowed.holes)
+    }
+
+    /// Reads one applied record, from a segment if need be. The result comes as `Event::LogRead`.
+    pub fn read_kept_record(&mut self, id: ReadId, at: Position) {
+        let (config, mut history) = (self.config, self.history());
+        let is_applied = (Position::START..self.applied().position).contains(&at);
+        let absent = Finding {
+            file: config.file(FileKind::Log),
+            offset: at.0 % config.log_bytes,
+            damage: Damage::Truncated,
+        };
+        self.proceed(Routine::start(move |io| async move {
+            let record = match is_applied {
+                true => history.record(&io, &config, at).await,
+                false => None,
+            };
+            Finished::LogRead(id, record.map(|it| vec![it]).ok_or(absent))
+        }));
+    }
+
+    /// Keeps an applied record, from any source, for the rebuilds that follow.
+    pub fn borrow_record(&mut self, record: Record) {
+        let (at, records) = (record.position(), &mut self.borrowed.records);
+        if at >= self.pager.applied.position || record.lsn() != self.log.epochs.lsn(at) {
+            return;
+        }
+        if records.values().map(|it| it.bytes().len()).sum::<usize>() >= MAX_BYTES {
+            records.clear();
+        }
+        records.insert(at, record);
+    }
+
+    pub fn forget_borrowed_records(&mut self) {
+        self.borrowed.records.clear();
+    }
+}
