@@ -128,6 +128,18 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertEqual(candor(*offline).returncode, 0)
         self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
 
+    def test_mail_for_a_database_that_was_left_empty_waits(self):
+        self.start()
+        kept, lost = (next(it for it in self.users()[1:] if self.cluster.database_of(it) == id) for id in (0, 1))
+        self.flush()
+        result = self.try_restore("part", "--archive-key", self.key, "--database", 0)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        restored = cluster.Cluster(self.folder / "part", users=1)
+        self.addCleanup(restored.destroy)
+        restored.start()
+        self.deliver([kept], cluster=restored)
+        self.assertRaisesRegex(LmtpError, "^451", self.deliver, [lost], cluster=restored)
+
     def test_uploading_follows_copies_that_move(self):
         self.start(nodes=6, databases=1, users=2)
         old = [copy["node"] for copy in self.cluster.databases()[0]["copies"]]

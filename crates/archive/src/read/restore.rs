@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use candor_disk::{Buffer, Disk, FileKind};
-use candor_store::{Config, Epoch, Identity, MapDraft, PAGE_BYTES, PageId, Record, VerifiedPage};
+use candor_store::{
+    Config, Epoch, Identity, LogPoint, MapDraft, PAGE_BYTES, PageId, Record, VerifiedPage,
+};
 use futures_util::{StreamExt, stream};
 
 use super::find::Images;
@@ -77,6 +79,18 @@ impl History {
             copies.restore(point, accepts_loss)
         };
         (self.with_point(config.database, identity, at, attempt)).await
+    }
+
+    /// Writes empty copies in a new timeline, so that they are not taken for a database that never
+    /// had accounts.
+    pub async fn leave_empty(&self, config: Config, disks: &[&dyn Disk]) -> Result<()> {
+        let epoch = new_timeline(UnixMs::now(), self.last_timeline(config.database).await?);
+        let image = MapDraft::default().branch(LogPoint::GENESIS, epoch, config.identity, &[]);
+        let image = image.expect("an empty map is the first log's");
+        for &disk in disks {
+            image.clone().install(config).finish(disk)?;
+        }
+        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use crate::admin::doubt::AccountsInDoubt;
 use crate::admin::status::ClusterStatus;
 use crate::process::say;
 
-pub const ADVICE: &str = "Mail for addresses that are unknown there, user+detail among them, gets \
+pub const ADVICE: &str = "Mail for unknown addresses, user+detail among them, gets \
     \"try again\". Create the missing accounts, then run `candor database confirm-accounts --all`.";
 
 pub async fn tell(client: &Client, status: &ClusterStatus) -> anyhow::Result<()> {

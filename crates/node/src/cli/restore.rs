@@ -89,6 +89,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     }
     identity.save(dir)?;
     std::fs::remove_dir(&unfinished)?;
+    say(super::doubt::ADVICE);
     match options.hosts.is_empty() {
         true => say(format_args!(
             "restored. Serve it with:\n  candor dev --dir {}",
@@ -123,7 +124,7 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
     }
     let is_wanted =
         |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
-    for database in layout.database_ids().filter(is_wanted) {
+    for database in layout.database_ids() {
         let open = |node: NodeId| {
             let folder = dir.join(format!("node{node}/data"));
             std::fs::create_dir_all(&folder).and_then(|()| FileDisk::open(&folder))
@@ -135,6 +136,10 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
             log_bytes: layout.log_bytes,
             ..Config::new(database, secret.identity(&layout, database))
         };
+        if !is_wanted(&database) {
+            history.leave_empty(config, &disks).await?;
+            continue;
+        }
         let (archived, at) = (archived_identity(history, database), options.at);
         let at = at.unwrap_or(UnixMs::LATEST);
         let restored = history.restore(archived, at, options.accept_data_loss, config, &disks);
