@@ -62,6 +62,7 @@ pub async fn compare(
     for name in theirs
         .subscriptions
         .symmetric_difference(&ours.subscriptions)
+        .filter(|name| !theirs.is_silent_on(name))
     {
         note(name, "only one side subscribes to it", names_are_newer);
     }

@@ -17,6 +17,8 @@ use crate::{Account, Error, Listing, Progress, Result, Source, Summary, Survey, 
 pub struct Pass<'p> {
     /// Folders that can't catch up are emptied and copied afresh, unless they hold mail of their own.
     pub may_replace: bool,
+    /// Mail may go although the source may not have it.
+    pub may_delete: bool,
     /// For a source without MODSEQs. Clients may remember some from that server all the same, so this
     /// should be above any that it can have given: the time in milliseconds is.
     pub first_modseq: ModSeq,
@@ -56,7 +58,7 @@ impl Pass<'_> {
         let here = account.names().await?;
         let survey = source.survey().await?;
         let here = account.origins(&folder_names(&here)).await?;
-        let mut plan = plan(&survey.folders, here, self.may_replace)?;
+        let mut plan = plan(&survey, here, self)?;
         let mut outcome = Outcome {
             left_out: survey.left_out.clone(),
             deleted_folders: plan.deletions.len() as u64,
@@ -281,7 +283,7 @@ async fn copy_names<S: MailService>(account: &Account<S>, survey: &Survey) -> Re
     let here = BTreeMap::from_iter(names.iter().map(|it| (it.name.as_str(), it)));
     let mut changes = Vec::new();
     for ListedName { name, .. } in names.iter().filter(|it| it.is_subscribed) {
-        if !survey.subscriptions.contains(name) {
+        if !survey.subscriptions.contains(name) && !survey.is_silent_on(name) {
             changes.push((name, Change::Unsubscribe { name: name.clone() }));
         }
     }

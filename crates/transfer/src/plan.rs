@@ -8,12 +8,14 @@
 //! | has been changed since | replace* | delete* |
 //!
 //! \* Only if the operator allows it. Otherwise it is a clash.
+//!
+//! A folder that the source's survey passes over stays as it is.
 
 use std::collections::BTreeMap;
 
 use candor_mail::{FolderOrigin, INBOX, Phase};
 
-use crate::{Error, Result, SourceFolder};
+use crate::{Error, Pass, Result, SourceFolder, Survey};
 
 pub(crate) struct Plan {
     pub folders: Vec<Planned>,
@@ -27,16 +29,27 @@ pub(crate) struct Planned {
     pub is_validity_shared: bool,
 }
 
-pub(crate) fn plan(
-    folders: &[SourceFolder],
-    here: Vec<FolderOrigin>,
-    may_replace: bool,
-) -> Result<Plan> {
+pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Result<Plan> {
+    let (folders, may_replace) = (&survey.folders, pass.may_replace);
     let mut clashes = name_clashes(folders);
     let mut here = BTreeMap::from_iter(here.into_iter().map(|it| (it.folder.name.clone(), it)));
     let pairs = Vec::from_iter(folders.iter().map(|it| (it, here.remove(&it.name))));
-    let (deletions, own): (Vec<_>, Vec<_>) =
-        here.into_values().partition(|it| it.transfer.is_some());
+    let (deletions, own): (Vec<_>, Vec<_>) = here.into_values().partition(|here| {
+        let (name, Some(last)) = (&here.folder.name, here.transfer) else {
+            return false;
+        };
+        if !survey.is_silent_on(name) {
+            return true;
+        }
+        // If it stayed, it would be closed for good.
+        if last.phase == Phase::Filling && here.folder.messages > 0 && !pass.may_delete {
+            clashes.push(format!(
+                "folder {name:?} is left out, but an earlier pass broke off in it \
+                 (copy it once more, or --allow-deletions deletes it here)"
+            ));
+        }
+        last.phase != Phase::Whole
+    });
 
     let mut sharers = BTreeMap::<u32, usize>::new();
     let own = own.iter().map(|it| it.folder.uid_validity);

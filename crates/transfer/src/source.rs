@@ -33,6 +33,33 @@ pub struct Survey {
     pub subscriptions: BTreeSet<String>,
     /// What the source has and Candor does not keep, in words for the operator.
     pub left_out: BTreeSet<String>,
+    pub excluded: Excluded,
+    /// Folders that the source may have, though they are not listed. In Candor's form.
+    pub passed_over: BTreeSet<String>,
+}
+
+impl Survey {
+    pub(crate) fn new(excluded: Excluded) -> Self {
+        Self {
+            excluded,
+            ..Self::default()
+        }
+    }
+
+    /// If so, it notes that.
+    pub(crate) fn excludes(&mut self, name: &str, source_name: &str) -> bool {
+        let is_excluded = self.excluded.covers(name, source_name);
+        if is_excluded {
+            (self.left_out).insert(format!("folder {source_name:?}, as asked"));
+            self.passed_over.insert(name.to_owned());
+        }
+        is_excluded
+    }
+
+    /// Then its absence does not mean that the source has deleted it, or unsubscribed from it.
+    pub(crate) fn is_silent_on(&self, name: &str) -> bool {
+        self.passed_over.contains(name) || self.excluded.covers(name, name)
+    }
 }
 
 #[derive(Clone, Debug)]

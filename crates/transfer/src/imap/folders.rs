@@ -21,7 +21,8 @@ struct Listed {
 
 impl ImapSource {
     pub(super) async fn survey_folders(&mut self) -> Result<Survey> {
-        let (foreign, mut survey) = (self.foreign_prefixes().await?, Survey::default());
+        let foreign = self.foreign_prefixes().await?;
+        let mut survey = Survey::new(self.excluded.clone());
         let prefix_of = |name: &str| foreign.iter().find(|it| name.starts_with(it.as_str()));
         let has_uses = ["SPECIAL-USE", "LIST-EXTENDED"].map(|it| self.offered.contains(it));
         let options = match has_uses {
@@ -36,8 +37,7 @@ impl ImapSource {
                 (survey.left_out).insert(format!("the shared folders under {prefix:?}"));
                 continue;
             }
-            if self.excluded.covers(&listed.name, &source_name) {
-                (survey.left_out).insert(format!("folder {source_name:?}, as asked"));
+            if survey.excludes(&listed.name, &source_name) {
                 continue;
             }
             let opened = self.examine(&source_name).await;

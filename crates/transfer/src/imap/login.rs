@@ -59,6 +59,11 @@ impl Server {
         if !wants_tls {
             return Ok((connection, offered));
         }
+        if !offered.contains("STARTTLS") {
+            let why = "the source offers no STARTTLS, so the password was not sent. \
+                       Use imaps://, or --allow-cleartext on a network that you trust";
+            return Err(Error::Unsupported(why.into()));
+        }
         (connection.run("STARTTLS", &[b"STARTTLS"], |_| Ok(()))).await?;
         let mut connection = Connection::new(self.shake_hands(connection.into_stream()?).await?);
         let offered = capabilities(&mut connection).await?;

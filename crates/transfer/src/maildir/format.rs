@@ -102,9 +102,14 @@ impl Keywords {
         self.0.iter().enumerate().filter_map(line).collect()
     }
 
+    /// Those that [`Self::flags_of`] has to drop.
+    pub(super) fn unnamed_letters(&self, file_name: &str) -> impl Iterator<Item = char> {
+        let (letters, all) = (letters_in(file_name), ('a'..='z').zip(&self.0));
+        all.filter_map(|(it, name)| (name.is_none() && letters.contains(it)).then_some(it))
+    }
+
     pub fn flags_of(&self, file_name: &str) -> Flags {
-        let letters = file_name.split_once(":2,").map_or("", |it| it.1);
-        let letters = letters.split(',').next().unwrap_or_default();
+        let letters = letters_in(file_name);
         let bits = LETTERS.iter().filter(|(it, _)| letters.contains(*it));
         let keywords = ('a'..='z')
             .zip(&self.0)
@@ -135,10 +140,15 @@ pub(super) fn base_name(file_name: &str) -> &str {
     file_name.split(':').next().unwrap_or_default()
 }
 
-/// The size with CRLF, if the name has it.
-pub(super) fn served_bytes(file_name: &str) -> Option<u64> {
-    let mut fields = base_name(file_name).split(',');
-    fields.find_map(|it| it.strip_prefix("W=")?.parse().ok())
+/// `S=` is the file's size, and `W=` its size with CRLF.
+pub(super) fn size_in(file_name: &str, field: &str) -> Option<u64> {
+    let mut fields = base_name(file_name).split(',').skip(1);
+    fields.find_map(|it| it.strip_prefix(field)?.parse().ok())
+}
+
+fn letters_in(file_name: &str) -> &str {
+    let letters = file_name.split_once(":2,").map_or("", |it| it.1);
+    letters.split(',').next().unwrap_or_default()
 }
 
 pub fn parse_subscriptions(text: &str) -> BTreeSet<String> {
@@ -165,12 +175,15 @@ pub(super) fn folder_name<'l>(levels: impl Iterator<Item = &'l str>) -> String {
 }
 
 pub(super) fn stored_name(name: &str, separator: &str) -> String {
-    // No more is escaped than must be, so that other names are right without the plugin.
+    // Just what the plugin escapes, or it would not find the folder. Other names are right without it.
     let escape = |level: &str| {
-        let level = (ESCAPES.iter().rev()).fold(utf7::encode(level), |it, (_, code)| {
-            it.replace(code, &code.replace('\\', "\\5c"))
-        });
-        level.replace('.', "\\2e")
+        let level = utf7::encode(level)
+            .replace('\\', "\\5c")
+            .replace('.', "\\2e");
+        match level.strip_prefix('~') {
+            Some(rest) => format!("\\7e{rest}"),
+            None => level,
+        }
     };
     Vec::from_iter(name.split(SEPARATOR).map(escape)).join(separator)
 }

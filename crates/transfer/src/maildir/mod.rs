@@ -1,5 +1,6 @@
 //! Dovecot's Maildir, as a source and as the way out.
 
+mod directory;
 mod export;
 mod format;
 mod source;

@@ -1,49 +1,60 @@
 //! Reads a Maildir in the Maildir++ or the `fs` layout. It changes nothing, and takes no locks.
 
-use std::collections::{BTreeMap, HashMap};
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use candor_mail::{INBOX, InternalDate, MAX_LEVELS, ModSeq, Uid, UidValidity, Uses};
+use rustix::fs::{FileType, Stat};
 
+use super::directory::{Directory, kind};
 use super::format::{self, KEYWORDS, Keywords, SUBSCRIPTIONS, UID_LIST, UidList, with_crlf};
 use crate::pump::off_thread;
 use crate::source::MAX_NAMES;
-use crate::{
-    Error, Excluded, Listing, MAX_MESSAGE_BYTES, Mail, Result, Source, SourceFolder, Summary,
-    Survey,
-};
+use crate::{Error, Excluded, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
 
 /// For a folder that Dovecot has never opened, so that no client knows it.
 const UNOPENED_VALIDITY: UidValidity = UidValidity(1);
 /// Only a folder in which files are renamed all the time needs more.
 const SCAN_TRIES: usize = 5;
 /// How files start that Dovecot's plugins have packed or encrypted.
-const NOT_PLAIN: [&[u8]; 6] = [
+const NOT_PLAIN: [&[u8]; 5] = [
     b"\x1f\x8b\x08",
-    b"BZh91AY",
     b"\xfd7zXZ\0",
     b"\x28\xb5\x2f\xfd",
     b"Dovecot-LZ4",
     b"CRYPTED\x03\x07",
 ];
 
+/// The directories with a folder's messages. `new` comes first, since files move from there.
+const PARTS: [&str; 2] = ["new", "cur"];
+
 pub struct MaildirSource {
+    /// Otherwise a file that has not the size in its name counts as cut off, or packed.
+    pub has_inexact_sizes: bool,
     pub excluded: Excluded,
     root: PathBuf,
-    /// Of the folder that was listed last.
-    files: Arc<BTreeMap<Uid, PathBuf>>,
+    /// The folder that was listed last, and its files.
+    listed: Arc<(String, BTreeMap<Uid, FileName>)>,
+}
+
+/// With its place in [`PARTS`].
+type FileName = (usize, String);
+/// By base name.
+type Found = BTreeMap<String, (FileName, Stat)>;
+
+struct Folder {
+    top: Directory,
+    parts: [Option<Directory>; 2],
 }
 
 impl MaildirSource {
     pub fn new(root: PathBuf) -> Self {
         Self {
+            has_inexact_sizes: false,
             excluded: Excluded::default(),
             root,
-            files: Arc::default(),
+            listed: Arc::default(),
         }
     }
 }
@@ -51,214 +62,295 @@ impl MaildirSource {
 impl Source for MaildirSource {
     async fn survey(&mut self) -> Result<Survey> {
         let (root, excluded) = (self.root.clone(), self.excluded.clone());
-        off_thread(move || survey(&root, &excluded)).await
+        off_thread(move || survey(&Directory::root(&root)?, excluded)).await
     }
 
     async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
-        let path = self.root.join(&folder.source_name);
-        let (listing, files) = off_thread(move || list(&path)).await?;
-        self.files = Arc::new(files);
+        let (root, place) = (self.root.clone(), folder.source_name.clone());
+        let list = move || Folder::open(&Directory::root(&root)?, &place)?.list();
+        let (listing, files) = off_thread(list).await?;
+        self.listed = Arc::new((folder.source_name.clone(), files));
         Ok(listing)
     }
 
     async fn read(&mut self, wanted: &[Summary]) -> Result<Vec<Mail>> {
-        let (files, wanted) = (self.files.clone(), wanted.to_vec());
-        off_thread(move || read(&files, wanted)).await
+        let (root, listed, wanted) = (self.root.clone(), self.listed.clone(), wanted.to_vec());
+        let checks_sizes = !self.has_inexact_sizes;
+        off_thread(move || {
+            let folder = Folder::open(&Directory::root(&root)?, &listed.0)?;
+            folder.read(&listed.1, wanted, checks_sizes)
+        })
+        .await
     }
 }
 
-fn survey(root: &Path, excluded: &Excluded) -> Result<Survey> {
-    let mut found = Vec::new();
-    if is_folder(root) {
-        found.push((INBOX.to_owned(), String::new()));
-    }
-    let mut unvisited = vec![String::new()];
-    while let Some(parent) = unvisited.pop() {
-        for name in names_in(&root.join(&parent))? {
-            let place = format!("{parent}{name}");
-            let path = root.join(&place);
-            if matches!(&name[..], "cur" | "new" | "tmp")
-                || name.starts_with("..")
-                || !path.is_dir()
+fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
+    let (mut survey, mut seen) = (Survey::new(excluded), 0);
+    let mut unvisited = vec![(INBOX.to_owned(), String::new())];
+    while let Some((name, place)) = unvisited.pop() {
+        seen += 1;
+        if place.split('/').count() > MAX_LEVELS || seen + unvisited.len() > MAX_NAMES {
+            return Err(Error::file(&root.path)("it has too many folders or levels"));
+        }
+        let (folder, is_dotted) = (Folder::open(root, &place), place.starts_with('.'));
+        let is_excluded = survey.excludes(&name, &place);
+        let folder = match folder {
+            Err(_) if is_excluded => continue,
+            folder => folder?,
+        };
+        let names = if is_dotted {
+            vec![]
+        } else {
+            folder.top.names()?
+        };
+        for child in &names {
+            if matches!(&child[..], "cur" | "new" | "tmp")
+                || child.starts_with("..")
+                || !folder.top.may_be_directory(child)
             {
                 continue;
             }
+            let place = format!("{place}/{child}")
+                .trim_start_matches('/')
+                .to_owned();
             let name = match place.strip_prefix('.') {
                 Some(dotted) => format::folder_name(dotted.split('.')),
-                None => {
-                    unvisited.push(format!("{place}/"));
-                    format::folder_name(place.split('/'))
-                }
+                None => format::folder_name(place.split('/')),
             };
-            if place.split('/').count() > MAX_LEVELS || found.len() + unvisited.len() > MAX_NAMES {
-                return Err(Error::file(root)("it has too many folders or levels"));
-            }
-            found.extend(is_folder(&path).then_some((name, place)));
+            unvisited.push((name, place));
         }
-    }
-    let mut survey = Survey::default();
-    found.sort();
-    for (name, source_name) in found {
-        if excluded.covers(&name, &source_name) {
-            (survey.left_out).insert(format!("folder {source_name:?}, as asked"));
+        if is_excluded {
             continue;
         }
-        survey.folders.push(SourceFolder {
-            uid_validity: uid_list(&root.join(&source_name))?.validity,
-            uses: Uses::NONE,
-            name,
-            source_name,
-        });
+        let validity = folder.uid_list()?.map(|it| it.validity);
+        if folder.parts.iter().any(Option::is_some) {
+            survey.folders.push(SourceFolder {
+                uid_validity: validity.unwrap_or(UNOPENED_VALIDITY),
+                uses: Uses::NONE,
+                name,
+                source_name: place,
+            });
+        } else if names.is_empty() {
+            // It may be where a volume should be mounted.
+            (survey.left_out).insert(format!("{place:?}, which has neither cur nor new"));
+            survey.passed_over.insert(name);
+        }
     }
     if survey.folders.is_empty() {
-        return Err(Error::file(root)("it is no Maildir"));
+        return Err(Error::file(&root.path)("it is no Maildir"));
     }
-    let subscriptions = read_text(&root.join(SUBSCRIPTIONS))?.unwrap_or_default();
+    (survey.folders).sort_by_cached_key(|it| (it.name.clone(), it.source_name.clone()));
+    let subscriptions = root.read_text(SUBSCRIPTIONS)?.unwrap_or_default();
     survey.subscriptions = format::parse_subscriptions(&subscriptions);
-    (survey.subscriptions).retain(|name| !excluded.covers(name, name));
+    (survey.subscriptions).retain(|name| !survey.excluded.covers(name, name));
     Ok(survey)
 }
 
-fn is_folder(path: &Path) -> bool {
-    ["cur", "new"].iter().any(|part| path.join(part).is_dir())
-}
-
-fn uid_list(folder: &Path) -> Result<UidList> {
-    let path = folder.join(UID_LIST);
-    match read_text(&path)? {
-        Some(text) => UidList::parse(&text).map_err(Error::file(path)),
-        None => Ok(UidList {
-            validity: UNOPENED_VALIDITY,
-            uid_next: Uid(1),
-            uids: HashMap::new(),
-        }),
+impl Folder {
+    fn open(root: &Directory, place: &str) -> Result<Self> {
+        let top = root.descend(place)?;
+        let parts = [top.child(PARTS[0])?, top.child(PARTS[1])?];
+        Ok(Self { top, parts })
     }
-}
 
-fn list(folder: &Path) -> Result<(Listing, BTreeMap<Uid, PathBuf>)> {
-    let (found, mut list) = (settled_files(folder)?, uid_list(folder)?);
-    let keywords = Keywords::parse(&read_text(&folder.join(KEYWORDS))?.unwrap_or_default());
-    let (mut messages, mut files) = (Vec::new(), BTreeMap::new());
-    for (base, (path, metadata)) in found {
-        // Dovecot has not seen it yet. It too numbers such files in the order of their names.
-        let uid = list.uids.get(&base).copied().unwrap_or(list.uid_next);
-        let after = uid.0.checked_add(1).ok_or("it has used up its UIDs");
-        list.uid_next = list.uid_next.max(Uid(after.map_err(Error::file(folder))?));
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        messages.push(Summary {
-            uid,
-            modseq: ModSeq(0),
-            flags: keywords.flags_of(&name),
-            date: InternalDate {
-                unix_seconds: metadata.mtime(),
-                zone_minutes: 0,
-            },
-            bytes: format::served_bytes(&name).unwrap_or(metadata.len()),
+    fn uid_list(&self) -> Result<Option<UidList>> {
+        let parse = |text: String| UidList::parse(&text);
+        let list = self.top.read_text(UID_LIST)?.map(parse).transpose();
+        match list.map_err(Error::file(self.top.path.join(UID_LIST)))? {
+            Some(list) if !list.uids.is_empty() && self.parts[1].is_none() => {
+                Err(Error::file(&self.top.path)("it lists mail, but has no cur"))
+            }
+            list => Ok(list),
+        }
+    }
+
+    fn list(&self) -> Result<(Listing, BTreeMap<Uid, FileName>)> {
+        self.list_with(Self::settled_files)
+    }
+
+    fn list_with(
+        &self,
+        scan: impl FnOnce(&Self) -> Result<Found>,
+    ) -> Result<(Listing, BTreeMap<Uid, FileName>)> {
+        let first_late = self.uid_list()?.map_or(Uid(1), |it| it.uid_next);
+        let (mut found, mut left_out) = (scan(self)?, BTreeSet::new());
+        let path = self.top.path.display();
+        let mut list = self.uid_list()?.unwrap_or_else(|| {
+            left_out.extend((!found.is_empty()).then(|| {
+                format!(
+                    "the UIDs of {path}, which has no {UID_LIST}. Does CONTROL= keep it elsewhere?"
+                )
+            }));
+            UidList {
+                validity: UNOPENED_VALIDITY,
+                uid_next: Uid(1),
+                uids: HashMap::new(),
+            }
         });
-        files.insert(uid, path);
+        // One that got its UID during the scan may have been missed, so the listing ends before it.
+        let missed = (list.uids.iter())
+            .filter(|&(base, &uid)| uid >= first_late && !found.contains_key(base));
+        if let Some(end) = missed.map(|(_, &uid)| uid).min() {
+            found.retain(|base, _| list.uids.get(base).is_some_and(|&uid| uid < end));
+            list.uid_next = end;
+        }
+        let text = self.top.read_text(KEYWORDS)?;
+        let keywords = Keywords::parse(text.as_deref().unwrap_or_default());
+        let (mut messages, mut files) = (Vec::new(), BTreeMap::new());
+        for (base, (name, stat)) in found {
+            // Dovecot has not seen it yet. It too numbers such files in the order of their names.
+            let uid = list.uids.get(&base).copied().unwrap_or(list.uid_next);
+            let after = uid.0.checked_add(1).ok_or("it has used up its UIDs");
+            list.uid_next = (list.uid_next).max(Uid(after.map_err(Error::file(&self.top.path))?));
+            for letter in keywords.unnamed_letters(&name.1) {
+                if text.is_none() {
+                    return Err(Error::file(&self.top.path)(format!(
+                        "its messages have keywords, but it has no {KEYWORDS}. \
+                         If CONTROL= keeps that elsewhere, migrate this account over IMAP"
+                    )));
+                }
+                left_out.insert(format!("in {path} the keyword {letter}, which has no name"));
+            }
+            messages.push(Summary {
+                uid,
+                modseq: ModSeq(0),
+                flags: keywords.flags_of(&name.1),
+                date: InternalDate {
+                    unix_seconds: stat.st_mtime,
+                    zone_minutes: 0,
+                },
+                bytes: format::size_in(&name.1, "W=").unwrap_or(stat.st_size as u64),
+            });
+            files.insert(uid, name);
+        }
+        messages.sort_by_key(|it| it.uid);
+        let listing = Listing {
+            uid_validity: list.validity,
+            uid_next: list.uid_next,
+            highest_modseq: None,
+            messages,
+            left_out,
+        };
+        Ok((listing, files))
     }
-    messages.sort_by_key(|it| it.uid);
-    let listing = Listing {
-        uid_validity: list.validity,
-        uid_next: list.uid_next,
-        highest_modseq: None,
-        messages,
-        left_out: Default::default(),
-    };
-    Ok((listing, files))
-}
 
-/// A scan can miss a file that is renamed meanwhile, so it counts only if the next finds no more.
-fn settled_files(folder: &Path) -> Result<BTreeMap<String, (PathBuf, fs::Metadata)>> {
-    let mut found = BTreeMap::new();
-    for tries in 0..SCAN_TRIES {
-        let mut is_settled = tries > 0;
-        for (base, path) in files_of(folder)? {
-            if !found.contains_key(&base) {
-                let metadata = if_found(fs::metadata(&path)).map_err(Error::file(&path))?;
-                is_settled &= metadata.as_ref().is_some_and(|it| !it.is_file());
-                let metadata = metadata.filter(fs::Metadata::is_file);
-                found.extend(metadata.map(|metadata| (base, (path, metadata))));
+    /// A scan can miss a file that is renamed meanwhile, so it counts only if the next finds no more.
+    fn settled_files(&self) -> Result<Found> {
+        let is_file = |stat: &Stat| kind(stat) == FileType::RegularFile;
+        let mut found = BTreeMap::new();
+        for tries in 0..SCAN_TRIES {
+            let mut is_settled = tries > 0;
+            for (base, name) in self.files()? {
+                if !found.contains_key(&base) {
+                    let stat = self.part(&name).stat(&name.1)?;
+                    is_settled &= stat.as_ref().is_some_and(|it| !is_file(it));
+                    found.extend(stat.filter(is_file).map(|stat| (base, (name, stat))));
+                }
+            }
+            if is_settled {
+                return Ok(found);
             }
         }
-        if is_settled {
-            return Ok(found);
-        }
+        Err(Error::file(&self.top.path)("its files keep changing"))
     }
-    Err(Error::file(folder)(
-        "its files keep changing, or are dead links",
-    ))
-}
 
-/// By base name. `new` comes first, since files move from there.
-fn files_of(folder: &Path) -> Result<BTreeMap<String, PathBuf>> {
-    let mut files = BTreeMap::new();
-    for part in ["new", "cur"].map(|part| folder.join(part)) {
-        let names = if part.is_dir() {
-            names_in(&part)?
-        } else {
-            Vec::new()
+    /// By base name.
+    fn files(&self) -> Result<BTreeMap<String, FileName>> {
+        let mut files = BTreeMap::new();
+        for (index, part) in self.parts.iter().enumerate() {
+            let Some(part) = part else { continue };
+            for name in part.names()?.iter().filter(|name| !name.starts_with('.')) {
+                let base = format::base_name(name).to_owned();
+                // A file that is being renamed can show under both names.
+                if let Some(other) = files.insert(base, (index, name.clone())) {
+                    match (self.part(&other).stat(&other.1)?, part.stat(name)?) {
+                        (Some(one), Some(two)) if one.st_ino != two.st_ino => {
+                            return Err(Error::file(part.path.join(name))(format!(
+                                "another message has the same base name: {:?}. \
+                                 Rename one, or migrate this account over IMAP",
+                                other.1
+                            )));
+                        }
+                        (Some(_), None) => _ = files.insert(format::base_name(name).into(), other),
+                        _ => {}
+                    }
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    fn part(&self, name: &FileName) -> &Directory {
+        self.parts[name.0].as_ref().expect("a file was found in it")
+    }
+
+    fn read(
+        &self,
+        files: &BTreeMap<Uid, FileName>,
+        wanted: Vec<Summary>,
+        checks_sizes: bool,
+    ) -> Result<Vec<Mail>> {
+        let read = |(index, name): &FileName| {
+            let part = self.parts[*index].as_ref();
+            part.map_or(Ok(None), |part| part.read(name))
         };
-        for name in names.iter().filter(|name| !name.starts_with('.')) {
-            files.insert(format::base_name(name).to_owned(), part.join(name));
+        let mut mails = Vec::new();
+        for summary in wanted {
+            let Some(file @ (index, name)) = files.get(&summary.uid) else {
+                continue;
+            };
+            let mut content = read(file)?;
+            // A change of flags renames it.
+            if content.is_none() {
+                let renamed = self.files()?.remove(format::base_name(name));
+                content = renamed.map_or(Ok(None), |file| read(&file))?;
+            }
+            let Some(content) = content else { continue };
+            let refuse = |why: &str| Error::file(self.top.path.join(PARTS[*index]).join(name))(why);
+            let is_bzip2 = matches!(content[..], [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..]);
+            if is_bzip2 || NOT_PLAIN.iter().any(|magic| content.starts_with(magic)) {
+                return Err(refuse(
+                    "it is compressed or encrypted; migrate this account over IMAP",
+                ));
+            }
+            let (stored, content) = (content.len() as u64, with_crlf(content.into()));
+            let is_as_named = match format::size_in(name, "S=") {
+                Some(named) => named == stored,
+                None => format::size_in(name, "W=").is_none_or(|it| it <= content.len() as u64),
+            };
+            if checks_sizes && !is_as_named {
+                return Err(refuse(&format!(
+                    "its {stored} bytes are not what its name says, so it is cut off or packed. \
+                     If only the name is wrong, add --inexact-sizes"
+                )));
+            }
+            mails.push(Mail { summary, content });
         }
+        Ok(mails)
     }
-    Ok(files)
 }
 
-fn read(files: &BTreeMap<Uid, PathBuf>, wanted: Vec<Summary>) -> Result<Vec<Mail>> {
-    let mut mails = Vec::new();
-    for summary in wanted {
-        let Some(path) = files.get(&summary.uid) else {
-            continue;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_ends_before_a_delivery_that_its_scan_missed() {
+        let root = tempfile::tempdir().unwrap();
+        let put = |name, text| std::fs::write(root.path().join(name), text).unwrap();
+        std::fs::create_dir(root.path().join("cur")).unwrap();
+        put("cur/a", "");
+        put(UID_LIST, "3 V7 N3\n1 :a\n2 :expunged\n");
+        let folder = Folder::open(&Directory::root(root.path()).unwrap(), "").unwrap();
+        let scan = |folder: &Folder| {
+            put("cur/c", "");
+            let found = folder.settled_files();
+            put("cur/b", "");
+            put(UID_LIST, "3 V7 N3\n1 :a\n2 :expunged\n3 :b\n4 :c\n");
+            found
         };
-        let mut content = read_file(path)?;
-        // A change of flags renames it.
-        if let (None, Some(folder)) = (&content, path.ancestors().nth(2)) {
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            let renamed = files_of(folder)?.remove(format::base_name(&name));
-            content = renamed.map_or(Ok(None), |path| read_file(&path))?;
-        }
-        let Some(content) = content else { continue };
-        if NOT_PLAIN.iter().any(|magic| content.starts_with(magic)) {
-            let why = "it is compressed or encrypted; migrate this account over IMAP";
-            return Err(Error::file(path)(why));
-        }
-        let content = with_crlf(content.into());
-        mails.push(Mail { summary, content });
-    }
-    Ok(mails)
-}
-
-fn names_in(directory: &Path) -> Result<Vec<String>> {
-    let name = |entry: io::Result<fs::DirEntry>| {
-        let name = entry?.file_name().into_string();
-        name.map_err(|name| io::Error::other(format!("the name {name:?} is not UTF-8")))
-    };
-    let names = fs::read_dir(directory).and_then(|entries| entries.map(name).collect());
-    names.map_err(Error::file(directory))
-}
-
-fn read_text(path: &Path) -> Result<Option<String>> {
-    Ok(read_file(path)?.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
-}
-
-fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
-    let read = || {
-        let metadata = fs::metadata(path)?;
-        if !metadata.is_file() || metadata.len() > MAX_MESSAGE_BYTES {
-            return Err(io::Error::other("it is no plain file of at most 1 GiB"));
-        }
-        let mut bytes = Vec::with_capacity(metadata.len() as usize);
-        (File::open(path)?.take(MAX_MESSAGE_BYTES)).read_to_end(&mut bytes)?;
-        Ok(bytes)
-    };
-    if_found(read()).map_err(Error::file(path))
-}
-
-fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
+        let (listing, _) = folder.list_with(scan).unwrap();
+        assert_eq!((listing.messages.len(), listing.uid_next), (1, Uid(3)));
+        assert_eq!(folder.list().unwrap().0.messages.len(), 3);
     }
 }

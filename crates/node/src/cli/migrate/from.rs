@@ -32,7 +32,12 @@ pub struct Entry {
 }
 
 impl Origin {
-    pub fn parse(from: &str, ca: Option<&Path>, requires_tls: bool) -> anyhow::Result<Self> {
+    pub fn parse(
+        from: &str,
+        ca: Option<&Path>,
+        requires_tls: bool,
+        allows_cleartext: bool,
+    ) -> anyhow::Result<Self> {
         if let Some(path) = from.strip_prefix("maildir:") {
             return Ok(Self::Maildir(
                 path.strip_prefix("//").unwrap_or(path).into(),
@@ -50,7 +55,8 @@ impl Origin {
             "imaps" => (Security::Tls, 993),
             _ if requires_tls || ca.is_some() => (Security::StartTls, 143),
             _ if is_local => (Security::Clear, 143),
-            _ => (Security::StartTlsIfOffered, 143),
+            _ if allows_cleartext => (Security::StartTlsIfOffered, 143),
+            _ => (Security::StartTls, 143),
         };
         let system = SYSTEM_CAS.iter().map(Path::new).find(|it| it.exists());
         Ok(Self::Imap(Server {
@@ -122,22 +128,22 @@ mod tests {
         for (from, requires_tls, expected) in [
             ("imap://127.0.0.1:1", false, Some((Security::Clear, 1))),
             ("imap://[::1]", true, Some((Security::StartTls, 143))),
-            (
-                "imap://old",
-                false,
-                Some((Security::StartTlsIfOffered, 143)),
-            ),
+            ("imap://old", false, Some((Security::StartTls, 143))),
             ("imaps://old/", false, Some((Security::Tls, 993))),
             ("imap://ann:secret@old", false, None),
             ("imap://old/INBOX", false, None),
             ("old:143", false, None),
         ] {
-            let found = match Origin::parse(from, None, requires_tls) {
+            let found = match Origin::parse(from, None, requires_tls, false) {
                 Ok(Origin::Imap(server)) => Some((server.security, server.port)),
                 _ => None,
             };
             assert_eq!(found, expected, "{from}");
         }
+        let Ok(Origin::Imap(server)) = Origin::parse("imap://old", None, false, true) else {
+            panic!("it is no server");
+        };
+        assert_eq!(server.security, Security::StartTlsIfOffered);
     }
 
     #[test]

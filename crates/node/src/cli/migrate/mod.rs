@@ -61,9 +61,12 @@ pub struct Options {
     /// The CA of the source's certificate [default: this machine's CAs]. Implies --require-tls
     #[arg(long, value_name = "FILE")]
     source_ca: Option<PathBuf>,
-    /// Insist on STARTTLS. Otherwise imap:// uses it if a remote source offers it
+    /// Insist on STARTTLS even if the source is on this machine
     #[arg(long)]
     require_tls: bool,
+    /// Send the password and the mail in the clear if a source on another machine offers no STARTTLS
+    #[arg(long, conflicts_with_all = ["require_tls", "source_ca"])]
+    allow_cleartext: bool,
     /// Take messages that are shorter than the source lists them, as some servers only estimate
     #[arg(long)]
     inexact_sizes: bool,
@@ -77,6 +80,9 @@ pub struct Options {
     /// Copy afresh the folders that can't catch up. Never one that has received mail here
     #[arg(long)]
     replace: bool,
+    /// Let mail go that the source may not have
+    #[arg(long)]
+    allow_deletions: bool,
     /// Compare every byte at the end, not only UIDs, flags, dates and sizes
     #[arg(long)]
     compare_content: bool,
@@ -101,6 +107,7 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
         &options.from,
         options.source_ca.as_deref(),
         options.require_tls,
+        options.allow_cleartext,
     )?;
     let (entries, client) = (options.entries()?, options.target.client()?);
     let lacks_password = entries.iter().any(|it| it.password.is_none());
@@ -207,6 +214,7 @@ impl Migration {
             Origin::Maildir(pattern) => {
                 let mut source = MaildirSource::new(entry.maildir(pattern));
                 source.excluded = excluded;
+                source.has_inexact_sizes = self.options.inexact_sizes;
                 return self.copy(&mut source, account).await;
             }
         };
@@ -232,6 +240,7 @@ impl Migration {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let pass = Pass {
             may_replace: self.options.replace,
+            may_delete: self.options.allow_deletions,
             first_modseq: ModSeq(now.as_millis() as u64),
             progress: &self.progress,
         };

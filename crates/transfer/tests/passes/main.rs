@@ -1,5 +1,7 @@
 //! Passes from one store to another, as a move between databases would make them.
 
+mod maildirs;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
@@ -165,6 +167,7 @@ impl Store {
 async fn pass(source: &mut impl Source, target: &Store) -> Result<Outcome> {
     let pass = Pass {
         may_replace: true,
+        may_delete: false,
         first_modseq: ModSeq(1 << 40),
         progress: &Progress::default(),
     };
@@ -335,60 +338,4 @@ async fn an_export_reads_back_the_same_and_names_the_keywords_that_do_not_fit() 
     source.append("a", 5, ('A'..='Z').map(String::from).collect());
     let (differences, left_out) = export_to("second").await.unwrap();
     assert!(differences == 1 && left_out.first().unwrap().contains("keywords Z,"));
-}
-
-#[tokio::test]
-async fn a_maildir_may_have_files_that_dovecot_has_not_seen_but_none_that_are_packed() {
-    let directory = tempfile::tempdir().unwrap();
-    let put = |name: &str, content: &[u8]| {
-        let path = directory.path().join(name);
-        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-        std::fs::write(path, content).unwrap();
-    };
-    put(
-        "dovecot-uidlist",
-        b"3 V77 N2 Gab\n4 W9 :1.a\n6 :1.gone\n7 :unfinished",
-    );
-    put("dovecot-keywords", b"1 $Junk\n2 no)atom\n99 far\n");
-    put("cur/1.a:2,Sbcz", b"a\nb\r\n");
-    put("new/2.b", b"c\n");
-    put("Work/2019/cur/3.c:2,", b"");
-    let (mut source, target) = (MaildirSource::new(directory.path().into()), Store::new());
-    assert_eq!(pass(&mut source, &target).await.unwrap().copied, 3);
-    let [(_, inbox), (name, _)] = &target.listings().await[..] else {
-        panic!("there are not two folders");
-    };
-    assert_eq!(
-        (&name[..], inbox.uid_validity.0, inbox.uid_next.0),
-        ("Work/2019", 77, 8)
-    );
-    let found = inbox
-        .messages
-        .iter()
-        .map(|it| (it.uid.0, it.bytes, it.flags.keywords.concat()));
-    assert_eq!(
-        Vec::from_iter(found),
-        [(4, 6, "$Junk".into()), (7, 3, "".into())]
-    );
-
-    // A new date alone is taken over, but another message under a known UID takes a fresh copy.
-    for (content, seconds, copied) in [(b"c\n", 5, 0), (b"d\n", 6, 2)] {
-        put("new/2.b", content);
-        let file = std::fs::File::open(directory.path().join("new/2.b")).unwrap();
-        let date = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
-        file.set_modified(date).unwrap();
-        let outcome = pass(&mut source, &target).await.unwrap();
-        let found = compare(&mut source, &mut target.account(), &outcome, EXACT).await;
-        assert_eq!(
-            (outcome.copied, found.unwrap().differences.len()),
-            (copied, 0)
-        );
-    }
-
-    put("new/4.d", b"\x1f\x8b\x08\0");
-    let error = pass(&mut source, &target).await.unwrap_err();
-    assert!(error.to_string().contains("compressed"), "{error}");
-    put("dovecot-uidlist", b"3 V77 N2\n4 :a\n4 :b\n");
-    let error = pass(&mut source, &target).await.unwrap_err();
-    assert!(error.to_string().contains("line 3"), "{error}");
 }

@@ -1,0 +1,190 @@
+//! What a Maildir may hold, and what makes a pass refuse it.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+use std::path::PathBuf;
+
+use candor_transfer::Excluded;
+
+use super::*;
+
+/// INBOX and Old, with a message each.
+struct Maildir(tempfile::TempDir);
+
+impl Maildir {
+    fn new() -> Self {
+        let maildir = Self(tempfile::tempdir().unwrap());
+        maildir.put("cur/1.a:2,", b"one\n");
+        maildir.put(".Old/cur/2.b:2,", b"two\n");
+        maildir
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn put(&self, name: &str, content: &[u8]) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), content).unwrap();
+    }
+
+    fn source(&self) -> MaildirSource {
+        MaildirSource::new(self.path(""))
+    }
+
+    async fn assert_refused(&self, target: &Store, why: &str) {
+        let error = pass(&mut self.source(), target).await.unwrap_err();
+        assert!(error.to_string().contains(why), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_maildir_may_have_files_that_dovecot_has_not_seen_but_none_that_are_packed() {
+    let directory = tempfile::tempdir().unwrap();
+    let put = |name: &str, content: &[u8]| {
+        let path = directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, content).unwrap();
+    };
+    put(
+        "dovecot-uidlist",
+        b"3 V77 N2 Gab\n4 W9 :1.a\n6 :1.gone\n7 :unfinished",
+    );
+    put("dovecot-keywords", b"1 $Junk\n2 no)atom\n99 far\n");
+    put("cur/1.a:2,Sbcz", b"a\nb\r\n");
+    put("new/2.b", b"c\n");
+    put("Work/2019/cur/3.c:2,", b"");
+    let (mut source, target) = (MaildirSource::new(directory.path().into()), Store::new());
+    assert_eq!(pass(&mut source, &target).await.unwrap().copied, 3);
+    let [(_, inbox), (name, _)] = &target.listings().await[..] else {
+        panic!("there are not two folders");
+    };
+    assert_eq!(
+        (&name[..], inbox.uid_validity.0, inbox.uid_next.0),
+        ("Work/2019", 77, 8)
+    );
+    let found = inbox
+        .messages
+        .iter()
+        .map(|it| (it.uid.0, it.bytes, it.flags.keywords.concat()));
+    assert_eq!(
+        Vec::from_iter(found),
+        [(4, 6, "$Junk".into()), (7, 3, "".into())]
+    );
+
+    // A new date alone is taken over, but another message under a known UID takes a fresh copy.
+    for (content, seconds, copied) in [(b"c\n", 5, 0), (b"d\n", 6, 2)] {
+        put("new/2.b", content);
+        let file = std::fs::File::open(directory.path().join("new/2.b")).unwrap();
+        let date = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+        file.set_modified(date).unwrap();
+        let outcome = pass(&mut source, &target).await.unwrap();
+        let found = compare(&mut source, &mut target.account(), &outcome, EXACT).await;
+        assert_eq!(
+            (outcome.copied, found.unwrap().differences.len()),
+            (copied, 0)
+        );
+    }
+
+    put("new/4.d", b"\x1f\x8b\x08\0");
+    let error = pass(&mut source, &target).await.unwrap_err();
+    assert!(error.to_string().contains("compressed"), "{error}");
+    put("dovecot-uidlist", b"3 V77 N2\n4 :a\n4 :b\n");
+    let error = pass(&mut source, &target).await.unwrap_err();
+    assert!(error.to_string().contains("line 3"), "{error}");
+}
+
+#[tokio::test]
+async fn no_link_leads_out_of_a_maildir() {
+    let other = Maildir::new();
+    for (link, target) in [
+        ("cur/3.c:2,", "cur/1.a:2,"),
+        ("new", "cur"),
+        (".Other", ".Old"),
+        ("subscriptions", "cur/1.a:2,"),
+    ] {
+        let own = Maildir::new();
+        symlink(other.path(target), own.path(link)).unwrap();
+        own.assert_refused(&Store::new(), "symbolic link").await;
+    }
+
+    let own = Maildir::new();
+    symlink(other.path("cur/1.a:2,"), own.path(".dovecot.sieve")).unwrap();
+    pass(&mut own.source(), &Store::new()).await.unwrap();
+    symlink(other.path(""), own.path("tmp")).unwrap();
+    let mut linked = MaildirSource::new(own.path("tmp"));
+    linked.survey().await.expect("the operator's own link");
+    // Only root can give a file away.
+    if lchown(own.path("tmp"), Some(65534), None).is_ok() {
+        linked.survey().await.expect_err("a user's link");
+        let file = own.path("cur/1.a:2,");
+        lchown(&file, Some(65534), None).unwrap();
+        fs::set_permissions(file, fs::Permissions::from_mode(0o600)).unwrap();
+        own.assert_refused(&Store::new(), "another user").await;
+    }
+}
+
+#[tokio::test]
+async fn a_folder_whose_volume_is_away_stays_here() {
+    let (maildir, target) = (Maildir::new(), Store::new());
+    pass(&mut maildir.source(), &target).await.unwrap();
+    let before = target.listings().await;
+    fs::remove_dir_all(maildir.path(".Old/cur")).unwrap();
+    let outcome = pass(&mut maildir.source(), &target).await.unwrap();
+    assert!(outcome.left_out.iter().any(|it| it.contains("neither cur")));
+    fs::remove_dir(maildir.path(".Old")).unwrap();
+    symlink(maildir.path("unmounted"), maildir.path(".Old")).unwrap();
+    maildir.assert_refused(&target, ".Old").await;
+    assert_eq!(target.listings().await, before);
+}
+
+#[tokio::test]
+async fn files_that_would_arrive_wrong_or_not_at_all_are_refused() {
+    for (name, content, why) in [
+        ("cur/1.a:2,S", "other\n", "same base name"),
+        ("cur/3.c:2,a", "three\n", "no dovecot-keywords"),
+        ("cur/3.c:2,", "BZh61AY&SY", "compressed"),
+        ("cur/3.c,S=9:2,", "three\n", "cut off"),
+        ("cur/3.c,W=9:2,", "three\n", "cut off"),
+    ] {
+        let maildir = Maildir::new();
+        maildir.put(name, content.as_bytes());
+        maildir.assert_refused(&Store::new(), why).await;
+        let mut source = maildir.source();
+        source.has_inexact_sizes = true;
+        let outcome = pass(&mut source, &Store::new()).await;
+        assert_eq!(outcome.is_ok(), why == "cut off");
+    }
+}
+
+#[tokio::test]
+async fn an_excluded_folder_stays_as_an_earlier_pass_left_it() {
+    let (maildir, target) = (Maildir::new(), Store::new());
+    maildir.put("subscriptions", b"Old\n");
+    pass(&mut maildir.source(), &target).await.unwrap();
+    let before = target.listings().await;
+    for name in ["Old", ".Old"] {
+        let mut source = maildir.source();
+        source.excluded = Excluded(vec![name.into()]);
+        pass(&mut source, &target).await.unwrap();
+        assert_eq!(target.listings().await, before);
+        let survey = target.account().survey().await.unwrap();
+        assert!(survey.subscriptions.contains("Old"));
+    }
+}
+
+#[tokio::test]
+async fn an_export_spells_names_as_dovecots_plugin_does() {
+    let (source, directory) = (Store::new(), tempfile::tempdir().unwrap());
+    for name in ["~Old/~x~", "R\\D"] {
+        let (name, uses) = (name.into(), Uses::NONE);
+        source.change(Change::CreateFolder { name, uses });
+    }
+    let (root, progress) = (directory.path().join("m"), Progress::default());
+    export(&mut source.account(), &root, &progress)
+        .await
+        .unwrap();
+    for name in [r".\7eOld.\7ex~", r".R\5cD"] {
+        assert!(root.join(name).is_dir(), "{name}");
+    }
+}
