@@ -29,6 +29,7 @@ which takes no bytes elsewhere.
   or one server's random numbers would use up the ids.
 - A later timeline shifts kept values by as much as ids. The shift is a bijection, so a folder that arrives later stores its inverse.
 - A folder that shares its value goes by its id once it is renamed. Otherwise it could take the other's name, and pass for it.
+- A value under which UIDs were given out here is never brought in again: [bugs/migrating-afresh-used-uids-again.md](bugs/migrating-afresh-used-uids-again.md).
 
 **MODSEQs** are kept, unless sessions here have seen a higher one. The record of expunges starts at the highest, so a client that is
 behind is told which UIDs are left. A source without MODSEQs gets the time in milliseconds: starting at 1 would hide every change from

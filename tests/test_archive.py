@@ -14,7 +14,7 @@ from unittest import mock
 from harness import cluster, mail
 from harness.archive import S3, ArchiveCase, moment
 from harness.case import ClusterCase
-from harness.cluster import address, candor
+from harness.cluster import PASSWORD, address, candor
 from harness.disk import PAGE_BYTES, Pages, holding
 from harness.etcd import Etcd
 from harness.imap import ImapError
@@ -184,6 +184,12 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertEqual(self.cluster.command("user delete", user).returncode, 0)
         self.assertEqual(restore(), old)
         self.assertEqual(self.mailbox(other), bystander)
+        for command in (("user delete", user), ("user add", user, "--password", PASSWORD)):
+            self.assertEqual(self.cluster.command(*command).returncode, 0)
+        self.assertIn("another person's", self.cluster.command("user restore", user, "--at", then).stderr)
+        self.assertEqual(self.mailbox(user), {"INBOX": {}})
+        self.assertEqual(self.cluster.command("user restore", user, "--at", then, "--same-owner").returncode, 0)
+        self.assertEqual(self.mailbox(user), old)
         result = self.cluster.command("user restore", user, "--at", "2001-01-01T00:00:00Z")
         self.assertIn("It goes back to", result.stderr)
 

@@ -126,6 +126,19 @@ class MovingInAndOut(MigrationCase):
             self.assertEqual(self.cluster.command("user special-use", USER, "Work", uses).returncode, 0)
             self.assertEqual(everything(self.here())["Work"]["sent"], sent)
 
+    def test_a_source_that_is_cleared_after_the_cut_over_takes_nothing_along(self):
+        self.start(users=1, databases=1)
+        maildir = self.folder / "cleared"
+        (maildir / "cur").mkdir(parents=True)
+        (maildir / "dovecot-uidlist").write_text("3 V7 N2\n1 :a\n")
+        (maildir / "cur/a:2,").write_bytes(mail.message("only copy"))
+        arguments = [USER, "--from", f"maildir:{maildir}"]
+        self.migrate(*arguments, "--final")
+        (maildir / "cur/a:2,").unlink()
+        self.assert_fails("cut over", *arguments)
+        self.assertEqual(len(self.here().bodies()), 1)
+        self.assertEqual(self.migrate(*arguments, "--allow-deletions")[0]["expunged"], 1)
+
 
 class MigrationFaults(MigrationCase):
     def assert_whole_or_closed(self, wanted):

@@ -189,6 +189,7 @@ fn transfer() -> impl Iterator<Item = Change> {
         Step::Discard {
             folder,
             seen: TransferId(0),
+            is_diverged: false,
         },
         Step::Delete { name: name() },
     ];

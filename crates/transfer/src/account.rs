@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use candor_mail::{Address, Answer, Change, FolderId, FolderOrigin, ListedName, MAX_DESCRIBED};
-use candor_mail::{Message, ModSeq, Operation, PIECE_BYTES, Packed, Query, Refusal, Uid, UidSet};
+use candor_mail::{
+    Message, ModSeq, Operation, PIECE_BYTES, Packed, Query, Refusal, Step, Uid, UidSet,
+};
 use candor_protocol::MailService;
 use tokio::time::{Instant, sleep};
 
 use crate::source::find;
+use crate::steps::Steps;
 use crate::{
     Error, Listing, MAX_MESSAGE_BYTES, Mail, Result, Source, SourceFolder, Summary, Survey,
 };
@@ -39,6 +42,11 @@ impl<S: MailService> Account<S> {
     /// The change must be one that can be made twice.
     pub(crate) async fn change(&self, change: Change) -> Result<Answer> {
         self.ask(Operation::Change(change)).await
+    }
+
+    /// From now on a pass only adds, unless it may delete.
+    pub async fn cut_over(&self) -> Result<()> {
+        Steps::new(self).take(Step::CutOver).await.map(drop)
     }
 
     async fn ask(&self, operation: Operation) -> Result<Answer> {

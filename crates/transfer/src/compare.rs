@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use candor_mail::UidValidity;
+
 use crate::maildir::with_crlf;
 use crate::pump::take_batch;
 use crate::source::same_flags;
@@ -77,7 +79,14 @@ pub async fn compare(
         if !strictness.copy_is_maildir && counterpart.uses.with(folder.uses) != counterpart.uses {
             note(name, "the copy lacks a special use", names_are_newer);
         }
-        let found = compare_folder((original, folder), (copy, counterpart), strictness).await;
+        let renumbered = copied.renumbered.get(name).copied();
+        let found = compare_folder(
+            (original, folder),
+            (copy, counterpart),
+            renumbered,
+            strictness,
+        )
+        .await;
         let (listing, differences) = found.map_err(Error::in_folder(name))?;
         messages += listing.messages.len() as u64;
         let is_newer = copied.digests.get(name) != Some(&digest(&listing));
@@ -96,11 +105,12 @@ pub async fn compare(
 async fn compare_folder(
     (original, folder): (&mut impl Source, &SourceFolder),
     (copy, counterpart): (&mut impl Source, &SourceFolder),
+    renumbered: Option<UidValidity>,
     strictness: Strictness,
 ) -> Result<(Listing, Vec<String>)> {
     let (theirs, ours) = tokio::try_join!(original.list(folder), copy.list(counterpart))?;
     let (from, to) = (ours.uid_validity.0, theirs.uid_validity.0);
-    if from != to {
+    if from != renumbered.map_or(to, |it| it.0) || to != folder.uid_validity.0 {
         return Err(Error::ValidityChanged { from, to });
     }
     let has_modseqs = theirs.highest_modseq.is_some() && ours.highest_modseq.is_some();

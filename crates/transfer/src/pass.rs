@@ -1,14 +1,15 @@
 //! One pass over an account. The first, a resumed one and a catch-up are the same: list both sides
 //! of each folder, and send what differs.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Answer, Change, FolderOrigin, ListedName, ModSeq, Phase, Step, Uses};
-use candor_mail::{FolderId, Packed, Uid, Update};
+use candor_mail::{FolderId, Packed, Uid, UidValidity, Update};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
-use crate::plan::{Planned, plan};
+use crate::plan::{Planned, is_discarded, plan, source_validity};
 use crate::pump::{listed_bytes, take_batch};
 use crate::source::{find, same_flags};
 use crate::steps::{ClosedFolder, Steps};
@@ -17,7 +18,7 @@ use crate::{Account, Error, Listing, Progress, Result, Source, Summary, Survey, 
 pub struct Pass<'p> {
     /// Folders that can't catch up are emptied and copied afresh, unless they hold mail of their own.
     pub may_replace: bool,
-    /// Mail may go although the source may not have it.
+    /// Mail may go although this may be its only copy, as after the cut-over.
     pub may_delete: bool,
     /// For a source without MODSEQs. Clients may remember some from that server all the same, so this
     /// should be above any that it can have given: the time in milliseconds is.
@@ -33,6 +34,11 @@ pub struct Outcome {
     pub expunged: u64,
     pub deleted_folders: u64,
     pub left_out: BTreeSet<String>,
+    /// Messages and folders that the source lacks, and that stay because the account is cut over.
+    pub kept: u64,
+    pub kept_folders: u64,
+    /// The folders that have another UIDVALIDITY than the source, with that.
+    pub(crate) renumbered: BTreeMap<String, UidValidity>,
     /// What the source was like when it was copied.
     pub(crate) digests: BTreeMap<String, u64>,
     pub(crate) names_digest: u64,
@@ -62,11 +68,25 @@ impl Pass<'_> {
         let mut outcome = Outcome {
             left_out: survey.left_out.clone(),
             deleted_folders: plan.deletions.len() as u64,
+            kept: plan
+                .kept
+                .iter()
+                .map(|it| u64::from(it.folder.messages))
+                .sum(),
+            kept_folders: plan.kept.len() as u64,
             names_digest: compare::digest_names(&survey),
             ..Outcome::default()
         };
+        for folder in plan.folders.iter_mut().filter(|it| it.must_discard) {
+            let name = folder.source.name.clone();
+            let examined = examine(source, account, folder, plan.keeps_all).await;
+            folder.is_diverged = examined.map_err(Error::in_folder(&name))?;
+        }
         // New folders are closed before any is filled. A missing one would look deleted to a client.
-        for folder in &mut plan.folders {
+        // The highest is first, so that a fresh UIDVALIDITY is none of the others'.
+        let mut closing = Vec::from_iter(&mut plan.folders);
+        closing.sort_by_key(|it| Reverse(it.source.uid_validity.0));
+        for folder in closing {
             let name = folder.source.name.clone();
             (close_unless_whole(steps, folder).await).map_err(Error::in_folder(&name))?;
         }
@@ -74,11 +94,22 @@ impl Pass<'_> {
         for here in &plan.deletions {
             (delete(steps, here).await).map_err(Error::in_folder(&here.folder.name))?;
         }
-        copy_names(account, &survey).await?;
+        copy_names(account, &survey, plan.keeps_all).await?;
         for folder in &mut plan.folders {
             let name = folder.source.name.clone();
-            let filled = self.fill(source, steps, folder, &mut outcome).await;
+            let filled = self
+                .fill(source, steps, folder, plan.keeps_all, &mut outcome)
+                .await;
             filled.map_err(Error::in_folder(&name))?;
+            if let Some(here) = &folder.here
+                && source_validity(here) != here.folder.uid_validity
+            {
+                outcome.left_out.insert(format!(
+                    "the UIDVALIDITY of folder {name:?}, under which apps may know other mail. \
+                     They fetch that folder again"
+                ));
+                outcome.renumbered.insert(name, here.folder.uid_validity);
+            }
         }
         Ok(outcome)
     }
@@ -88,6 +119,7 @@ impl Pass<'_> {
         source: &mut impl Source,
         steps: &Steps<S>,
         folder: &mut Planned,
+        keeps_all: bool,
         outcome: &mut Outcome,
     ) -> Result<()> {
         let mut listing = list(source, folder).await?;
@@ -101,10 +133,11 @@ impl Pass<'_> {
             check_same_content(source, &steps.account, id, &delta.doubtful, &inventory).await?;
             Ok(delta)
         };
-        let delta = match delta.await {
+        let mut delta = match delta.await {
             Err(Error::Diverged(_)) if self.may_replace => {
+                examine(source, &steps.account, folder, keeps_all).await?;
                 // A transfer can't discard what it has begun, or a repeated step would.
-                discard(&Steps::new(&steps.account), &here).await?;
+                discard(&Steps::new(&steps.account), &here, true).await?;
                 let name = std::slice::from_ref(&here.folder.name);
                 folder.here = steps.account.origins(name).await?.pop();
                 begin(steps, folder).await?;
@@ -112,6 +145,9 @@ impl Pass<'_> {
             }
             delta => delta?,
         };
+        if keeps_all {
+            outcome.kept += std::mem::take(&mut delta.expunged).len() as u64;
+        }
         let highest_modseq = listing.highest_modseq.unwrap_or_default();
         let is_level = last.phase == Phase::Whole
             && last.is_validity_shared == folder.is_validity_shared
@@ -205,6 +241,41 @@ async fn list(source: &mut impl Source, folder: &Planned) -> Result<Listing> {
     }
 }
 
+/// Before a folder is emptied: tells whether the source has diverged from what sessions saw here.
+/// With `keeps_all`, it refuses unless the source has every message.
+async fn examine<S: MailService>(
+    source: &mut impl Source,
+    account: &Account<S>,
+    folder: &Planned,
+    keeps_all: bool,
+) -> Result<bool> {
+    let Some(here) = folder.here.as_ref().filter(|it| !is_discarded(it)) else {
+        return Ok(false);
+    };
+    let (id, shown) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?.uid_next);
+    let (mut is_diverged, mut has_all) = (false, here.folder.messages == 0);
+    if source_validity(here) == folder.source.uid_validity {
+        let (listing, inventory) = (list(source, folder).await?, account.inventory(id).await?);
+        let outline = |it: &Summary| (it.date.unix_seconds, it.bytes);
+        let is_doubtful = |it: &&Summary| {
+            find(&inventory, it.uid).is_some_and(|here| outline(here) != outline(it))
+        };
+        let doubtful = Vec::from_iter(listing.messages.iter().filter(is_doubtful).cloned());
+        let is_same = match check_same_content(source, account, id, &doubtful, &inventory).await {
+            Err(Error::Diverged(_)) => false,
+            same => same.map(|()| true)?,
+        };
+        is_diverged = !is_same || listing.uid_next < shown;
+        has_all = is_same && inventory.iter().all(|it| listing.find(it.uid).is_some());
+    }
+    if keeps_all && !has_all {
+        let why = "the account is cut over, and the source may lack mail that this folder has here. \
+                   --allow-deletions replaces it all the same";
+        return Err(Error::Unsupported(why.into()));
+    }
+    Ok(is_diverged)
+}
+
 async fn check_same_content<S: MailService>(
     source: &mut impl Source,
     account: &Account<S>,
@@ -238,7 +309,7 @@ pub(crate) fn check_expunged(listing: &Listing, missing: &[Summary]) -> Result<(
 
 async fn close_unless_whole<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result<()> {
     match &folder.here {
-        Some(here) if folder.must_discard => discard(steps, here).await?,
+        Some(here) if folder.must_discard => discard(steps, here, folder.is_diverged).await?,
         // One that is closed is taken over now, so that no late step changes it after it is listed.
         Some(here) if here.transfer.is_some_and(|it| it.phase == Phase::Whole) => return Ok(()),
         _ => {}
@@ -262,9 +333,19 @@ async fn begin<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result
 }
 
 /// Closes the folder and empties it.
-async fn discard<S: MailService>(steps: &Steps<S>, here: &FolderOrigin) -> Result<()> {
+async fn discard<S: MailService>(
+    steps: &Steps<S>,
+    here: &FolderOrigin,
+    is_diverged: bool,
+) -> Result<()> {
     let (id, seen) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?.id);
-    steps.take(Step::Discard { folder: id, seen }).await?;
+    steps
+        .take(Step::Discard {
+            folder: id,
+            seen,
+            is_diverged,
+        })
+        .await?;
     let inventory = steps.account.inventory(id).await?;
     let uids = Vec::from_iter(inventory.iter().map(|it| it.uid));
     ClosedFolder { steps, id }.remove(&uids).await
@@ -272,17 +353,27 @@ async fn discard<S: MailService>(steps: &Steps<S>, here: &FolderOrigin) -> Resul
 
 async fn delete<S: MailService>(steps: &Steps<S>, here: &FolderOrigin) -> Result<()> {
     let (folder, seen) = (here.folder.id, here.transfer.ok_or(NOT_BEGUN)?.id);
-    steps.take(Step::Discard { folder, seen }).await?;
+    steps
+        .take(Step::Discard {
+            folder,
+            seen,
+            is_diverged: false,
+        })
+        .await?;
     let name = here.folder.name.clone();
     steps.take(Step::Delete { name }).await.map(drop)
 }
 
 /// Subscriptions and special uses. A source that knows no uses at all leaves them as they are.
-async fn copy_names<S: MailService>(account: &Account<S>, survey: &Survey) -> Result<()> {
+async fn copy_names<S: MailService>(
+    account: &Account<S>,
+    survey: &Survey,
+    keeps_all: bool,
+) -> Result<()> {
     let names = account.names().await?;
     let here = BTreeMap::from_iter(names.iter().map(|it| (it.name.as_str(), it)));
     let mut changes = Vec::new();
-    for ListedName { name, .. } in names.iter().filter(|it| it.is_subscribed) {
+    for ListedName { name, .. } in names.iter().filter(|it| it.is_subscribed && !keeps_all) {
         if !survey.subscriptions.contains(name) && !survey.is_silent_on(name) {
             changes.push((name, Change::Unsubscribe { name: name.clone() }));
         }

@@ -9,29 +9,41 @@
 //!
 //! \* Only if the operator allows it. Otherwise it is a clash.
 //!
-//! A folder that the source's survey passes over stays as it is.
+//! A folder that the source's survey passes over stays as it is. After the cut-over, so does one that it lacks.
 
 use std::collections::BTreeMap;
 
-use candor_mail::{FolderOrigin, INBOX, Phase};
+use candor_mail::{FolderOrigin, INBOX, Phase, UidValidity};
 
 use crate::{Error, Pass, Result, SourceFolder, Survey};
 
 pub(crate) struct Plan {
     pub folders: Vec<Planned>,
     pub deletions: Vec<FolderOrigin>,
+    /// The account is cut over, so what the source lacks may be the only copy.
+    pub keeps_all: bool,
+    /// Folders that are not deleted for that reason.
+    pub kept: Vec<FolderOrigin>,
 }
 
 pub(crate) struct Planned {
     pub source: SourceFolder,
     pub here: Option<FolderOrigin>,
     pub must_discard: bool,
+    /// The source no longer means the same by its UIDs. It is known only before a discard.
+    pub is_diverged: bool,
     pub is_validity_shared: bool,
 }
 
 pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Result<Plan> {
     let (folders, may_replace) = (&survey.folders, pass.may_replace);
     let mut clashes = name_clashes(folders);
+    let is_cut_over = (here.iter().filter_map(|it| it.transfer)).any(|it| it.is_cut_over);
+    let keeps_all = is_cut_over && !pass.may_delete;
+    let fresh = here
+        .iter()
+        .filter(|it| it.transfer.is_some_and(|it| it.renumbered_from.is_some()));
+    let fresh = Vec::from_iter(fresh.map(|it| it.folder.uid_validity));
     let mut here = BTreeMap::from_iter(here.into_iter().map(|it| (it.folder.name.clone(), it)));
     let pairs = Vec::from_iter(folders.iter().map(|it| (it, here.remove(&it.name))));
     let (deletions, own): (Vec<_>, Vec<_>) = here.into_values().partition(|here| {
@@ -50,9 +62,13 @@ pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Res
         }
         last.phase != Phase::Whole
     });
+    let (kept, deletions): (Vec<_>, Vec<_>) =
+        (deletions.into_iter()).partition(|here| keeps_all && !is_discarded(here));
 
     let mut sharers = BTreeMap::<u32, usize>::new();
-    let own = own.iter().map(|it| it.folder.uid_validity);
+    let own = (own.iter().chain(&kept))
+        .map(|it| it.folder.uid_validity)
+        .chain(fresh);
     for validity in folders.iter().map(|it| it.uid_validity).chain(own) {
         *sharers.entry(validity.0).or_default() += 1;
     }
@@ -72,15 +88,31 @@ pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Res
     deletions.iter().for_each(|here| _ = judge(here, None));
     let folders = pairs.into_iter().map(|(source, here)| Planned {
         must_discard: (here.as_ref()).is_some_and(|here| judge(here, Some(source))),
+        is_diverged: false,
         is_validity_shared: sharers[&source.uid_validity.0] > 1,
         source: source.clone(),
         here,
     });
     let folders = folders.collect();
     match clashes.is_empty() {
-        true => Ok(Plan { folders, deletions }),
+        true => Ok(Plan {
+            folders,
+            deletions,
+            keeps_all,
+            kept,
+        }),
         false => Err(Error::Clashes(clashes)),
     }
+}
+
+/// An earlier pass was allowed to empty it.
+pub(crate) fn is_discarded(here: &FolderOrigin) -> bool {
+    here.transfer.is_some_and(|it| it.phase == Phase::Discarded)
+}
+
+/// As its source had it.
+pub(crate) fn source_validity(here: &FolderOrigin) -> UidValidity {
+    (here.transfer.and_then(|it| it.renumbered_from)).unwrap_or(here.folder.uid_validity)
 }
 
 enum Verdict {
@@ -93,7 +125,7 @@ enum Verdict {
 
 fn verdict(here: &FolderOrigin, source: Option<&SourceFolder>) -> Verdict {
     let (folder, validity) = (&here.folder, source.map(|it| it.uid_validity));
-    let is_same = validity == Some(folder.uid_validity);
+    let is_same = validity == Some(source_validity(here));
     match (here.transfer, validity) {
         (None, _) if folder.messages > 0 => {
             Verdict::Clash("has mail here already, which would clash with the source's UIDs")

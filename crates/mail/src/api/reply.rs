@@ -80,6 +80,20 @@ pub enum Answer {
     Scripts(Scripts),
     Script(Result<Bytes, ScriptRefusal>),
     Sending(Sending),
+    Revival(Revival),
+}
+
+/// What has become of an account that existed at some time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Revival {
+    NeverDeleted,
+    Made,
+    /// Its last access is not known, so nobody can log in.
+    MadeLocked,
+    /// By an earlier restore.
+    MadeBefore,
+    /// The address has another account now, which may be another person's. Nothing was changed.
+    Taken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

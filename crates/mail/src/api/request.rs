@@ -181,6 +181,12 @@ pub enum Change {
     EditScripts(ScriptEdit),
     /// Each step names its answer.
     NoteSending { id: SendingId, step: SendingStep },
+    /// `Revival`. Makes a deleted account again, empty, with the access that it had last.
+    ReviveAccount {
+        was: Incarnation,
+        /// What it gets, suspended, if that is not known.
+        locked: Account,
+    },
 }
 
 impl Change {
@@ -210,6 +216,7 @@ impl Change {
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
             | Self::ConfirmAccounts
+            | Self::ReviveAccount { .. }
             | Self::CreateFolder { .. }
             | Self::Upload { .. }
             | Self::RenewUpload { .. }

@@ -23,6 +23,7 @@ pub struct TransferId(pub u64);
 pub enum Step {
     /// `Origins`, of this folder. Creates it if need be, without its parents, and closes it to
     /// sessions. The folder must be empty, or as a transfer with this UIDVALIDITY left it.
+    /// If it is filled afresh, and UIDs under this UIDVALIDITY have named other mail here, it gets another.
     Begin {
         name: String,
         /// The transfer that had the folder when the sender looked.
@@ -33,7 +34,12 @@ pub enum Step {
     },
     /// `Done`. Closes a folder that a transfer filled, so that it can be emptied and begun afresh.
     /// Refused while it holds mail of its own.
-    Discard { folder: FolderId, seen: TransferId },
+    Discard {
+        folder: FolderId,
+        seen: TransferId,
+        /// The source no longer means the same by its UIDs.
+        is_diverged: bool,
+    },
     /// `Done`. UIDs that exist are passed over. None may be below the UIDNEXT that sessions saw.
     Add {
         folder: FolderId,
@@ -54,6 +60,12 @@ pub enum Step {
     },
     /// `FolderDeleted`, or `Done` if there is no such folder. It must have been discarded.
     Delete { name: String },
+    /// `Done`. Notes that the account is served from here now, so its source may be cleared.
+    CutOver,
+    /// `Done`. From now on no other restore can put anything back.
+    BeginRestore,
+    /// `Appended`, to an open folder and under a new UID. Unlike the others, it adds again if repeated.
+    PutBack { folder: String, message: NewMessage },
 }
 
 /// All of a message that can change. Servers do correct their dates.
@@ -78,6 +90,10 @@ pub struct Transferred {
     pub id: TransferId,
     pub phase: Phase,
     pub is_validity_shared: bool,
+    /// The source's UIDVALIDITY, if the folder could not keep it.
+    pub renumbered_from: Option<UidValidity>,
+    /// Of the whole account: see [`Step::CutOver`].
+    pub is_cut_over: bool,
     /// The folder's UIDNEXT when a transfer last opened it to sessions.
     pub uid_next: Uid,
     /// Since then, a session has changed or renamed it, or mail was delivered to it.
@@ -116,6 +132,7 @@ impl Step {
                 (messages.len(), bytes.sum())
             }
             Self::Remove { uids, .. } => (uids.len(), 0),
+            Self::PutBack { message, .. } => (1, message.step_bytes()),
             _ => (0, 0),
         }
     }

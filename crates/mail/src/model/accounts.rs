@@ -136,6 +136,7 @@ pub(super) fn delete(pages: &mut dyn WritePages, address: &Address, timeline: Ep
     // The next account of this name starts above this one's ids and its UIDVALIDITYs.
     let validity = directory::require(pages, address)?.validity(UidValidity(last.0), timeline);
     graveyard::bury(pages, mailbox.tree, FolderId(last.0.max(validity.0)))?;
+    super::former::remember(pages, address, timeline)?;
     directory::delete(pages, address)
 }
 

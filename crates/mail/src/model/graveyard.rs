@@ -4,6 +4,7 @@
 //! key            value
 //! 0              the highest FolderId that any of them had
 //! 1, root u32    (empty) a tree that is still to be freed
+//! 2, address     what `former` remembers of the last of that address
 //! ```
 
 use candor_store::{Interrupt, PageId, ReadPages, WritePages};
@@ -12,11 +13,12 @@ use candor_tree::{KeyRange, Progress, Tree, TreeError};
 
 use super::meter::WriteMeter;
 use super::{Result, Stop, keys, records};
-use crate::FolderId;
+use crate::{Address, FolderId};
 
 pub(super) const TREE: Tree = Tree::fixed(2);
 const HIGHEST_FOLDER: &[u8] = &[0];
 const GRAVE: u8 = 1;
+const FORMER: u8 = 2;
 const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;
@@ -41,6 +43,10 @@ pub(super) fn bury(
 
 pub(super) fn holds(pages: &mut dyn ReadPages, tree: Tree) -> Result<bool> {
     Ok(TREE.get(pages, &grave_key(tree))?.is_some())
+}
+
+pub(super) fn former_key(address: &Address) -> Vec<u8> {
+    [&[FORMER], address.as_str().as_bytes()].concat()
 }
 
 fn grave_key(tree: Tree) -> Vec<u8> {

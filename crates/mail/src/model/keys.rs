@@ -21,6 +21,7 @@
 //! 20                                 Scripts
 //! 20, name                           a script
 //! 21, sending id                     what has become of a redirect or a vacation response
+//! 30                                 what the account remembers of transfers
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
@@ -45,6 +46,7 @@ const STORED: u8 = 9;
 const UPLOAD: u8 = 10;
 pub(super) const SCRIPTS: &[u8] = &[20];
 const SENDING: u8 = 21;
+pub(super) const PAST_TRANSFERS: &[u8] = &[30];
 /// What the keys of all uploads start with.
 pub(super) const UPLOADS: &[u8] = &[UPLOAD];
 

@@ -18,6 +18,7 @@ mod filing;
 mod flags;
 mod folder_edit;
 mod folders;
+mod former;
 mod graveyard;
 mod invariants;
 mod keys;
@@ -33,6 +34,7 @@ mod names;
 mod news;
 mod origin;
 mod owners;
+mod past_transfers;
 mod receipts;
 mod recent;
 mod records;
@@ -283,6 +285,10 @@ fn apply(
         Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,
         Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
         Change::DeleteAccount => accounts::delete(pages, address, now.timeline)?,
+        Change::ReviveAccount { was, locked } => {
+            let revival = former::revive(pages, address, (*was, locked), now)?;
+            return Ok(Some(Answer::Revival(revival)));
+        }
         Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
         Change::DeleteFolder { name } => {
             let mut mailbox = open(pages)?;

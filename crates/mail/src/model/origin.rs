@@ -1,12 +1,14 @@
 //! What a folder remembers of the transfer that filled it.
 
-use candor_store::{ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::Tree;
 use serde::{Deserialize, Serialize};
 
+use super::directory::Listing;
 use super::folders::FolderState;
 use super::mailbox::Mailbox;
 use super::marks::Mark;
+use super::past_transfers::{Past, note_parting};
 use super::{Result, Stop, keys, records};
 use crate::{FolderId, FolderOrigin, MAX_DESCRIBED, ModSeq, Phase, Refusal, TransferId};
 use crate::{Transferred, Uid, UidValidity, canonical_name};
@@ -23,6 +25,31 @@ pub(super) struct Origin {
     pub uid_next: Uid,
     pub modseq: ModSeq,
     pub is_renamed: bool,
+    /// Absent in older records. It must stay the last field.
+    #[serde(with = "trailing")]
+    pub source: Option<SourceValidity>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SourceValidity {
+    pub validity: UidValidity,
+    /// Otherwise it was spent, and the folder got another.
+    pub is_kept: bool,
+}
+
+impl Origin {
+    pub fn source_validity(&self) -> UidValidity {
+        self.source.map_or(self.validity, |it| it.validity)
+    }
+
+    pub fn renumbered_from(&self) -> Option<UidValidity> {
+        self.source.filter(|it| !it.is_kept).map(|it| it.validity)
+    }
+
+    /// A forced activation has changed its UIDVALIDITY, and may have given up UIDs under the old one.
+    pub fn is_shifted(&self, listing: &Listing, timeline: Epoch) -> bool {
+        listing.validity(self.validity, timeline) != self.source_validity()
+    }
 }
 
 impl FolderState {
@@ -76,6 +103,8 @@ impl Mailbox<'_> {
             id: origin.transfer,
             phase: origin.phase,
             is_validity_shared: origin.is_validity_shared,
+            renumbered_from: origin.renumbered_from(),
+            is_cut_over: Past::read(pages, self.tree()?)?.is_cut_over,
             uid_next: origin.uid_next,
             is_changed: is_whole && (origin.is_renamed || folder.highest_modseq != origin.modseq),
             has_own_mail: is_whole && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),
@@ -87,6 +116,7 @@ impl Mailbox<'_> {
 /// pass for that one. So under a new name it goes by its id.
 pub(super) fn note_rename(pages: &mut dyn WritePages, tree: Tree, id: FolderId) -> Result<()> {
     let mut folder: FolderState = records::require(pages, tree, &keys::folder(id))?;
+    note_parting(pages, tree, &folder)?;
     let Some(origin) = &mut folder.origin else {
         return Ok(());
     };
@@ -102,16 +132,19 @@ pub(super) fn note_rename(pages: &mut dyn WritePages, tree: Tree, id: FolderId) 
 pub(super) mod trailing {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::Origin;
-
-    pub fn serialize<S: Serializer>(origin: &Option<Origin>, to: S) -> Result<S::Ok, S::Error> {
-        match origin {
-            Some(origin) => origin.serialize(to),
+    pub fn serialize<T: Serialize, S: Serializer>(
+        field: &Option<T>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        match field {
+            Some(field) => field.serialize(to),
             None => to.serialize_unit(),
         }
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Origin>, D::Error> {
-        Ok(Origin::deserialize(from).ok())
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Option<T>, D::Error> {
+        Ok(T::deserialize(from).ok())
     }
 }

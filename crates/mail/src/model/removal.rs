@@ -29,6 +29,7 @@ impl Mailbox<'_> {
             });
         };
         let (tree, folder) = (self.tree()?, self.folder(pages, named.id)?);
+        super::past_transfers::note_parting(pages, tree, &folder)?;
         records::delete(pages, tree, &NameList::Folders.key(&name))?;
         self.header.folders.remove(&name)?;
         if !Sabotage::KeepDeletedUsage.is_on() {

@@ -11,9 +11,10 @@ use super::folders::FolderState;
 use super::limits::{self, Charge};
 use super::long_change::Task;
 use super::mailbox::{Entry, Mailbox};
-use super::origin::Origin;
+use super::origin::{Origin, SourceValidity};
+use super::past_transfers::Past;
 use super::{Result, Stop, append, directory, disk_space, expunges, flags, keys, names};
-use super::{records, stored};
+use super::{folders, former, records, stored};
 use crate::{
     Address, Answer, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
 };
@@ -48,7 +49,30 @@ impl Transfer<'_, '_> {
                 let origins = self.mailbox.origins(pages, std::slice::from_ref(name))?;
                 return Ok(Outcome::Answered(Answer::Origins(origins).into()));
             }
-            Step::Discard { folder, seen } => self.discard(pages, folder, seen)?,
+            Step::Discard {
+                folder,
+                seen,
+                is_diverged,
+            } => self.discard(pages, folder, seen, is_diverged)?,
+            Step::CutOver => Past::edit(pages, self.mailbox.tree()?, |it| it.is_cut_over = true)?,
+            Step::BeginRestore => {
+                let tree = self.mailbox.ensure_tree(pages)?;
+                Past::edit(pages, tree, |it| it.restorer = Some(self.id))?;
+            }
+            Step::PutBack {
+                ref folder,
+                ref message,
+            } => {
+                let tree = self.mailbox.ensure_tree(pages)?;
+                if Past::read(pages, tree)?.restorer != Some(self.id) {
+                    return Err(Stop::invalid(
+                        "a later restore of this account has taken over",
+                    ));
+                }
+                self.mailbox.shows_closed_folders = false;
+                let answer = self.mailbox.append(pages, folder, message)?;
+                return Ok(Outcome::Answered(answer.into()));
+            }
             Step::Add {
                 folder,
                 ref messages,
@@ -98,7 +122,11 @@ impl Transfer<'_, '_> {
         }
         let before = self.mailbox.folder_named(pages, &name)?;
         let last = self.mailbox.transferred(pages, &before)?;
-        let is_same = super::validity::original(&before) == validity;
+        let is_same = match before.origin.and_then(|it| it.renumbered_from()) {
+            Some(source) => source == shown,
+            None => super::validity::original(&before) == validity,
+        };
+        let (mut validity, mut is_kept) = (validity, true);
         let (mut folder, is_empty) = (before, before.messages == 0);
         expunges::forget_all(pages, tree, &mut folder)?;
         let (uid_next, modseq) = match before.origin.zip(last) {
@@ -109,6 +137,7 @@ impl Transfer<'_, '_> {
                 return Err(taken_over());
             }
             Some((it, last)) if is_same && it.phase != Phase::Discarded && !last.is_changed => {
+                (validity, is_kept) = (it.validity, it.renumbered_from().is_none());
                 (it.uid_next, it.modseq)
             }
             Some((it, _)) if is_empty && it.phase == Phase::Discarded => {
@@ -123,6 +152,12 @@ impl Transfer<'_, '_> {
             }
             _ => return Err(Stop::invalid("the folder has other mail, or has changed")),
         };
+        // Sessions have seen none of its UIDs, so it is filled afresh.
+        if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown)? {
+            let last = &mut self.mailbox.header.last_folder;
+            *last = folders::id_after(*last)?;
+            (validity, is_kept) = (UidValidity(last.0), false);
+        }
         // An open session may know UIDs that are about to name other messages.
         if folder.uid_next < before.uid_next {
             listing.end_sessions();
@@ -136,8 +171,17 @@ impl Transfer<'_, '_> {
             uid_next,
             modseq,
             is_renamed: false,
+            source: Some(SourceValidity {
+                validity: shown,
+                is_kept,
+            }),
         });
         self.save(pages, &before, &folder)
+    }
+
+    fn is_spent(&self, pages: &mut dyn ReadPages, validity: UidValidity) -> Result<bool> {
+        let own = Past::read(pages, self.mailbox.tree()?)?.spent;
+        Ok(own.contains(validity) || former::spent(pages, self.address)?.contains(validity))
     }
 
     fn discard(
@@ -145,6 +189,7 @@ impl Transfer<'_, '_> {
         pages: &mut dyn WritePages,
         id: FolderId,
         seen: TransferId,
+        is_diverged: bool,
     ) -> Result<()> {
         let before = self.mailbox.folder(pages, id)?;
         let (mut folder, last) = (before, self.mailbox.transferred(pages, &before)?);
@@ -154,6 +199,11 @@ impl Transfer<'_, '_> {
             Some((it, last)) if !last.has_own_mail => it,
             _ => return Err(Stop::invalid("the folder has mail of its own")),
         };
+        let listing = directory::require(pages, self.address)?;
+        if is_diverged || before.has_given_uids() || origin.is_shifted(&listing, self.timeline) {
+            let spend = |past: &mut Past| past.spent.insert(origin.source_validity());
+            Past::edit(pages, self.mailbox.tree()?, spend)?;
+        }
         folder.origin = Some(Origin {
             transfer: self.id,
             phase: Phase::Discarded,

@@ -154,16 +154,36 @@ async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Re
     Ok(identity)
 }
 
-pub async fn user(client: &Client, address: &Address, at: UnixMs) -> anyhow::Result<()> {
+pub async fn user(
+    client: &Client,
+    address: &Address,
+    at: UnixMs,
+    same_owner: bool,
+) -> anyhow::Result<()> {
     let (path, at) = (["users", address.as_str(), "restore"], at.to_string());
-    let done: UserRestored = client.run_chore_with(&path, &RestoreUser { at }).await?;
-    if done.account_created {
+    let done: UserRestored = client
+        .run_chore_with(&path, &RestoreUser { at, same_owner })
+        .await?;
+    if done.is_locked {
         say(format_args!(
-            "made the account {address} again, with the password that it had"
+            "made the account {address} again, suspended and without a password, as its last \
+             ones are not known. See `candor user passwd` and `resume`"
+        ));
+    } else if done.account_created {
+        say(format_args!(
+            "made the account {address} again, with the passwords and any suspension that it had last"
         ));
     }
     for folder in &done.folders_created {
         say(format_args!("made the folder {folder:?} again"));
+    }
+    for name in &done.scripts_put_back {
+        say(format_args!(
+            "put back the Sieve script {name:?}, but did not make it active"
+        ));
+    }
+    for name in &done.scripts_left_out {
+        say(format_args!("left out: the Sieve script {name:?}"));
     }
     let messages = count(done.messages, "message");
     say(format_args!(

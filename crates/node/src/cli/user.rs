@@ -79,6 +79,9 @@ pub enum Command {
         /// Such as 2027-01-05T09:30:00Z
         #[arg(long, value_name = "TIME", value_parser = super::restore::parse_time)]
         at: candor_archive::UnixMs,
+        /// The address was deleted and added again since, but for the same person
+        #[arg(long)]
+        same_owner: bool,
     },
     /// Delete an account and all its mail, for good
     Delete { address: Address },
@@ -160,7 +163,11 @@ impl Command {
                 say(format_args!("resumed {address}"));
             }
             Self::AppPassword(command) => command.run(client).await?,
-            Self::Restore { address, at } => super::restore::user(client, &address, at).await?,
+            Self::Restore {
+                address,
+                at,
+                same_owner,
+            } => super::restore::user(client, &address, at, same_owner).await?,
             Self::Delete { address } => {
                 let path = ["users", address.as_str()];
                 client.change(Method::DELETE, &path, &()).await?;

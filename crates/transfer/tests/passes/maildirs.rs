@@ -86,6 +86,8 @@ async fn a_maildir_may_have_files_that_dovecot_has_not_seen_but_none_that_are_pa
         );
     }
 
+    assert_ne!(target.listings().await[0].1.uid_validity.0, 77);
+
     put("new/4.d", b"\x1f\x8b\x08\0");
     let error = pass(&mut source, &target).await.unwrap_err();
     assert!(error.to_string().contains("compressed"), "{error}");

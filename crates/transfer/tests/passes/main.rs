@@ -1,5 +1,6 @@
 //! Passes from one store to another, as a move between databases would make them.
 
+mod cut_over;
 mod maildirs;
 
 use std::sync::Arc;
@@ -165,9 +166,13 @@ impl Store {
 }
 
 async fn pass(source: &mut impl Source, target: &Store) -> Result<Outcome> {
+    pass_with(source, target, false).await
+}
+
+async fn pass_with(source: &mut impl Source, target: &Store, may_delete: bool) -> Result<Outcome> {
     let pass = Pass {
         may_replace: true,
-        may_delete: false,
+        may_delete,
         first_modseq: ModSeq(1 << 40),
         progress: &Progress::default(),
     };

@@ -13,6 +13,7 @@ mod messages;
 mod owners;
 mod packed;
 mod plain;
+mod revivals;
 mod space;
 pub(crate) mod support;
 mod transfers;

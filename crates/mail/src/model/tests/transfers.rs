@@ -173,6 +173,7 @@ fn other_mail_is_never_taken_over_or_discarded() {
     let discard = || Step::Discard {
         folder,
         seen: FIRST,
+        is_diverged: false,
     };
     assert!(is_invalid(lone.begin(FIRST, INBOX, KEPT)));
     assert!(is_invalid(lone.step(SECOND, discard())));

@@ -5,6 +5,7 @@
 //! its date and bytes. So one that was moved is not doubled, and a second run goes on where the
 //! first stopped.
 
+mod fenced;
 mod reader;
 
 use std::collections::BTreeMap;
@@ -14,16 +15,19 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_archive::UnixMs;
-use candor_mail::{AccessEdit, Address, Answer, Change, Folder, Offline, Query, Refusal};
+use candor_mail::{Account, Address, Answer, Change, Folder, Offline, Query, Refusal};
+use candor_mail::{Revival, ScriptEdit};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{Admin, ApiError, Shared};
 use crate::cli::restore::parse_time;
+use crate::login::EXTERNAL;
+use fenced::Fenced;
 use reader::{Inventory, Message, Reader};
 
-/// Two runs for one account would each put the same messages back.
+/// Bounds the memory, and spares runs through this node being [`Fenced`] off by each other.
 static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[derive(Serialize, Deserialize)]
@@ -31,11 +35,19 @@ static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(())
 pub struct RestoreUser {
     /// As RFC 3339 spells it.
     pub at: String,
+    /// The operator vouches that an account which was added since is the same person's.
+    #[serde(default)]
+    pub same_owner: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct UserRestored {
     pub account_created: bool,
+    /// Its last passwords are not known, so it is suspended and has none.
+    pub is_locked: bool,
+    /// Sieve scripts that are back, but not active, and those that were left in the archive.
+    pub scripts_put_back: Vec<String>,
+    pub scripts_left_out: Vec<String>,
     pub folders_created: Vec<String>,
     pub messages: u64,
     pub bytes: u64,
@@ -46,19 +58,24 @@ pub(super) async fn run(
     Path(address): Path<String>,
     body: Bytes,
 ) -> Result<Json<UserRestored>, ApiError> {
-    let (address, RestoreUser { at }) = (address.parse()?, parse_body(&body)?);
+    let (address, RestoreUser { at, same_owner }) = (address.parse()?, parse_body(&body)?);
     let at = parse_time(&at).map_err(ApiError::BadRequest)?;
     let runtime = admin.host().archive().ok_or(ApiError::NoArchive)?.1.clone();
     // It ends with its request, when the set is dropped.
     let mut task = tokio::task::JoinSet::new();
-    task.spawn_on(restore(admin, address, at), &runtime);
+    task.spawn_on(restore(admin, address, at, same_owner), &runtime);
     match task.join_next().await {
         Some(Ok(outcome)) => outcome.map(Json),
         _ => Err(Refusal::Unavailable.into()),
     }
 }
 
-async fn restore(admin: Arc<Admin>, user: Address, at: UnixMs) -> Result<UserRestored, ApiError> {
+async fn restore(
+    admin: Arc<Admin>,
+    user: Address,
+    at: UnixMs,
+    is_same_owner: bool,
+) -> Result<UserRestored, ApiError> {
     let _turn = ONE_AT_A_TIME.lock().await;
     let (host, mut done) = (admin.host(), UserRestored::default());
     let (history, database) = (
@@ -75,8 +92,8 @@ async fn restore(admin: Arc<Admin>, user: Address, at: UnixMs) -> Result<UserRes
     }
     let pages = Offline::new(snapshot.timeline());
     let mut then = Reader::Then(Box::new((snapshot, pages)), &user);
-    let (account, access) = match then.ask(Query::Access).await {
-        Ok(Answer::Access(account, access, _)) => (account, access),
+    let (account, was) = match then.ask(Query::Account).await {
+        Ok(Answer::Account(account, was)) => (account, was),
         Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) => {
             return Err(ApiError::BadRequest(format!(
                 "{user} did not exist at {at}"
@@ -85,22 +102,34 @@ async fn restore(admin: Arc<Admin>, user: Address, at: UnixMs) -> Result<UserRes
         Err(error) => return Err(error),
     };
     let old = then.inventory().await?;
-    let create = Change::CreateAccounts(vec![(user.clone(), account)]);
-    done.account_created = admin.change(&user, create).await? != Answer::Created(0);
-    if done.account_created {
-        let passwords = access
-            .app_passwords
-            .into_iter()
-            .map(AccessEdit::AddAppPassword);
-        for edit in access
-            .is_suspended
-            .then_some(AccessEdit::Suspend)
-            .into_iter()
-            .chain(passwords)
-        {
-            admin.change(&user, Change::EditAccess(edit)).await?;
-        }
+    let locked = Account {
+        password_hash: EXTERNAL.into(),
+        ..account
+    };
+    let revive = || {
+        admin.change(
+            &user,
+            Change::ReviveAccount {
+                was,
+                locked: locked.clone(),
+            },
+        )
+    };
+    let Answer::Revival(revival) = revive().await? else {
+        return Err(reader::unexpected());
+    };
+    // Whose the account is counts only if it was asked after the account was pinned down.
+    let service = Fenced::new(&admin.service, &user).await?;
+    if !is_same_owner && revive().await? == Answer::Revival(Revival::Taken) {
+        return Err(ApiError::BadRequest(format!(
+            "{user} has been deleted and added again since {at}, and may be another person's now. \
+             Nothing was changed. If it is the same person's, add --same-owner"
+        )));
     }
+    service.begin(&user).await?;
+    done.account_created = matches!(revival, Revival::Made | Revival::MadeLocked);
+    done.is_locked = revival == Revival::MadeLocked;
+    let is_made_anew = revival != Revival::NeverDeleted;
     let mut now = Reader::Now(host, &user);
     let present = now.inventory().await?;
 
@@ -108,13 +137,13 @@ async fn restore(admin: Arc<Admin>, user: Address, at: UnixMs) -> Result<UserRes
     let budget = Budget::default();
     for folder in &old.folders {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
-        if messages.is_empty() && !done.account_created {
+        if messages.is_empty() && !is_made_anew {
             continue;
         }
         let name = match present.folders.iter().find(|it| it.id == folder.id) {
-            Some(renamed) if !done.account_created => &renamed.name,
+            Some(renamed) if !is_made_anew => &renamed.name,
             _ => {
-                let is_new = create_folder(&admin, &user, folder, &old, done.account_created);
+                let is_new = create_folder(&service, &user, folder, &old, done.account_created);
                 (done.folders_created).extend(is_new.await?.then(|| folder.name.clone()));
                 &folder.name
             }
@@ -129,7 +158,7 @@ async fn restore(admin: Arc<Admin>, user: Address, at: UnixMs) -> Result<UserRes
                 date: message.date,
                 watch: None,
             };
-            let mut intake = Intake::new(admin.service.clone(), budget.clone(), vec![target]);
+            let mut intake = Intake::new(service.clone(), budget.clone(), vec![target]);
             let mut offset = 0;
             while offset < message.bytes {
                 let piece = intake.wait_for(then.piece(message, offset)).await?;
@@ -143,6 +172,28 @@ async fn restore(admin: Arc<Admin>, user: Address, at: UnixMs) -> Result<UserRes
                 )));
             }
             (done.messages, done.bytes) = (done.messages + 1, done.bytes + message.bytes);
+        }
+    }
+    let present = now.scripts().await?;
+    for name in then
+        .scripts()
+        .await?
+        .into_iter()
+        .filter(|it| !present.contains(it))
+    {
+        if !is_made_anew {
+            done.scripts_left_out.push(name);
+            continue;
+        }
+        // None is made active: it may be a thief's, which its owner had removed since.
+        let source = then.script(&name).await?;
+        let put = ScriptEdit::Put {
+            name: name.clone(),
+            source,
+        };
+        match service.change(&user, Change::EditScripts(put)).await? {
+            Answer::Script(Ok(_)) => done.scripts_put_back.push(name),
+            _ => done.scripts_left_out.push(name),
         }
     }
     Ok(done)
@@ -183,7 +234,7 @@ async fn find_gone<'i>(
 
 /// Returns false if there is one of that name.
 async fn create_folder(
-    admin: &Admin,
+    service: &Fenced,
     user: &Address,
     folder: &Folder,
     old: &Inventory,
@@ -192,7 +243,7 @@ async fn create_folder(
     let name = || folder.name.clone();
     let listed = old.names.iter().find(|it| it.name == folder.name);
     let uses = listed.map(|it| it.uses).unwrap_or_default();
-    let is_new = match admin
+    let is_new = match service
         .change(user, Change::CreateFolder { name: name(), uses })
         .await
     {
@@ -200,7 +251,7 @@ async fn create_folder(
         created => created.map(|_| true)?,
     };
     if (is_new || is_new_account) && listed.is_some_and(|it| it.is_subscribed) {
-        admin
+        service
             .change(user, Change::Subscribe { name: name() })
             .await?;
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use axum::body::Bytes;
 use candor_archive::Snapshot;
 use candor_host::Host;
 use candor_mail::{Address, Answer, Flags, Folder, FolderId, InternalDate, ListedName};
@@ -30,7 +31,7 @@ pub(super) struct Inventory {
     pub messages: BTreeMap<(u32, Uid), Message>,
 }
 
-fn unexpected() -> ApiError {
+pub(super) fn unexpected() -> ApiError {
     ApiError::Archive("a database gave an answer that makes no sense".to_owned())
 }
 
@@ -116,6 +117,20 @@ impl Reader<'_> {
             from = next;
         }
         Ok(())
+    }
+
+    pub async fn scripts(&mut self) -> Result<Vec<String>, ApiError> {
+        match self.ask(Query::Scripts).await? {
+            Answer::Scripts(scripts) => Ok(scripts.names),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn script(&mut self, name: &str) -> Result<Bytes, ApiError> {
+        match self.ask(Query::Script { name: name.into() }).await? {
+            Answer::Script(Ok(source)) => Ok(source),
+            _ => Err(unexpected()),
+        }
     }
 
     /// Some bytes from `offset` on, which lies within the message.

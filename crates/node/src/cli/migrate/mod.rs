@@ -80,13 +80,13 @@ pub struct Options {
     /// Copy afresh the folders that can't catch up. Never one that has received mail here
     #[arg(long)]
     replace: bool,
-    /// Let mail go that the source may not have
+    /// After --final: expunge and delete here what the source lacks, though it may be the only copy
     #[arg(long)]
     allow_deletions: bool,
     /// Compare every byte at the end, not only UIDs, flags, dates and sizes
     #[arg(long)]
     compare_content: bool,
-    /// For the cut-over: also fail if an account has changed at the source meanwhile
+    /// For the cut-over: also fail if an account has changed at the source meanwhile. Later passes only add
     #[arg(long = "final")]
     is_final: bool,
     /// Print each account's report as a line of JSON
@@ -250,6 +250,9 @@ impl Migration {
             copy_is_maildir: false,
         };
         let comparison = compare(source, &mut account, &outcome, strictness).await?;
+        if self.options.is_final && comparison.differences.is_empty() {
+            account.cut_over().await?;
+        }
         Ok((outcome, comparison))
     }
 }

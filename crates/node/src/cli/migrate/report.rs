@@ -48,9 +48,17 @@ impl Report {
                 };
             }
         };
+        let (kept, kept_folders) = (outcome.kept, outcome.kept_folders);
+        let kept = (kept + kept_folders > 0).then(|| {
+            format!(
+                "the account is cut over, so {kept} messages and {kept_folders} folders that the \
+                 source lacks were kept. Take it off the list, or --allow-deletions deletes them"
+            )
+        });
         Self {
             address,
             state: match &comparison.differences[..] {
+                _ if kept.is_some() => State::Failed,
                 [] => State::Identical,
                 all if all.iter().all(|it| it.is_newer) => State::Behind,
                 _ => State::Failed,
@@ -63,7 +71,9 @@ impl Report {
             folders: comparison.folders,
             messages: comparison.messages,
             left_out: outcome.left_out.into_iter().collect(),
-            problems: (comparison.differences.iter().map(ToString::to_string)).collect(),
+            problems: (kept.into_iter())
+                .chain(comparison.differences.iter().map(ToString::to_string))
+                .collect(),
         }
     }
 }

@@ -1,0 +1,112 @@
+//! What an account remembers of transfers, beyond the life of any folder.
+//!
+//! A source's UIDVALIDITY is *spent* once a UID under it may have named other mail here than it does
+//! at the source. Apps remember that, so a folder that is filled afresh then gets another.
+
+use candor_store::{Epoch, Interrupt, ReadPages, WritePages};
+use candor_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use super::directory::Listing;
+use super::folders::FolderState;
+use super::names::MAX_NAMES;
+use super::{Result, Stop, keys, records};
+use crate::{Phase, TransferId, UidValidity};
+
+/// Keeps the record small. Beyond it, all count as spent.
+const MAX_SPENT: usize = 64;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Past {
+    /// The source may have been cleared since.
+    pub is_cut_over: bool,
+    pub spent: Spent,
+    /// The only restore whose messages are taken.
+    pub restorer: Option<TransferId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Spent {
+    listed: Vec<UidValidity>,
+    is_all: bool,
+}
+
+impl Spent {
+    pub fn contains(&self, validity: UidValidity) -> bool {
+        self.is_all || self.listed.contains(&validity)
+    }
+
+    pub fn insert(&mut self, validity: UidValidity) {
+        match self.listed.len() {
+            _ if self.contains(validity) => {}
+            MAX_SPENT.. => self.is_all = true,
+            _ => self.listed.push(validity),
+        }
+    }
+
+    /// Takes in those of an account that is being deleted. A lost page does not hold that up.
+    pub fn inherit(
+        &mut self,
+        pages: &mut dyn ReadPages,
+        listing: &Listing,
+        timeline: Epoch,
+    ) -> Result<()> {
+        let Some(tree) = listing.root.map(Tree::at) else {
+            return Ok(());
+        };
+        let mut read = || {
+            let spent = Past::read(pages, tree)?.spent;
+            self.is_all |= spent.is_all;
+            spent.listed.into_iter().for_each(|it| self.insert(it));
+            for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
+                let folder: FolderState = records::require(pages, tree, &key)?;
+                if let Some(origin) = folder.origin
+                    && (folder.has_given_uids() || origin.is_shifted(listing, timeline))
+                {
+                    self.insert(origin.source_validity());
+                }
+            }
+            Ok(())
+        };
+        match read() {
+            Err(Stop::Interrupted(Interrupt::Damaged(_))) => self.is_all = true,
+            other => other?,
+        }
+        Ok(())
+    }
+}
+
+impl Past {
+    pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {
+        Ok(records::get(pages, tree, keys::PAST_TRANSFERS)?.unwrap_or_default())
+    }
+
+    pub fn edit(
+        pages: &mut dyn WritePages,
+        tree: Tree,
+        edit: impl FnOnce(&mut Self),
+    ) -> Result<()> {
+        let mut past = Self::read(pages, tree)?;
+        edit(&mut past);
+        records::put(pages, tree, keys::PAST_TRANSFERS, &past)
+    }
+}
+
+impl FolderState {
+    /// Of its own, since a transfer filled it.
+    pub fn has_given_uids(&self) -> bool {
+        (self.origin).is_some_and(|it| it.phase == Phase::Whole && self.uid_next > it.uid_next)
+    }
+}
+
+/// Before a folder gives up its name.
+pub(super) fn note_parting(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    folder: &FolderState,
+) -> Result<()> {
+    match folder.origin.filter(|_| folder.has_given_uids()) {
+        Some(it) => Past::edit(pages, tree, |past| past.spent.insert(it.source_validity())),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,72 @@
+//! What a restore of one account asks of the database.
+
+use super::support::*;
+use crate::*;
+
+impl Lone {
+    fn login(&mut self) -> (Account, Access, Incarnation) {
+        match self.ask(ANN, Query::Access) {
+            Ok(Answer::Access(account, access, incarnation)) => (account, access, incarnation),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn revive(&mut self, was: Incarnation) -> Revival {
+        let locked = Account {
+            password_hash: "none".into(),
+            quota_bytes: None,
+        };
+        match self.must(ANN, Change::ReviveAccount { was, locked }) {
+            Answer::Revival(revival) => revival,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_deleted_account_comes_back_with_the_access_that_it_had_last() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let was = lone.login().2;
+    lone.must(ANN, Change::SetPassword { hash: "new".into() });
+    lone.must(ANN, Change::EditAccess(AccessEdit::Suspend));
+    assert_eq!(lone.revive(was), Revival::NeverDeleted);
+    for _ in 0..2 {
+        lone.must(ANN, Change::DeleteAccount);
+        assert_eq!(lone.revive(was), Revival::Made);
+        let (account, access, _) = lone.login();
+        assert!(account.password_hash == "new" && access.is_suspended);
+        assert_eq!(lone.revive(was), Revival::MadeBefore);
+    }
+}
+
+#[test]
+fn two_owners_of_an_address_get_nothing_of_each_other() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let first = lone.login().2;
+    lone.must(ANN, Change::DeleteAccount);
+    lone.must(ANN, create_accounts([ANN]));
+    let second = lone.login().2;
+    assert_eq!(lone.revive(first), Revival::Taken);
+    lone.must(ANN, Change::DeleteAccount);
+    assert_eq!(lone.revive(first), Revival::MadeLocked);
+    let (account, access, _) = lone.login();
+    assert!(account.password_hash == "none" && access.is_suspended);
+    assert_eq!(lone.revive(second), Revival::Taken);
+}
+
+#[test]
+fn only_the_latest_restore_puts_anything_back() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let mut take = |run, step| {
+        let transfer = TransferId(run);
+        lone.change(ANN, Change::Transfer { transfer, step })
+            .is_ok()
+    };
+    let put_back = || Step::PutBack {
+        folder: INBOX.into(),
+        message: message(10),
+    };
+    assert!(take(1, Step::BeginRestore) && take(1, put_back()));
+    assert!(take(2, Step::BeginRestore) && take(2, put_back()));
+    assert!(!take(1, put_back()));
+}
