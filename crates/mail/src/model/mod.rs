@@ -69,6 +69,7 @@ pub(crate) use recent::{Claims, Saving};
 use stop::Result;
 pub(crate) use stop::Stop;
 pub(crate) use time::Time;
+pub(crate) use uploads::discard_if_open;
 
 pub(crate) fn query(
     pages: &mut dyn ReadPages,

@@ -26,6 +26,8 @@ pub(crate) struct Walk {
 #[derive(Default)]
 pub(crate) struct Findings {
     pub owners: Vec<(PageId, Owner)>,
+    /// Those of the owned pages that lie in uploads, with the account and the upload's key.
+    pub in_uploads: Vec<(PageId, Address, Vec<u8>)>,
     /// The nodes that could not be looked under.
     pub obstacles: Vec<PageId>,
     pub leaves: usize,
@@ -181,7 +183,7 @@ impl Walk {
             }
         })?;
         let listed = listed.into_iter().collect::<Result<Vec<_>>>()?;
-        let mut owners = Vec::new();
+        let (mut owners, mut in_uploads) = (Vec::new(), Vec::new());
         for (page, key) in bodies {
             // Otherwise it has been repaired, or freed and used again.
             if is_damaged(pages, page)? {
@@ -190,6 +192,11 @@ impl Walk {
                     Some(true) => Owner::DeletedMail,
                     _ => place.owner(tree, &stretch),
                 };
+                if let Owner::Mailbox { address, .. } = &owner
+                    && key.starts_with(keys::UPLOADS)
+                {
+                    in_uploads.push((page, address.clone(), key));
+                }
                 owners.push((page, owner));
             }
         }
@@ -199,6 +206,7 @@ impl Walk {
         }
 
         findings.owners.extend(owners);
+        findings.in_uploads.extend(in_uploads);
         match stretch.end {
             Some(end) => place.from = end,
             None => self.skip_tree(),

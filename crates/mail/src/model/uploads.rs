@@ -115,6 +115,23 @@ pub(super) fn abandon(
     Ok(())
 }
 
+/// For an upload that has lost a page. Returns whether it is gone: false if a message has it.
+pub(crate) fn discard_if_open(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    key: &[u8],
+) -> Result<bool> {
+    let Some(tree) = Mailbox::find(pages, address)?.and_then(|it| it.tree) else {
+        return Ok(false);
+    };
+    let upload = Value::new(tree, key);
+    if upload.is_open(pages)? {
+        upload.discard(pages)?;
+        return Ok(true);
+    }
+    Ok(upload.is_discarded(pages)?)
+}
+
 /// More than one message may claim an upload, as when an account is a recipient twice.
 pub(super) fn claim(
     pages: &mut dyn WritePages,

@@ -44,6 +44,8 @@ pub(crate) struct Quarantine {
     /// When to make each of the shared pages anew.
     renew_at: BTreeMap<PageId, Duration>,
     to_renew: Vec<PageId>,
+    /// Lost pages of uploads. One that no message has claimed is given up, and its sender tries again.
+    in_uploads: Vec<(PageId, Address, Vec<u8>)>,
     /// Mailboxes that probably own a lost page. They are searched first, and are read-only meanwhile.
     suspects: BTreeMap<Address, Walk>,
     search: Option<Search>,

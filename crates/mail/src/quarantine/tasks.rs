@@ -11,7 +11,7 @@ use candor_store::{Interrupt, JobId, PageId};
 use super::{Owner, Quarantine, Search};
 use crate::Era;
 use crate::model::renewal::{self, Certainties};
-use crate::model::{Findings, Stop, Walk, ledger};
+use crate::model::{Findings, Stop, Walk, discard_if_open, ledger};
 
 /// Each kind of job runs only while less than this much work has been done in the tick.
 const RECHECK_WORK: usize = 128;
@@ -39,6 +39,7 @@ pub(crate) enum Outcome {
 enum Task {
     Load,
     Renew,
+    DiscardUpload,
     Save,
     SearchSuspect,
     Recheck,
@@ -54,6 +55,7 @@ impl Quarantine {
         let result = match task {
             Task::Renew => self.renew(replica, job).map(|renewed| outcome = renewed),
             Task::Load => self.load(replica, job),
+            Task::DiscardUpload => self.discard_upload(replica, job),
             Task::Save => self.save(replica, job),
             Task::SearchSuspect => self.search_suspect(replica, job),
             Task::Recheck => self.recheck(replica, job),
@@ -88,6 +90,11 @@ impl Quarantine {
         let tasks = [
             (Task::Load, !self.is_loaded(), usize::MAX),
             (Task::Renew, !self.to_renew.is_empty(), URGENT_WORK),
+            (
+                Task::DiscardUpload,
+                !self.in_uploads.is_empty(),
+                URGENT_WORK,
+            ),
             (Task::Save, !self.unsaved.is_empty(), URGENT_WORK),
             (Task::SearchSuspect, !self.suspects.is_empty(), URGENT_WORK),
             (Task::Recheck, !self.to_recheck.is_empty(), RECHECK_WORK),
@@ -103,6 +110,7 @@ impl Quarantine {
         match task {
             Task::Load => self.loading = None,
             Task::Renew => drop(self.to_renew.pop()),
+            Task::DiscardUpload => drop(self.in_uploads.pop()),
             Task::Save => drop(self.unsaved.pop_first()),
             Task::SearchSuspect => drop(self.suspects.pop_first()),
             Task::Recheck => drop(self.to_recheck.pop()),
@@ -157,6 +165,18 @@ impl Quarantine {
         Ok(outcome)
     }
 
+    fn discard_upload(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
+        let (page, address, key) = self.in_uploads.last().expect("the task is due");
+        if self.register.contains(*page)
+            && replica.write(job, |pages| discard_if_open(pages, address, key))?
+        {
+            self.assign(*page, Owner::DeletedMail);
+        }
+        self.in_uploads.pop();
+        self.work += 1;
+        Ok(())
+    }
+
     fn recheck(&mut self, replica: &mut Replica, job: JobId) -> Result<(), Stop> {
         let rest = self.to_recheck.len().saturating_sub(BATCH_PAGES);
         let batch = &self.to_recheck[rest..];
@@ -207,6 +227,7 @@ impl Quarantine {
 
     fn take(&mut self, findings: Findings) {
         self.work += findings.leaves;
+        self.in_uploads.extend(findings.in_uploads);
         for (page, owner) in findings.owners {
             self.assign(page, owner);
         }

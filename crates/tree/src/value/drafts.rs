@@ -130,6 +130,11 @@ impl Value<'_> {
         Ok(self.stamp(pages)? == Some(Stamp::DOOMED))
     }
 
+    /// Whether it is a draft that may yet be finished.
+    pub fn is_open(self, pages: &mut (impl ReadPages + ?Sized)) -> Result<bool> {
+        Ok(self.stamp(pages)?.is_some_and(|it| it != Stamp::DOOMED))
+    }
+
     /// Makes an open draft as young as a new chunk would. Anything else is left alone.
     pub fn renew(self, pages: &mut (impl WritePages + ?Sized), now: u64) -> Result<()> {
         match self.stamp(pages)? {

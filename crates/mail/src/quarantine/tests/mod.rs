@@ -338,6 +338,19 @@ fn tidying_leaves_a_quarantined_mailbox_its_uploads() {
 }
 
 #[test]
+fn a_lost_page_of_an_unfinished_upload_costs_only_that_upload() {
+    let (mut trio, _) = with_mail();
+    trio.change(ANN, upload(0)).unwrap();
+    trio.change(ANN, upload(1)).unwrap();
+    trio.restart();
+    trio.lose(&[trio.page_with(&text(1, 600))]);
+    trio.scrub_until_named(1);
+    trio.run_for(SECOND);
+    trio.change(ANN, letter(b'd')).unwrap();
+    assert_eq!(trio.change(ANN, append_uploaded(2)), TRY_AGAIN);
+}
+
+#[test]
 fn an_expunge_that_is_half_done_goes_no_further_in_quarantine() {
     let (mut trio, inbox) = with_mail();
     for _ in 0..12 {
