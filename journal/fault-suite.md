@@ -4,7 +4,7 @@
 coordinator could lose mail. A storage engineer would not take it as evidence.
 
 **Chosen: searches that fail in different ways.** The black-box suite was written from the brief and the
-documents, without sight of the code. Each of the 38 bugs is in [bugs/](bugs/).
+documents, without sight of the code. The table counts the first 38 bugs. [bugs/](bugs/) has those, and all found since.
 
 | search | what only it sees | bugs found | that could lose mail, or show it wrongly |
 |---|---|---|---|
