@@ -22,8 +22,8 @@ has already. The digest in the last record then proves that every page is there 
 
 **The log** goes up every 5 s, one segment after another. Uploads side by side would be faster, but a crash would leave a gap
 that looks like a deleted object, just when nobody can be asked. One object for all of a node's databases would save 15 of 16
-requests, but ties pruning and restoring to where copies happened to live. Records have no time, so every copy notes ten times
-a second how far its log is, and the segment carries those marks.
+requests, but ties pruning and restoring to where copies happened to live. Each record with changes carries its time. For log
+from before that was so, every copy notes ten times a second how far its log is, and the segment carries those marks.
 
 These are not the segments of [log-segments.md](log-segments.md), as the design had hoped. Those are cut when the ring is about
 to be reused, which on a quiet database is days late, and they may have the ring's holes.

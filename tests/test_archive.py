@@ -194,6 +194,45 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertIn("It goes back to", result.stderr)
 
 
+class OneUploaderFails(ArchiveCase):
+    uses_etcd = True
+
+    def uploaders(self):
+        """Those that are up to date, and have no problem."""
+        listed = self.cluster.living().status()["archive"]["databases"]
+        return [it["uploader"] for it in listed if it["is_restorable"] and not it["problem"] and not it["lag_bytes"]]
+
+    def begin(self):
+        self.start(databases=1, users=1).wait_healthy()
+        self.flush()
+        active = self.cluster.databases()[0]["active"]
+        return self.cluster.node(active % 3 + 1)
+
+    def test_another_copy_uploads_for_one_that_cannot_reach_the_archive(self):
+        node = self.begin()
+        node.kill()
+        config = node.data.parent / "config.toml"
+        config.write_text(config.read_text().replace(self.archive.url, self.archive.url + "-away"))
+        node.start()
+        self.cluster.wait_healthy()
+        wait_until(lambda: b'archive_problem{database="0"} 1' in node.http("GET", "/metrics")[1], "the alert", 60)
+        self.deliver(self.users())
+        wait_until(self.uploaders, "another uploader", 60)
+        self.flush()
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
+    def test_another_copy_uploads_for_one_that_restarts_without_etcd(self):
+        node = self.begin()
+        self.etcd.kill()
+        node.kill()
+        node.start()
+        others = self.cluster.others(node)
+        # While the node was down another stood in anyway, so that must have ended.
+        wait_until(lambda: all(it["up"] for other in others for it in other.status()["nodes"]), "its links", 60)
+        gauge = b'archive_restorable{database="0"} 1'
+        wait_until(lambda: any(gauge in it.http("GET", "/metrics")[1] for it in others), "another uploader", 60)
+
+
 class OntoRealHosts(ArchiveCase):
     def test_the_guide_brings_every_database_to_hosts_in_racks(self):
         self.start(databases=6, users=60, cache_mib=8)

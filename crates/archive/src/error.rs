@@ -27,6 +27,17 @@ pub struct Damaged {
     pub flaw: Flaw,
 }
 
+/// Why a restore cannot be sure to hold just what was asked for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
+    #[error("a clock was wrong: the log's times go from {0} back to {1}")]
+    Clock(UnixMs, UnixMs),
+    #[error("the database was forced on, and the first page set after that had not ended by then")]
+    Forced,
+}
+
 impl Flaw {
     pub(crate) fn of(self, object: &str) -> Damaged {
         let object = object.to_owned();
@@ -59,6 +70,11 @@ pub enum ArchiveError {
          secret has been changed, run `candor archive claim`"
     )]
     OtherOwner(String),
+    #[error(
+        "other nodes see an archive that this one does not find at {0}, so it writes nothing there. \
+         Is the folder mounted, and the same on every node?"
+    )]
+    NotShared(String),
     #[error("there is no archive at {0}")]
     Empty(String),
     #[error("{problem}. Choose one with --history: {}", histories.join(", "))]
@@ -84,7 +100,7 @@ pub enum ArchiveError {
     LogEnds {
         database: DatabaseId,
         whole_until: UnixMs,
-        cause: Damaged,
+        cause: Obstacle,
     },
     #[error("the archive lacks {count} pages of database {database}, such as page {first}{cause}")]
     PagesLost {

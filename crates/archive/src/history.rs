@@ -197,8 +197,9 @@ impl History {
     /// The newest timeline that any history has of this database.
     pub(crate) async fn last_timeline(&self, database: DatabaseId) -> Result<Epoch> {
         let mut last = Epoch(0);
-        for name in self.bucket().list("").await?.folders {
-            let found = timelines(self.bucket(), &name, database).await?;
+        let folders = self.bucket().list("").await?.folders;
+        for name in folders.iter().filter(|it| is_id(it)) {
+            let found = timelines(self.bucket(), name, database).await?;
             last = found.into_iter().fold(last, Epoch::max);
         }
         Ok(last)
@@ -235,6 +236,11 @@ impl History {
     }
 }
 
+/// Whatever else lies in the archive, such as `lost+found`, is not ours to read.
+fn is_id(name: &str) -> bool {
+    hex::decode(name).is_ok_and(|id| id.len() == 16)
+}
+
 /// All else hangs on the description, so there are two.
 fn description_objects(history: &str) -> [String; 2] {
     [
@@ -257,10 +263,16 @@ impl Catalogue {
     async fn read(bucket: &Bucket, key: &Key) -> Result<Self> {
         let mut catalogue = Self::default();
         let names = bucket.list(HISTORIES).await?.objects.into_iter();
-        let is_id = |name: &String| hex::decode(name).is_ok_and(|id| id.len() == 16);
-        let mut names = Vec::from_iter(names.map(|(name, _)| name).filter(is_id));
+        let mut names = Vec::from_iter(names.map(|(name, _)| name).filter(|it| is_id(it)));
         // A history whose description has gone must not be passed over in silence.
-        names.extend(bucket.list("").await?.folders.into_iter().filter(is_id));
+        names.extend(
+            bucket
+                .list("")
+                .await?
+                .folders
+                .into_iter()
+                .filter(|it| is_id(it)),
+        );
         names.sort();
         names.dedup();
         for name in names {

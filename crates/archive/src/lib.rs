@@ -20,13 +20,13 @@ mod timeline;
 mod upload;
 
 pub use bucket::{Bucket, Traffic};
-pub use error::{ArchiveError, Damaged, Flaw};
+pub use error::{ArchiveError, Damaged, Flaw, Obstacle};
 #[cfg(feature = "fuzzing")]
 pub use format::fuzzing;
 pub use format::{Description, Key, UnixMs};
 pub use history::History;
 pub use read::{Audit, Restored, Snapshot};
-pub use rules::uploader;
+pub use rules::{agreed_time, uploader};
 pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};
 
 type Result<T> = std::result::Result<T, ArchiveError>;

@@ -1,14 +1,14 @@
 //! The objects of one database in one timeline. Within it the committed log only grows, so any two
 //! uploaders agree, and their objects may overlap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Identity, PageId, Position, VerifiedPage};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::error::damage;
-use crate::format::{Index, Location, Manifest, PAGE_BLOCK_BYTES, PackName, Seal, Segment};
+use crate::format::{Index, Location, Manifest, PAGE_BLOCK_BYTES, Pack, PackName, Seal, Segment};
 use crate::format::{SegmentName, SetName, Stored, Trailer, shard_of};
 use crate::{Bucket, Damaged, Flaw, History, Result};
 
@@ -85,6 +85,13 @@ impl Timeline {
         Ok(listing.objects.iter().filter_map(parse).collect())
     }
 
+    /// Whether all the packs that a set names are listed, in their full size.
+    pub async fn has_packs_of(&self, set: SetName) -> Result<bool> {
+        let (manifest, packs) = (self.usable(self.manifest(set).await)?, self.packs().await?);
+        let is_there = |it: &Pack| packs.get(&it.name) == Some(&it.bytes.into());
+        Ok(manifest.is_some_and(|it| it.packs.values().all(is_there)))
+    }
+
     pub async fn shard(&self, shard: u64) -> Result<Vec<SegmentName>> {
         let objects = self.bucket().list(&self.shard_prefix(shard)).await?.objects;
         let names = objects.iter().map(|(name, _)| SegmentName::parse(name));
@@ -107,6 +114,22 @@ impl Timeline {
         segments.retain(|segment| segment.end >= from);
         segments.sort_unstable();
         Ok(segments)
+    }
+
+    /// The last segment that changes a page.
+    pub async fn last_change(&self) -> Result<Option<SegmentName>> {
+        let listing = self.bucket().list(&format!("{}/log", self.prefix)).await?;
+        let shards = BTreeSet::from_iter(listing.folders.iter().filter_map(|it| it.parse().ok()));
+        for shard in shards.into_iter().rev() {
+            let segments = self.shard(shard).await?.into_iter();
+            if let Some(last) = segments
+                .filter(SegmentName::has_changes)
+                .max_by_key(|it| it.end)
+            {
+                return Ok(Some(last));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn put_segment(&self, name: SegmentName, segment: Segment) -> Result<()> {

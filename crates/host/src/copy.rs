@@ -225,6 +225,7 @@ impl HostedCopy {
         }
         let generation = state.generation;
         if let Ok(open) = &mut state.open {
+            open.database.set_time(host.time_for_records());
             while let Some(output) = open.database.poll(now) {
                 let (ticket, response) = match output {
                     Output::Reply(Ticket(ticket), result) => {

@@ -54,7 +54,7 @@ pub(crate) fn shard_of(position: Position) -> u64 {
 pub(crate) struct SegmentName {
     pub start: Position,
     pub end: Position,
-    /// When all of it was first seen to be committed.
+    /// Of its last change to a page, or zero if it has none, as after a mere election.
     pub time: UnixMs,
 }
 
@@ -107,6 +107,10 @@ impl SegmentName {
 
     pub fn log_bytes(&self) -> u64 {
         self.end - self.start
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.time != UnixMs(0)
     }
 
     pub fn holds(&self, position: Position) -> bool {

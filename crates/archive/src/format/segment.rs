@@ -11,7 +11,7 @@ use crate::Flaw;
 
 pub(crate) const LOG_BLOCK_BYTES: u64 = 256 << 10;
 
-/// At that time, the log was known to be committed that far. Records carry no time of their own.
+/// At that time, the log was known to be committed that far. It stands in for a record's own time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub time: UnixMs,
@@ -57,6 +57,14 @@ impl Trailer {
 }
 
 impl Segment {
+    /// `None` if the record changes no page. No time is later than the name's.
+    pub fn time_of(&self, record: &Record, name: SegmentName) -> Option<UnixMs> {
+        record.pages().next()?;
+        let mark = || self.marks.iter().find(|it| it.position > record.position());
+        let time = record.time().map(UnixMs).or_else(|| Some(mark()?.time));
+        Some(time.unwrap_or(name.time).min(name.time))
+    }
+
     pub fn encode(self, seal: &Seal) -> Bytes {
         let log = Vec::from_iter(self.records.iter().map(|record| &record.bytes()[..])).concat();
         let mut object = Vec::with_capacity(log.len() + log.len() / 1024 + 4096);

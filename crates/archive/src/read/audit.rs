@@ -106,7 +106,7 @@ impl Timeline {
             }
             pace.spend(name.log_bytes()).await;
         }
-        let log_end = log_end.max(newest.map_or(log_end, |set| set.from));
+        let log_end = log_end.max(newest.map_or(log_end, |set| set.through));
         let mut from = sets.first().map(|set| set.from);
         while let Some(chain) = from.map(|from| Chain::new(&listed, from)) {
             from = chain.resumes_at;

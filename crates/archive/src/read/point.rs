@@ -6,19 +6,24 @@ use futures_util::{StreamExt, stream};
 
 use crate::error::damage;
 use crate::format::{Manifest, SegmentName, SetKind, SetName};
-use crate::rules::Chain;
+use crate::rules::{Chain, doubt_about, is_clearly_after};
 use crate::timeline::Timeline;
-use crate::{ArchiveError, Damaged, Flaw, History, Result, UnixMs};
+use crate::{ArchiveError, Damaged, Flaw, History, Obstacle, Result, UnixMs};
 
 const SEGMENTS_IN_FLIGHT: usize = 8;
+const ENDLESS: Position = Position(u64::MAX);
 
 pub(super) struct Point {
     pub timeline: Timeline,
     pub set: SetName,
+    /// All from the set's start on.
     segments: Vec<SegmentName>,
     at: UnixMs,
-    /// Log that is missing after the segments.
-    gap: Option<Damaged>,
+    /// The page sets prove that the log was uploaded this far.
+    uploaded: Position,
+    /// A log that ends before this lacks what a later timeline has of that time.
+    succeeded_at: Position,
+    doubt: Option<Obstacle>,
 }
 
 /// How far a replay got.
@@ -26,9 +31,18 @@ pub(super) struct Reached {
     pub point: LogPoint,
     pub time: UnixMs,
     /// Why it stopped short of the time that was asked for.
-    pub obstacle: Option<Damaged>,
+    pub obstacle: Option<Obstacle>,
     /// The archive goes on beyond that time.
     pub has_later_changes: bool,
+}
+
+/// Why a replay left a chain of segments.
+enum Stop {
+    AtTime,
+    AtEnd,
+    /// Another segment may hold the same log.
+    Unreadable(SegmentName, Damaged),
+    Blocked(Obstacle),
 }
 
 impl History {
@@ -41,27 +55,45 @@ impl History {
         at: UnixMs,
         attempt: impl Fn(Point) -> F,
     ) -> Result<T> {
-        let (mut earliest, mut first_damage) = (None, None);
-        for epoch in self.timelines(database).await? {
-            let timeline = Timeline::new(self, database, identity, epoch);
+        let (mut earliest, mut first_damage, mut succeeded_at) = (None, None, Position(0));
+        let epochs = self.timelines(database).await?.into_iter();
+        let timelines =
+            Vec::from_iter(epochs.map(|it| Timeline::new(self, database, identity, it)));
+        for (number, timeline) in timelines.iter().enumerate() {
             let mut sets = timeline.sets().await?;
             sets.retain(|set| set.kind != SetKind::Partial);
             earliest = sets.iter().map(|set| set.time).chain(earliest).min();
-            let newest = sets.iter().map(|set| set.through).max().unwrap_or_default();
+            let uploaded = sets.iter().map(|set| set.through).max().unwrap_or_default();
             sets.retain(|set| set.time <= at);
+            let mut doubt = None;
+            if at != UnixMs::LATEST && !sets.is_empty() {
+                let log = timeline.segments_from(Position(0)).await?;
+                // A set's own time may be from a clock that was behind.
+                let limit = timeline.first_change_after(&log, at).await?;
+                sets.retain(|set| set.through <= limit);
+                doubt = doubt_about(&log, at);
+                if let Some(before) = timelines.get(number + 1)
+                    && let Some(last) = before.last_change().await?
+                    && is_clearly_after(last.time, at)
+                {
+                    doubt = Some(Obstacle::Clock(last.time, at));
+                }
+            }
             for set in sets.into_iter().rev() {
-                let chain = Chain::new(&timeline.segments_from(set.from).await?, set.from);
-                if chain.end < set.through {
-                    first_damage.get_or_insert(timeline.missing_log(chain.end, set.through));
+                let segments = timeline.segments_from(set.from).await?;
+                let end = Chain::new(&segments, set.from).end;
+                if end < set.through {
+                    first_damage.get_or_insert(timeline.missing_log(end, set.through));
                     continue;
                 }
-                let resumes_at = chain.resumes_at.or((newest > chain.end).then_some(newest));
                 let point = Point {
-                    gap: resumes_at.map(|to| timeline.missing_log(chain.end, to)),
                     timeline: timeline.clone(),
-                    segments: chain.segments,
                     set,
+                    segments,
                     at,
+                    uploaded,
+                    succeeded_at,
+                    doubt: doubt.clone(),
                 };
                 match damage(attempt(point).await)? {
                     Ok(value) => return Ok(value),
@@ -72,8 +104,41 @@ impl History {
             if let Some(damaged) = first_damage {
                 return Err(damaged.into());
             }
+            if number + 1 < timelines.len() && succeeded_at != ENDLESS {
+                succeeded_at = timeline.start_if_after(at).await?.unwrap_or(ENDLESS);
+            }
         }
         Err(ArchiveError::NoRestorePoint { database, earliest })
+    }
+}
+
+impl Timeline {
+    /// No later than the position of the first change that was clearly made after `at`.
+    async fn first_change_after(&self, log: &[SegmentName], at: UnixMs) -> Result<Position> {
+        let Some(&name) = log.iter().find(|it| is_clearly_after(it.time, at)) else {
+            return Ok(ENDLESS);
+        };
+        let late = self.usable(self.segment(name).await)?.and_then(|segment| {
+            let time = |record| segment.time_of(record, name).unwrap_or_default();
+            let mut records = segment.records.iter();
+            (records.find(|it| is_clearly_after(time(it), at))).map(Record::position)
+        });
+        Ok(late.unwrap_or(name.start))
+    }
+
+    /// Where its archived log starts, if all of that is known to be later than `at`.
+    async fn start_if_after(&self, at: UnixMs) -> Result<Option<Position>> {
+        let Some(&name) = self.segments_from(Position(0)).await?.first() else {
+            return Ok(None);
+        };
+        let began = self.usable(self.segment(name).await)?.and_then(|segment| {
+            let changed = segment
+                .records
+                .iter()
+                .find_map(|it| segment.time_of(it, name));
+            segment.marks.iter().map(|it| it.time).chain(changed).min()
+        });
+        Ok((began > Some(at)).then_some(name.start))
     }
 }
 
@@ -88,60 +153,80 @@ impl Point {
         let mut reached = Reached {
             point: manifest.from,
             time: self.set.time,
-            obstacle: self.gap.clone(),
+            obstacle: None,
             has_later_changes: self.segments.iter().any(|it| it.time > self.at),
         };
+        let (mut listed, mut unreadable) = (self.segments.clone(), Vec::new());
+        let obstacle = loop {
+            let chain = Chain::new(&listed, reached.point.position);
+            match self.follow(&chain, &mut reached, &mut take).await? {
+                Stop::AtTime => break None,
+                Stop::Blocked(obstacle) => break Some(obstacle),
+                Stop::Unreadable(name, damaged) => {
+                    listed.retain(|it| *it != name);
+                    unreadable.push((name, damaged));
+                }
+                Stop::AtEnd => {
+                    let needed = unreadable.into_iter().find(|(it, _)| it.end > chain.end);
+                    break needed.map(|(_, it)| it.into()).or_else(|| self.gap(&chain));
+                }
+            }
+        };
+        if let Some(Obstacle::Damaged(damaged)) = &obstacle
+            && reached.point.position < self.set.through
+        {
+            return Err(damaged.clone().into());
+        }
+        reached.obstacle = (self.doubt.clone()).or(obstacle.filter(|_| reached.time < self.at));
+        Ok(reached)
+    }
+
+    /// What is known to be missing after the chain.
+    fn gap(&self, chain: &Chain) -> Option<Obstacle> {
+        let unlisted = (self.uploaded > chain.end).then_some(self.uploaded);
+        match chain.resumes_at.or(unlisted) {
+            Some(to) => Some(self.timeline.missing_log(chain.end, to).into()),
+            None => (self.succeeded_at > chain.end).then_some(Obstacle::Forced),
+        }
+    }
+
+    async fn follow(
+        &self,
+        chain: &Chain,
+        reached: &mut Reached,
+        take: &mut impl FnMut(&Record) -> Result<()>,
+    ) -> Result<Stop> {
         let is_last = |name: &SegmentName| name.time > self.at && name.end >= self.set.through;
-        let count = self.segments.iter().position(is_last).map(|at| at + 1);
-        let names = &self.segments[..count.unwrap_or(self.segments.len())];
+        let count = chain.segments.iter().position(is_last).map(|at| at + 1);
+        let names = &chain.segments[..count.unwrap_or(chain.segments.len())];
         let read = async |name: SegmentName| (name, self.timeline.segment(name).await);
         let reads = Vec::from_iter(names.iter().copied().map(read));
         let mut reads = stream::iter(reads).buffered(SEGMENTS_IN_FLIGHT);
         while let Some((name, segment)) = reads.next().await {
             let segment = match damage(segment)? {
                 Ok(segment) => segment,
-                Err(damaged) => return self.stop(reached, damaged),
+                Err(damaged) => return Ok(Stop::Unreadable(name, damaged)),
             };
-            let (until, time) = match segment
-                .marks
-                .iter()
-                .take_while(|it| it.time <= self.at)
-                .last()
-            {
-                _ if name.time <= self.at => (name.end, name.time),
-                Some(mark) => (mark.position, mark.time),
-                None => (Position(0), reached.time),
-            };
-            let wanted = reached.point.position..until.max(self.set.through);
-            for record in segment
-                .records
-                .iter()
-                .filter(|it| wanted.contains(&it.position()))
-            {
+            let from = reached.point.position;
+            for record in segment.records.iter().filter(|it| it.position() >= from) {
+                let time = segment.time_of(record, name).unwrap_or_default();
+                if time > self.at && record.position() >= self.set.through {
+                    // If the uploader knew that time to be too late, the true one may be early enough.
+                    let stated = record.time().map_or(time, UnixMs);
+                    return Ok(match is_clearly_after(stated, time) {
+                        true => Stop::Blocked(Obstacle::Clock(stated, time)),
+                        false => Stop::AtTime,
+                    });
+                }
                 if !record.follows(&reached.point) {
                     let object = self.timeline.segment_object(name);
-                    return self.stop(reached, Flaw::Inconsistent.of(&object));
+                    return Ok(Stop::Blocked(Flaw::Inconsistent.of(&object).into()));
                 }
                 take(record)?;
-                reached.point = record.end();
+                (reached.point, reached.time) = (record.end(), reached.time.max(time));
             }
-            reached.time = reached.time.max(time);
         }
-        reached
-            .obstacle
-            .take_if(|_| count.is_some() || reached.time >= self.at);
-        Ok(reached)
-    }
-
-    fn stop(&self, reached: Reached, damaged: Damaged) -> Result<Reached> {
-        if reached.point.position < self.set.through {
-            return Err(damaged.into());
-        }
-        let obstacle = (reached.time < self.at).then_some(damaged);
-        Ok(Reached {
-            obstacle,
-            ..reached
-        })
+        Ok(count.map_or(Stop::AtEnd, |_| Stop::AtTime))
     }
 }
 

@@ -17,7 +17,7 @@ use super::find::Images;
 use super::point::Point;
 use crate::format::Manifest;
 use crate::timeline::Timeline;
-use crate::{ArchiveError, Damaged, Flaw, History, Result, UnixMs};
+use crate::{ArchiveError, Damaged, Flaw, History, Obstacle, Result, UnixMs};
 
 /// 64 MiB.
 const MAX_UNWRITTEN_PAGES: usize = 4096;
@@ -36,7 +36,7 @@ pub struct Restored {
     /// The mailboxes that need these will be quarantined.
     pub lost_pages: Vec<PageId>,
     /// Why it holds less than was asked for.
-    pub cut_short_by: Option<Damaged>,
+    pub cut_short_by: Option<Obstacle>,
     /// Some of the damaged packs, whether or not their pages were found elsewhere.
     pub damaged: Vec<Damaged>,
 }

@@ -6,7 +6,7 @@ use crate::format::Mark;
 /// Over six minutes of a busy database. Older ones are thinned out.
 const MAX_MARKS: usize = 4096;
 
-/// When a copy saw its log grow. Every copy keeps these, since any may have to upload.
+/// When a copy saw its log grow. These give the lag, and a time for records that carry none.
 #[derive(Default)]
 pub(crate) struct Marks(Vec<Mark>);
 

@@ -4,11 +4,14 @@ mod chain;
 mod marks;
 mod progress;
 mod retention;
+mod times;
 
 pub(crate) use chain::Chain;
 pub(crate) use marks::Marks;
 pub(crate) use progress::Progress;
 pub(crate) use retention::anchors;
+pub use times::agreed_time;
+pub(crate) use times::{doubt_about, is_clearly_after};
 
 /// Which copy uploads: a passive that has every commit or nearly, or else the active. Nodes that
 /// disagree on what `is_up` may both upload, but some node that is up always takes itself for the one.

@@ -60,6 +60,12 @@ impl Progress {
         }
     }
 
+    /// That set has lost pages. If it is the last, another is due.
+    pub fn forget_sets(&mut self, spoilt: SetName) {
+        self.base = None;
+        self.last_set.take_if(|it| *it == spoilt);
+    }
+
     /// No copy has the log up to `position` any more. Only a set from there on makes up for that.
     pub fn skip_to(&mut self, position: Position) {
         (self.unbroken_from, self.end) = (position, position);

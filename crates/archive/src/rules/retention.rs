@@ -22,6 +22,7 @@ pub(crate) fn anchors(
         let mut earlier = sets.iter().take_while(|other| *other <= set);
         set.kind == SetKind::Whole
             && earlier.all(|it| it.time <= cutoff)
+            && (segments.iter()).all(|it| it.end > set.from || it.time <= cutoff)
             && Chain::new(segments, set.from).end >= set.through
     })
 }

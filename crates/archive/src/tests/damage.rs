@@ -1,11 +1,12 @@
 //! Each object in turn, spoilt in each way.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::rig::*;
-use crate::{ArchiveError, Bucket, History, UnixMs};
+use crate::{ArchiveError, Archiver, Bucket, History, Settings, UnixMs};
 
 async fn archived() -> Rig {
     let rig = Rig::new();
@@ -145,4 +146,87 @@ async fn an_older_set_does_not_hide_that_the_end_of_the_log_is_missing() {
     let rig = without_the_log_of_the_newest_set().await;
     let restored = rig.restore(UnixMs::LATEST).await.map(drop);
     assert!(matches!(restored, Err(ArchiveError::LogEnds { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_asks_for_the_log_up_to_the_end_of_the_newest_set() {
+    let rig = without_the_log_of_the_newest_set().await;
+    let audit = rig.reader().audit(DATABASE, IDENTITY).await.unwrap();
+    assert!(!audit.is_latest_whole);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_notices_that_the_packs_have_gone() {
+    let rig = archived().await;
+    // The first segment goes too, as if pruned, since the pages could be rebuilt from it.
+    let names = Vec::from_iter(rig.all_objects().await.into_keys());
+    let first = names.iter().find(|it| it.contains("/log/"));
+    for name in names
+        .iter()
+        .filter(|it| it.contains("/packs/"))
+        .chain(first)
+    {
+        rig.replace(name, None).await;
+    }
+    rig.flush().await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_goes_round_a_damaged_segment_that_was_uploaded_again() {
+    let mut rig = archived().await;
+    rig.stop();
+    let mut objects = rig.all_objects().await.into_iter();
+    let (name, object) = objects.rfind(|(name, _)| name.contains("/log/")).unwrap();
+    (rig.replace(&name, Some(object.slice(..object.len() - 40)))).await;
+    rig.copy.edit(0..24, 3);
+    rig.start();
+    rig.flush().await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_archive_is_begun_where_other_nodes_see_one() {
+    let rig = Rig::new();
+    *rig.copy.began_elsewhere.lock() = Some(UnixMs(1));
+    let refusal = rig.try_flush().await.unwrap_err().to_string();
+    assert!(refusal.contains("mounted"), "{refusal}");
+    assert!(rig.all_objects().await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_lacks_something_is_pruned_all_the_same() {
+    let mut rig = archived().await;
+    rig.take_set().await;
+    rig.stop();
+    let sets = rig.timeline().sets().await.unwrap();
+    let settings = Settings {
+        keep: Duration::ZERO,
+        ..Settings::default()
+    };
+    let archiver = Archiver::new(
+        rig.history.clone(),
+        DATABASE,
+        IDENTITY,
+        rig.copy.clone(),
+        settings,
+    );
+    let an_hour = async {
+        rig.copy.edit(0..24, 1);
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let objects = rig.all_objects().await;
+        let last = objects.keys().rfind(|it| it.contains("/log/")).unwrap();
+        rig.replace(last, None).await;
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+    };
+    tokio::select! { _ = archiver.run() => {}, () = an_hour => {} }
+    assert!(!rig.timeline().sets().await.unwrap().contains(&sets[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_is_no_history_is_not_read() {
+    let rig = archived().await;
+    let stray = format!("lost+found/db0/{}/clock", u32::MAX);
+    rig.replace(&stray, Some(Bytes::new())).await;
+    assert_eq!(rig.history.last_timeline(DATABASE).await.unwrap().0, 0);
 }

@@ -1,6 +1,7 @@
 mod damage;
 mod rig;
 mod rules;
+mod times;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +32,11 @@ pub struct Lone {
     pub withheld: Mutex<Vec<PageId>>,
     /// It changes pages between the batches of a set.
     pub is_busy: AtomicBool,
+    /// By how many seconds the times in its records are wrong.
+    pub clock_error: AtomicI64,
+    /// Whether other nodes' clocks say so.
+    pub has_other_clocks: AtomicBool,
+    pub began_elsewhere: Mutex<Option<UnixMs>>,
     dice: Mutex<u64>,
 }
 
@@ -78,12 +83,17 @@ impl Lone {
             disk,
             withheld: Mutex::default(),
             is_busy: AtomicBool::new(false),
+            clock_error: AtomicI64::new(0),
+            has_other_clocks: AtomicBool::new(false),
+            began_elsewhere: Mutex::default(),
             dice: Mutex::new(1),
         }
     }
 
     fn run<T>(&self, mut job: impl FnMut(&mut Store) -> Result<T, Interrupt>) -> T {
         let mut store = self.store.lock();
+        let error = 1000 * self.clock_error.load(Ordering::Relaxed);
+        store.set_time(UnixMs::now().0.checked_add_signed(error));
         loop {
             let result = job(&mut store);
             let end = store.end().position;
@@ -165,6 +175,16 @@ impl LiveCopy for Arc<Lone> {
 
     fn is_uploader(&self) -> bool {
         true
+    }
+
+    fn latest_time(&self) -> Option<UnixMs> {
+        self.has_other_clocks
+            .load(Ordering::Relaxed)
+            .then(UnixMs::now)
+    }
+
+    async fn began_elsewhere(&self) -> Option<UnixMs> {
+        *self.began_elsewhere.lock()
     }
 
     async fn read_log(&self, _: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

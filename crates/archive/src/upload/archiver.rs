@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity, LogPoint, Lsn, Position, Store};
+use candor_store::{Epoch, Identity, LogPoint, Lsn, Position, Record, Store};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -16,7 +16,7 @@ use crate::rules::{Marks, Progress};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, History, Result, UnixMs};
 
-/// How often the copy is looked at, and so how finely a restore can choose its time.
+/// How often the copy is looked at.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 const FLUSH_POLL: Duration = Duration::from_millis(20);
@@ -24,6 +24,8 @@ const FLUSH_POLL: Duration = Duration::from_millis(20);
 const FLUSH_PROBLEM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A copy that stays behind the archive for this long is not merely catching up.
 const BEHIND_TIMEOUT: Duration = Duration::from_secs(30);
+/// Another copy may upload once a step has taken this long.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Archiver<C> {
     pub(super) history: History,
@@ -46,6 +48,10 @@ pub(super) struct State {
     /// The marks and the session are of this one.
     timeline: Epoch,
     pub marks: Marks,
+    /// The time of the last change in the archived log.
+    pub last_change: UnixMs,
+    /// Set while the log waits for the archive to answer.
+    waiting_since: Option<Instant>,
     /// Set while there is a session.
     pub progress: Option<Progress>,
     /// The archive has less than the session believes, so a new one must start.
@@ -72,6 +78,17 @@ impl State {
         let holed = "no copy could supply some pages, so the archive lacks them too";
         let problem = self.problems.iter().flatten().next().cloned();
         problem.or_else(|| lacks_pages.then(|| holed.to_owned()))
+    }
+}
+
+/// Where an empty archive's log starts. After a forcing or a restore that is the timeline's start,
+/// if the ring still has it, which tells a reader that nothing came in between.
+fn first_to_upload(store: &Store) -> Position {
+    let (timeline, oldest) = (store.applied_timeline(), store.log_start());
+    let mut openings = store.applied_epochs().into_iter();
+    match openings.find(|it| it.epoch == timeline) {
+        Some(it) if it.position + Record::EMPTY_BYTES >= oldest => it.position.max(oldest),
+        _ => store.applied().position,
     }
 }
 
@@ -123,7 +140,7 @@ impl<C: LiveCopy> Archiver<C> {
                 () = watch => {}
             }
             let mut state = self.state.lock();
-            (state.progress, state.is_outdated) = (None, false);
+            (state.progress, state.is_outdated, state.waiting_since) = (None, false, None);
         }
     }
 
@@ -181,7 +198,36 @@ impl<C: LiveCopy> Archiver<C> {
         }
     }
 
-    async fn join(&self, timeline: &Timeline) -> Result<()> {
+    /// Runs a step on which the upload of the log hangs.
+    pub(super) async fn watched<T>(&self, step: impl Future<Output = T>) -> T {
+        self.state.lock().waiting_since = Some(Instant::now());
+        let outcome = step.await;
+        self.state.lock().waiting_since = None;
+        outcome
+    }
+
+    /// Whether this copy tries to upload the log, and gets nowhere.
+    pub fn is_stuck(&self) -> bool {
+        let state = self.state.lock();
+        let hangs = state
+            .waiting_since
+            .is_some_and(|it| it.elapsed() > STUCK_AFTER);
+        hangs || state.problems[Task::Log as usize].is_some()
+    }
+
+    /// A mount point without its share looks just like a new archive, except to the other nodes.
+    async fn sees_what_others_see(&self) -> Result<bool> {
+        Ok(match self.copy.began_elsewhere().await {
+            Some(theirs) => self.history.began().await?.is_some_and(|it| it <= theirs),
+            None => true,
+        })
+    }
+
+    pub(super) async fn join(&self, timeline: &Timeline) -> Result<()> {
+        // Twice, since the nodes of a new cluster all write its description at once.
+        if !self.sees_what_others_see().await? && !self.sees_what_others_see().await? {
+            return Err(ArchiveError::NotShared(self.history.bucket().url()));
+        }
         self.history.join().await?;
         // Every restore would take a later timeline, and none of what is added to this one.
         match self.history.timelines(self.database).await?.first() > Some(&timeline.epoch) {
@@ -191,8 +237,10 @@ impl<C: LiveCopy> Archiver<C> {
     }
 
     async fn session(&self, timeline: &Timeline) -> Result<Infallible> {
-        self.join(timeline).await?;
-        let (progress, end) = self.survey(timeline).await?;
+        self.watched(self.join(timeline)).await?;
+        let (progress, end) = self.watched(self.survey(timeline)).await?;
+        let last_change = self.watched(timeline.last_change()).await?;
+        self.state.lock().last_change = last_change.map_or(UnixMs(0), |it| it.time);
         let began = Instant::now();
         while self.inspect(timeline, |store| store.applied().position)? < progress.end {
             if began.elapsed() > BEHIND_TIMEOUT {
@@ -238,8 +286,16 @@ impl<C: LiveCopy> Archiver<C> {
                 None => segments.retain(|segment| *segment != last),
             }
         }
-        let applied = self.inspect(timeline, |store| store.applied().position)?;
-        Ok((Progress::new(&sets, &segments, applied), end))
+        let start = self.inspect(timeline, first_to_upload)?;
+        let mut progress = Progress::new(&sets, &segments, start);
+        // A restore takes the newest set, and one that is holed leans on the whole one before.
+        let whole = sets.iter().rfind(|set| set.kind == SetKind::Whole);
+        for &set in BTreeSet::from_iter(sets.last().into_iter().chain(whole)) {
+            if !timeline.has_packs_of(set).await? {
+                progress.forget_sets(set);
+            }
+        }
+        Ok((progress, end))
     }
 
     /// Has a new session start if the archive has lost something. Returns whether it is whole.

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 use super::archiver::{LOOK_EVERY, RETRY_AFTER, Task};
 use super::{Archiver, LiveCopy};
 use crate::format::{Segment, SegmentName, shard_of};
+use crate::rules::is_clearly_after;
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Result, UnixMs};
 
@@ -38,8 +39,11 @@ impl<C: LiveCopy> Archiver<C> {
             let (began, from) = (Instant::now(), progress.end);
             let uploaded =
                 self.upload_segment(timeline, from..applied.position, end, UnixMs::LATEST);
-            match uploaded.await {
-                Ok((_, point)) => {
+            match self.watched(uploaded).await {
+                Ok((name, point)) => {
+                    if name.has_changes() {
+                        self.state.lock().last_change = name.time;
+                    }
                     (end, unreadable_since) = (Some(point), None);
                     last_began = Some(began).filter(|_| point.position >= applied.position);
                     self.with_progress(|it| it.end = point.position)?;
@@ -107,25 +111,51 @@ impl<C: LiveCopy> Archiver<C> {
                 break;
             }
         }
-        let (Some(first), Some(last)) = (records.first(), records.last()) else {
+        let Some(first) = records.first() else {
             return Err(ArchiveError::LogUnreadable(self.database, start));
         };
         if after.is_some_and(|after| !first.follows(&after)) {
             return Err(ArchiveError::Diverged(self.database));
         }
         self.look();
-        let (end, last_position) = (last.end(), last.position());
-        let (time, marks) = {
-            let marks = &self.state.lock().marks;
-            (marks.passed(last_position), marks.within(start, next))
-        };
+        let latest = self.copy.latest_time().map_or(latest, |it| it.min(latest));
+        let before = after
+            .map(|_| self.state.lock().last_change)
+            .unwrap_or_default();
+        let time = self.cut_where_times_fall(&mut records, before, latest);
+        let end = records.last().expect("the first stays").end();
         let name = SegmentName {
             start,
-            end: next,
-            time: time.unwrap_or_else(UnixMs::now).min(latest),
+            end: end.position,
+            time,
         };
+        let marks = self.state.lock().marks.within(start, name.end);
         let segment = Segment { records, marks };
         timeline.put_segment(name, segment).await?;
         Ok((name, end))
+    }
+
+    /// A change whose time is earlier than that of the one before goes into a segment of its own,
+    /// so that a listing shows both times. Returns the time for the segment's name.
+    fn cut_where_times_fall(
+        &self,
+        records: &mut Vec<Record>,
+        before: UnixMs,
+        latest: UnixMs,
+    ) -> UnixMs {
+        let mut peak = UnixMs(0);
+        let count = records.iter().enumerate().find_map(|(number, record)| {
+            record.pages().next()?;
+            let seen = || self.state.lock().marks.passed(record.position());
+            let time = record.time().map(UnixMs).or_else(seen);
+            let time = time.unwrap_or_else(UnixMs::now).min(latest).max(UnixMs(1));
+            if is_clearly_after(peak, time) {
+                return Some(number);
+            }
+            peak = peak.max(time);
+            is_clearly_after(before, time).then_some(number + 1)
+        });
+        records.truncate(count.unwrap_or(records.len()));
+        peak
     }
 }

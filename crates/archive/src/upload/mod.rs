@@ -52,6 +52,12 @@ pub trait LiveCopy: Send + Sync + 'static {
 
     fn is_uploader(&self) -> bool;
 
+    /// No change so far can rightly have a later time, if two nodes' clocks agree on that.
+    fn latest_time(&self) -> Option<UnixMs>;
+
+    /// The earliest [`crate::History::began`] that the nodes of the other copies see.
+    fn began_elsewhere(&self) -> impl Future<Output = Option<UnixMs>> + Send;
+
     /// About `max_bytes` of that timeline's committed log, from this copy or another.
     fn read_log(
         &self,

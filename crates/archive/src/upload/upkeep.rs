@@ -40,12 +40,14 @@ impl<C: LiveCopy> Archiver<C> {
         loop {
             sleep(CONFIRM_EVERY).await;
             let round = async {
-                if !self.confirm(timeline).await? {
-                    return Ok(());
-                }
+                // First, since an archive that is full is never found to be whole.
                 if pruned != Some(turn(PRUNE_EVERY)) {
+                    self.join(timeline).await?;
                     self.prune(timeline).await?;
                     pruned = Some(turn(PRUNE_EVERY));
+                }
+                if !self.confirm(timeline).await? {
+                    return Ok(());
                 }
                 if scrubbed != turn(self.settings.scrub_every) {
                     self.scrub(timeline).await?;
@@ -211,7 +213,8 @@ impl Timeline {
         }
         self.delete_log(anchor.from).await?;
         for epoch in self.history.timelines(self.database).await? {
-            if epoch < self.epoch {
+            // No earlier set can contradict the time of a timeline's first, so the archive is asked.
+            if epoch < self.epoch && bucket.written_at(&self.set_object(anchor)).await? <= cutoff {
                 let earlier = Self::new(&self.history, self.database, self.identity, epoch);
                 earlier.delete_all().await?;
             }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_archive::LiveCopy;
+use candor_archive::{LiveCopy, UnixMs};
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Interrupt, JobId, PageId, Position, Record, Step, Store, VerifiedPage};
+use futures_util::future::join_all;
 
 use super::{Ask, Told};
 use crate::Host;
@@ -87,11 +88,24 @@ impl LiveCopy for Live {
     }
 
     fn is_uploader(&self) -> bool {
-        let Some(record) = self.host.assignment(self.database) else {
-            return false;
+        self.host.is_uploader(self.database)
+    }
+
+    fn latest_time(&self) -> Option<UnixMs> {
+        self.host.0.archive.get()?.latest_time()
+    }
+
+    async fn began_elsewhere(&self) -> Option<UnixMs> {
+        let ask = async |node| match self.host.ask_archiver(node, Ask::Began, PEER_TIMEOUT).await {
+            Some(Told::Began(began)) => began,
+            _ => None,
         };
-        candor_archive::uploader(record.active, &record.ackers, |node| self.host.is_up(node))
-            == Some(self.host.me())
+        let partners = self.host.partners([self.database]).into_iter();
+        join_all(partners.map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     async fn read_log(&self, timeline: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

@@ -2,6 +2,7 @@
 //! copy's lock only to look, so an archive that is down or slow delays no mail.
 
 mod live;
+mod partners;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_archive::{ArchiveError, Archiver, History, Settings, Status, Verification};
+use candor_archive::{ArchiveError, Archiver, History, Settings, Status, UnixMs, Verification};
 use candor_disk::DatabaseId;
 use candor_replica::{Input, NodeId};
 use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
@@ -23,6 +24,7 @@ use crate::copy::{HostedCopy, Work};
 use crate::peers::Asker;
 use crate::wire::{Question, Response};
 use live::Live;
+use partners::{Partners, Standing, follow_partners};
 
 const THREADS: usize = 2;
 const MAX_BLOCKING_THREADS: usize = 64;
@@ -41,6 +43,7 @@ pub(crate) struct Archive {
     history: History,
     runtime: Handle,
     archivers: Mutex<BTreeMap<DatabaseId, Arc<Archiver<Live>>>>,
+    partners: RwLock<Partners>,
     searches: Arc<Semaphore>,
     orders: Arc<Semaphore>,
 }
@@ -52,6 +55,9 @@ pub(crate) enum Ask {
     Verify(DatabaseId),
     /// Committed log of that timeline, for an uploader whose own has a hole.
     Log(DatabaseId, Epoch, Position),
+    Standing,
+    /// When this cluster's history began, by the archive that the node sees.
+    Began,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +67,8 @@ pub(crate) enum Told {
     Verified(Verification),
     Log(Vec<Bytes>),
     Failed(String),
+    Standing(Standing),
+    Began(Option<UnixMs>),
 }
 
 impl Host {
@@ -76,6 +84,7 @@ impl Host {
             history,
             runtime: runtime.handle().clone(),
             archivers: Mutex::default(),
+            partners: RwLock::default(),
             searches: Arc::new(Semaphore::new(MAX_SEARCHES)),
             orders: Arc::new(Semaphore::new(MAX_ORDERS)),
         });
@@ -83,6 +92,7 @@ impl Host {
         std::mem::forget(runtime);
         self.0.pacer.use_archive();
         archive.runtime.spawn(follow_copies(self.clone(), settings));
+        archive.runtime.spawn(follow_partners(self.clone()));
         Ok(())
     }
 
@@ -162,6 +172,12 @@ impl Host {
         let archiver = |id| self.0.archive.get()?.archivers.lock().get(&id).cloned();
         let outcome = match ask {
             Ask::Status => Ok(Told::Status(self.own_archive_status())),
+            Ask::Standing => Ok(Told::Standing(self.standing(self.0.archive.get()?))),
+            Ask::Began => {
+                let began = self.0.archive.get()?.history.began();
+                let began = tokio::time::timeout(STATUS_TIMEOUT, began).await;
+                began.ok()?.map(Told::Began)
+            }
             Ask::Flush(id, through) => (archiver(id)?.flush(through).await).map(|()| Told::Flushed),
             Ask::Verify(id) => archiver(id)?.verify().await.map(Told::Verified),
             Ask::Log(id, timeline, from) => {

@@ -5,6 +5,11 @@ use candor_store::{Interrupt, JobId, PageId, VerifiedPage};
 use super::Database;
 
 impl Database {
+    /// See `Store::set_time`.
+    pub fn set_time(&mut self, time: Option<u64>) {
+        self.replica.set_time(time);
+    }
+
     pub fn begin_export(&mut self) -> JobId {
         self.replica.new_job()
     }

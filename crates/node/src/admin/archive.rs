@@ -53,7 +53,10 @@ pub(super) async fn status(host: &Host) -> Option<ArchiveStatus> {
                 uploader,
                 status,
             };
-            databases.insert(id, archived);
+            // A copy that stands in for a stuck one knows better how the archive is.
+            if (databases.get(&id)).is_none_or(|it: &Archived| it.status.problem.is_some()) {
+                databases.insert(id, archived);
+            }
         }
     }
     let databases = databases.into_values().collect();
@@ -117,11 +120,17 @@ async fn ask_uploader<T, F: Future<Output = Option<Result<T, String>>>>(
     while waited < UPLOADER_TIMEOUT {
         let copies = host.copies(database).into_iter();
         let mut answers: FuturesUnordered<_> = copies.map(&ask).collect();
+        let mut problem = None;
         while let Some(answer) = answers.next().await {
-            if let Some(outcome) = answer {
-                return outcome
-                    .map_err(|it| ApiError::Archive(format!("database {database}: {it}")));
+            match answer {
+                Some(Ok(outcome)) => return Ok(outcome),
+                // Another copy may be standing in for that one.
+                Some(Err(it)) => problem = Some(it),
+                None => {}
             }
+        }
+        if let Some(it) = problem {
+            return Err(ApiError::Archive(format!("database {database}: {it}")));
         }
         tokio::time::sleep(POLL).await;
         waited += POLL;

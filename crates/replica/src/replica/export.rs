@@ -3,6 +3,11 @@ use candor_store::{Interrupt, JobId, PageId, VerifiedPage};
 use super::Replica;
 
 impl Replica {
+    /// See [`candor_store::Store::set_time`].
+    pub fn set_time(&mut self, time: Option<u64>) {
+        self.cx.store.set_time(time);
+    }
+
     /// See [`candor_store::Store::read_images`].
     pub fn read_images(
         &mut self,

@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! envelope 44 | epoch 4 | position 8 | commit 8 | map digest 8 | previous hash 16
-//!             | previous epoch 4 | change count 4 | mark 8 | changes ... | padding to 8
+//!             | previous epoch 4 | change count 4 | mark 8 | changes ... | time 8 | padding to 8
 //! ```
 //!
 //! The envelope's checksum is the link of the hash chain. A record without changes opens an epoch,
-//! or sets the mark.
+//! or sets the mark. Only a record with changes can have a time, and it need not.
 
 use std::collections::BTreeMap;
 
@@ -132,6 +132,15 @@ impl Record {
             && self.parent() == point.last.epoch
     }
 
+    /// What [`crate::Store::set_time`] had been told when the record was made.
+    pub fn time(&self) -> Option<u64> {
+        let mut rest = self.bytes.slice(HEADER_BYTES..);
+        for _ in 0..self.header().changes.get() {
+            Change::decode(&mut rest, self.lsn())?;
+        }
+        rest.first_chunk().copied().map(u64::from_le_bytes)
+    }
+
     /// The pages that the record changes.
     pub fn pages(&self) -> impl Iterator<Item = PageId> {
         self.changes().map(|change| change.page)
@@ -208,6 +217,12 @@ impl RecordBuilder {
         Change::encode(&mut self.bytes, page, previous, before, after);
         self.digest = self.digest.moved(page, previous, self.after.position);
         self.changes += 1;
+    }
+
+    /// After the last change. Padding is shorter, so it is never taken for a time.
+    pub fn add_time(&mut self, time: Option<u64>) {
+        self.bytes
+            .extend(time.into_iter().flat_map(u64::to_le_bytes));
     }
 
     pub fn finish(mut self, identity: Identity, commit: Position) -> Record {

@@ -104,6 +104,11 @@ impl Store {
         }
     }
 
+    /// Sets the time that the next transactions' records carry, for the archive.
+    pub fn set_time(&mut self, time: Option<u64>) {
+        self.time = time;
+    }
+
     pub(super) fn has_room_to_write(&self) -> bool {
         let applied = self.applied().position;
         self.leader.as_ref().is_none_or(|leader| {
@@ -201,6 +206,7 @@ impl Store {
         if images.is_empty() {
             return Ok(value);
         }
+        record.add_time(self.time);
         let record = record.finish(self.config.identity, self.committed);
         if record.bytes().len() as u64 > self.config.max_record_bytes() {
             return Err(Interrupt::TooLarge.into());

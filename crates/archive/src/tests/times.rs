@@ -1,0 +1,144 @@
+//! A restore gives the time that was asked for, or refuses.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use candor_store::{Epoch, PageId};
+
+use super::rig::*;
+use crate::format::SetName;
+use crate::{ArchiveError, Obstacle, UnixMs, agreed_time};
+
+const HOUR_SECONDS: i64 = 3600;
+
+/// Makes a change whose record has the time of so many hours from now.
+fn edit_in(rig: &Rig, hours: i64) {
+    (rig.copy.clock_error).store(hours * HOUR_SECONDS, Ordering::Relaxed);
+    rig.copy.edit(0..8, 1);
+}
+
+fn hours_on(hours: f64) -> UnixMs {
+    UnixMs(UnixMs::now().0 + (hours * 3_600_000.0) as u64)
+}
+
+async fn begun() -> Rig {
+    let rig = Rig::new();
+    rig.copy.fill(0..8);
+    rig.flush().await;
+    rig
+}
+
+async fn obstacle(rig: &Rig, at: UnixMs) -> Obstacle {
+    match rig.restore(at).await.map(drop) {
+        Err(ArchiveError::LogEnds { cause, .. }) => cause,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Renames the newest set, as if its uploader's clock had shown that time.
+async fn misdate_newest_set(rig: &Rig, time: UnixMs) {
+    let timeline = rig.timeline();
+    let set = timeline.sets().await.unwrap().pop().unwrap();
+    let manifest = timeline.manifest(set).await.unwrap();
+    rig.replace(&timeline.set_object(set), None).await;
+    let misdated = SetName { time, ..set };
+    timeline.put_manifest(misdated, &manifest).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_that_no_uploader_saw_being_written_keeps_its_times() {
+    let mut rig = begun().await;
+    rig.stop();
+    let mut moments = Vec::new();
+    for _ in 0..3 {
+        rig.copy.edit(0..8, 2);
+        moments.push((moment().await, rig.copy.contents()));
+    }
+    rig.start();
+    rig.flush().await;
+    for (at, contents) in &moments {
+        rig.assert_restores(*at, contents).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_times_that_a_wrong_clock_makes_doubtful_are_refused() {
+    let rig = begun().await;
+    edit_in(&rig, 1);
+    let early = rig.copy.contents();
+    [6, 3, 4, 7].into_iter().for_each(|it| edit_in(&rig, it));
+    let late = rig.copy.contents();
+    rig.flush().await;
+    edit_in(&rig, 9);
+    rig.flush().await;
+    rig.assert_restores(hours_on(2.0), &early).await;
+    for doubtful in [3.5, 5.0] {
+        let cause = obstacle(&rig, hours_on(doubtful)).await;
+        assert!(matches!(cause, Obstacle::Clock(..)));
+    }
+    rig.assert_restores(hours_on(9.5), &rig.copy.contents())
+        .await;
+    rig.assert_restores(hours_on(8.0), &late).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_time_that_other_clocks_show_to_be_ahead_spoils_no_later_one() {
+    let rig = begun().await;
+    rig.copy.has_other_clocks.store(true, Ordering::Relaxed);
+    for hours in [48, 0] {
+        edit_in(&rig, hours);
+        rig.flush().await;
+    }
+    rig.assert_restores(moment().await, &rig.copy.contents())
+        .await;
+}
+
+#[test]
+fn one_wrong_clock_is_outvoted() {
+    let agreed = |clocks: &[u64]| agreed_time(&Vec::from_iter(clocks.iter().copied().map(UnixMs)));
+    assert_eq!(agreed(&[5000, 5010, 5020]), Some(UnixMs(5000)));
+    assert_eq!(agreed(&[9000, 5010, 5020]), Some(UnixMs(5010)));
+    assert_eq!(agreed(&[9000, 5010]), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_from_a_clock_that_was_behind_hides_no_earlier_time_and_prunes_none() {
+    let mut rig = begun().await;
+    let (then, old) = (moment().await, rig.copy.contents());
+    edit_in(&rig, 1);
+    rig.take_set().await;
+    rig.stop();
+    misdate_newest_set(&rig, UnixMs(1)).await;
+    rig.assert_restores(then, &old).await;
+    rig.timeline().prune(then).await.unwrap();
+    rig.assert_restores(then, &old).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeline_that_was_given_up_stands_in_for_no_later_time() {
+    let rig = begun().await;
+    let (before, old) = (moment().await, rig.copy.contents());
+    // It holds the first page set up, while the log goes on.
+    rig.copy.withheld.lock().push(PageId(7));
+    rig.copy.lead(Epoch(Epoch::TIMELINE_GAP + 1));
+    rig.copy.edit(0..7, 3);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let during = moment().await;
+    assert_eq!(obstacle(&rig, UnixMs::LATEST).await, Obstacle::Forced);
+    rig.copy.withheld.lock().clear();
+    rig.flush().await;
+    assert_eq!(obstacle(&rig, during).await, Obstacle::Forced);
+    rig.assert_restores(before, &old).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_set_from_a_clock_that_was_behind_prunes_no_timeline() {
+    let mut rig = begun().await;
+    rig.copy.lead(Epoch(Epoch::TIMELINE_GAP + 1));
+    rig.flush().await;
+    rig.stop();
+    misdate_newest_set(&rig, UnixMs(1)).await;
+    let cutoff = UnixMs::now().minus(Duration::from_secs(3600));
+    rig.timeline().prune(cutoff).await.unwrap();
+    assert_eq!(rig.history.timelines(DATABASE).await.unwrap().len(), 2);
+}

@@ -1,0 +1,13 @@
+# Nobody uploaded while mail flowed
+
+**What broke.** If the uploader alone could not reach the archive, or restarted without etcd, the database's archiving stopped. In
+the second case no gauge was left to alert on.
+
+**Cause.** The uploader was chosen by the record and by whose link was up, not by who could upload.
+
+**Fix.** Every 2 s each node tells its partners which databases it is stuck on, or has no record or open copy of. The next copy
+that can read the archive then uploads too, and the stuck one goes on reporting its problem.
+
+**Tests.** `test_archive.OneUploaderFails`.
+
+**Cost.** A new frame. A request that hangs is noticed only after 10 s, so the restore point falls back that far for a moment.
