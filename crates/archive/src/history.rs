@@ -5,23 +5,20 @@
 use std::sync::Arc;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity};
+use candor_store::Epoch;
 use tokio::sync::Semaphore;
 
 use crate::error::damage;
 use crate::format::Refusal;
-use crate::read::Caches;
-use crate::timeline::Timeline;
+use crate::read::{Caches, Served, When};
 use crate::{ArchiveError, Bucket, Damaged, Description, Flaw, Key, Result, UnixMs};
 
 const HISTORIES: &str = "histories";
 /// Each reads a whole database at worst, so a node does few at a time.
 const MAX_PAGE_SETS: usize = 2;
 const MAX_SCRUBS: usize = 1;
-/// How many databases are asked when a history was written to.
+/// How many databases are asked when a history was first written to.
 const SAMPLED_DATABASES: u32 = 64;
-/// Nodes' clocks differ, so an old cluster that stopped in time may seem to have gone on.
-const CLOCK_SKEW: std::time::Duration = std::time::Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct History(pub(crate) Arc<Shared>);
@@ -57,8 +54,7 @@ impl History {
         }))
     }
 
-    /// The history that `name` begins, or else the one that served at that time: the newest, except
-    /// that one which began while an older one went on was a rehearsal.
+    /// The history that `name` begins, or else the one that served at that time, if that is clear.
     pub async fn choose(bucket: Bucket, key: Key, name: Option<&str>, at: UnixMs) -> Result<Self> {
         let Catalogue { mut open, refused } = Catalogue::read(&bucket, &key).await?;
         let histories = Vec::from_iter(open.iter().map(|(_, it)| it.name()));
@@ -80,9 +76,21 @@ impl History {
         }
         let history = |it: &Description| Self::new(bucket.clone(), key.clone(), it.clone());
         let mut chosen = history(first);
-        for (began, later) in open.iter().skip(1).filter(|(began, _)| *began <= at) {
-            if chosen.last_write().await?.since(*began) <= CLOCK_SKEW {
-                chosen = history(later);
+        for (stated, later) in open.iter().skip(1) {
+            let (stated, later) = (*stated, history(later));
+            let written = later.described_at().await?;
+            if stated.min(written) > at {
+                continue;
+            }
+            match chosen
+                .compare_with(&later, When { stated, written })
+                .await?
+            {
+                Served::Older => {}
+                Served::Later => chosen = later,
+                Served::Unknown => {
+                    return which("it is not clear which history served (the oldest is first)");
+                }
             }
         }
         Ok(chosen)
@@ -205,34 +213,25 @@ impl History {
         Ok(last)
     }
 
-    /// Names alone are listed, so no identity is needed.
-    async fn newest_timelines(&self) -> Result<Vec<Timeline>> {
-        let mut newest = Vec::new();
-        for database in (0..self.description().databases.min(SAMPLED_DATABASES)).map(DatabaseId) {
-            let timeline = self.timelines(database).await?.into_iter().next();
-            newest.extend(timeline.map(|it| Timeline::new(self, database, Identity([0; 16]), it)));
+    /// By the archive's clock.
+    async fn described_at(&self) -> Result<UnixMs> {
+        let mut earliest = UnixMs::LATEST;
+        for object in description_objects(&self.description().name()) {
+            let written = damage(self.bucket().written_at(&object).await)?;
+            earliest = earliest.min(written.unwrap_or(UnixMs::LATEST));
         }
-        Ok(newest)
+        Ok(earliest)
     }
 
     /// Of a few of the databases.
     async fn first_write(&self) -> Result<Option<UnixMs>> {
         let mut times = Vec::new();
-        for timeline in self.newest_timelines().await? {
-            times.extend(timeline.sets().await?.iter().map(|set| set.time));
+        for database in (0..self.description().databases.min(SAMPLED_DATABASES)).map(DatabaseId) {
+            if let Some(timeline) = self.newest_timeline(database).await? {
+                times.extend(timeline.sets().await?.iter().map(|set| set.time));
+            }
         }
         Ok(times.into_iter().min())
-    }
-
-    /// Of a few of the databases.
-    async fn last_write(&self) -> Result<UnixMs> {
-        let mut last = UnixMs(0);
-        for timeline in self.newest_timelines().await? {
-            let from = timeline.sets().await?.last().map(|set| set.from);
-            let segments = timeline.segments_from(from.unwrap_or_default()).await?;
-            last = segments.iter().map(|it| it.time).fold(last, UnixMs::max);
-        }
-        Ok(last)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod audit;
 mod caches;
+mod choice;
 mod find;
 mod point;
 mod restore;
@@ -10,6 +11,7 @@ mod snapshot;
 pub use audit::Audit;
 pub(crate) use audit::Defects;
 pub(crate) use caches::Caches;
+pub(crate) use choice::{Served, When};
 pub use restore::Restored;
 #[cfg(test)]
 pub(crate) use restore::new_timeline;

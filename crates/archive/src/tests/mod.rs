@@ -1,4 +1,5 @@
 mod damage;
+mod histories;
 mod rig;
 mod rules;
 mod times;

@@ -211,13 +211,29 @@ impl Rig {
     }
 
     pub fn beside(objects: Arc<InMemory>, description: Description) -> Self {
+        let copy = Lone::open(MemoryDisk::new(), IDENTITY, OpenMode::Create);
+        copy.lead(Epoch(1));
+        Self::around(Arc::new(copy), objects, description)
+    }
+
+    /// A restored cluster that archives to the same place.
+    pub async fn successor(&self) -> Self {
+        let (disk, reader) = (MemoryDisk::new(), self.reader());
+        let disks = [&disk as &dyn Disk];
+        let restored = reader.restore(IDENTITY, UnixMs::LATEST, false, config(IDENTITY), &disks);
+        restored.await.unwrap();
+        let copy = Lone::open(disk, IDENTITY, OpenMode::Existing);
+        let epoch = copy.store.lock().timeline();
+        copy.lead(Epoch(epoch.0 + 1));
+        Self::around(Arc::new(copy), self.objects.clone(), description(2, 1))
+    }
+
+    fn around(copy: Arc<Lone>, objects: Arc<InMemory>, description: Description) -> Self {
         let history = History::new(
             Bucket::new("memory", objects.clone(), None),
             KEY,
             description,
         );
-        let copy = Arc::new(Lone::open(MemoryDisk::new(), IDENTITY, OpenMode::Create));
-        copy.lead(Epoch(1));
         let mut rig = Self {
             archiver: Self::archiver(&history, &copy),
             objects,
