@@ -140,6 +140,27 @@ class InAFolder(Anywhere, ArchiveCase):
         self.deliver([kept], cluster=restored)
         self.assertRaisesRegex(LmtpError, "^451", self.deliver, [lost], cluster=restored)
 
+    def test_a_restore_that_lacks_a_page_is_served(self):
+        self.start(databases=1, users=2)
+        self.deliver([address(0)])
+        self.deliver([address(1)], 1, 3_000_000)
+        expected = self.mailbox(address(0))
+        # A new archive has the pages in a page set alone.
+        for node in self.cluster.nodes:
+            node.kill()
+        for path in self.archive.objects():
+            path.unlink()
+        for node in self.cluster.nodes:
+            node.start()
+        self.cluster.wait_healthy()
+        self.flush()
+        self.cluster.destroy()
+        pack = max(self.archive.objects("/packs/"), key=lambda path: path.stat().st_size)
+        content = bytearray(pack.read_bytes())
+        content[len(content) // 2] ^= 1
+        pack.write_bytes(content)
+        self.assertEqual(self.mailbox(address(0), self.restore("restored", "--accept-data-loss")), expected)
+
     def test_uploading_follows_copies_that_move(self):
         self.start(nodes=6, databases=1, users=2)
         old = [copy["node"] for copy in self.cluster.databases()[0]["copies"]]

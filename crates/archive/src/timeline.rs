@@ -206,6 +206,19 @@ impl Timeline {
         .await
     }
 
+    /// All the sound pages of a pack, found without an index.
+    pub async fn pages_in(&self, pack: PackName) -> Result<Vec<(PageId, VerifiedPage)>> {
+        let object = self.pack_object(pack);
+        let bytes = self
+            .usable(self.bucket().get(&object).await)?
+            .unwrap_or_default();
+        let blocks = self
+            .seal(&object)
+            .sound_blocks(&bytes, PAGE_BLOCK_BYTES as usize);
+        let recognise = |block: Vec<u8>| VerifiedPage::recognise(&block, self.identity);
+        Ok(blocks.into_iter().filter_map(recognise).collect())
+    }
+
     async fn run_of_pages(
         &self,
         manifest: &Manifest,

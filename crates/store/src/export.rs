@@ -33,6 +33,11 @@ impl VerifiedPage {
         Self::check(Buffer::padded(image), stamp).map_err(|rejected| rejected.damage)
     }
 
+    /// A whole page of this database, with whichever number and version it states.
+    pub fn recognise(image: &[u8], identity: Identity) -> Option<(PageId, Self)> {
+        page::recognise(image, identity)
+    }
+
     /// The same content and version, as a page of another database.
     pub fn reissue(&self, identity: Identity, page: PageId) -> Self {
         let version = self.version();
@@ -115,6 +120,11 @@ impl MapDraft {
         if page.0 < MAX_PAGES && position > self.0.position(page) {
             self.0.set(page, position);
         }
+    }
+
+    /// Makes `point` agree with the draft, for one in which lost pages have made-up versions.
+    pub fn vouch_for(&self, point: &mut LogPoint) {
+        point.digest = self.0.digest();
     }
 
     /// The map of a new copy, which goes on from `point` in a new timeline that `epoch` opens.

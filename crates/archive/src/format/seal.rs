@@ -66,6 +66,21 @@ impl Seal {
         is_last.then_some(content).ok_or(Flaw::Altered)
     }
 
+    /// The content of each block that is sound. A damaged one is taken to have `usual_bytes`,
+    /// unless the length that it states leads to a sound one.
+    pub fn sound_blocks(&self, object: &[u8], usual_bytes: usize) -> Vec<Vec<u8>> {
+        let open = |at: usize| self.open(object.get(at..)?, at as u64).ok();
+        let (mut blocks, mut offset) = (Vec::new(), 0);
+        while let Some(length) = object.get(offset..).and_then(|rest| rest.first_chunk()) {
+            let next = offset + u32::from_le_bytes(*length) as usize + OVERHEAD_BYTES;
+            let block = open(offset);
+            let leads_on = block.is_some() || open(next).is_some();
+            offset = if leads_on { next } else { offset + usual_bytes };
+            blocks.extend(block);
+        }
+        blocks
+    }
+
     /// Checks each block of an object that should have `object_bytes`.
     pub fn check_all(&self, object: &[u8], object_bytes: u64) -> Result<(), Flaw> {
         if (object.len() as u64) < object_bytes {

@@ -4,18 +4,18 @@
 //! digest of the flush map in the last record: every page is there, in the version that it had then.
 //! The new copies belong to another cluster, and go on in a new timeline.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use candor_disk::{Buffer, Disk, FileKind};
-use candor_store::{
-    Config, Epoch, Identity, LogPoint, MapDraft, PAGE_BYTES, PageId, Record, VerifiedPage,
-};
+use candor_store::{Config, Epoch, Identity, LogPoint, MapDraft, PAGE_BYTES, PageId, Position};
+use candor_store::{Record, VerifiedPage};
 use futures_util::{StreamExt, stream};
 
 use super::find::Images;
 use super::point::Point;
-use crate::format::Manifest;
+use crate::error::damage;
+use crate::format::{Index, Manifest, RANGE_PAGES};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Damaged, Flaw, History, Obstacle, Result, UnixMs};
 
@@ -51,6 +51,10 @@ struct Copies<'a> {
     /// Pages whose version in the map has not been had.
     lost: BTreeSet<PageId>,
     damaged: Vec<Damaged>,
+    /// The ranges whose index is damaged.
+    unindexed: BTreeMap<u32, Damaged>,
+    /// Their pages are not looked for, but given up.
+    gives_up_unindexed: bool,
 }
 
 impl History {
@@ -66,7 +70,7 @@ impl History {
         config: Config,
         disks: &[&dyn Disk],
     ) -> Result<Restored> {
-        let attempt = |point| {
+        let attempt = |point, gives_up_unindexed| {
             let copies = Copies {
                 disks,
                 config,
@@ -75,10 +79,22 @@ impl History {
                 unwritten: Images::new(),
                 lost: BTreeSet::new(),
                 damaged: Vec::new(),
+                unindexed: BTreeMap::new(),
+                gives_up_unindexed,
             };
             copies.restore(point, accepts_loss)
         };
-        (self.with_point(config.database, identity, at, attempt)).await
+        let database = config.database;
+        match self
+            .with_point(database, identity, at, |it| attempt(it, false))
+            .await
+        {
+            Err(ArchiveError::Damaged(_)) if accepts_loss => {
+                self.with_point(database, identity, at, |it| attempt(it, true))
+                    .await
+            }
+            outcome => outcome,
+        }
     }
 
     /// Writes empty copies in a new timeline, so that they are not taken for a database that never
@@ -107,11 +123,15 @@ impl Copies<'_> {
         let (timeline, database) = (&point.timeline, self.config.database);
         let manifest = timeline.manifest(point.set).await?;
         self.take_set(timeline, &manifest).await?;
-        let reached = point.replay(&manifest, |record| self.redo(record)).await?;
+        self.take_unindexed(&point, &manifest).await?;
+        let mut reached = point.replay(&manifest, |record| self.redo(record)).await?;
         if !accepts_loss {
             reached.refuse_if_short(database)?;
         }
         self.search_for_lost(&timeline.history).await?;
+        if self.gives_up_unindexed && !self.unindexed.is_empty() {
+            self.map.vouch_for(&mut reached.point);
+        }
         if let Some(&first) = self.lost.first().filter(|_| !accepts_loss) {
             return Err(ArchiveError::PagesLost {
                 database,
@@ -126,7 +146,8 @@ impl Copies<'_> {
         let epoch = new_timeline(UnixMs::now(), last.max(reached.point.last.epoch));
         let lost_pages = Vec::from_iter(self.lost);
         let image = (self.map).branch(reached.point, epoch, self.config.identity, &lost_pages);
-        let image = image.ok_or_else(|| Flaw::Inconsistent.of(&timeline.set_object(point.set)))?;
+        let inconsistent = Flaw::Inconsistent.of(&timeline.set_object(point.set));
+        let image = image.ok_or(self.unindexed.into_values().next().unwrap_or(inconsistent))?;
         let pages = image.page_count().into();
         for &disk in self.disks {
             image.clone().install(self.config).finish(disk)?;
@@ -143,26 +164,61 @@ impl Copies<'_> {
     async fn take_set(&mut self, timeline: &Timeline, manifest: &Manifest) -> Result<()> {
         manifest.epochs.iter().for_each(|&it| self.map.observe(it));
         let read = async |&range| {
-            let index = timeline.index(manifest, range).await?;
-            let pages = timeline.pages(manifest, Vec::from_iter(index.0.clone()));
-            Result::Ok((index, pages.await?))
+            let index = damage(timeline.index(manifest, range).await)?;
+            let wanted = index.iter().flat_map(|it| it.0.clone());
+            let pages = timeline.pages(manifest, wanted.collect()).await?;
+            Result::Ok((range, index, pages))
         };
         let mut ranges = stream::iter(manifest.indexes.keys().map(read)).buffered(RANGES_IN_FLIGHT);
-        while let Some(range) = ranges.next().await {
-            let (index, pages) = range?;
+        while let Some(read) = ranges.next().await {
+            let (range, index, pages) = read?;
+            let index = index.unwrap_or_else(|damaged| {
+                self.note(damaged.clone());
+                self.unindexed.insert(range, damaged);
+                Index::default()
+            });
             for (page, image) in pages {
                 self.map.raise(page, index.0[&page].version);
-                let image = image.map_err(|damaged| {
-                    if self.damaged.len() < MAX_NAMED_OBJECTS && !self.damaged.contains(&damaged) {
-                        self.damaged.push(damaged);
-                    }
-                });
+                let image = image.map_err(|damaged| self.note(damaged));
                 self.put(page, image.ok())?;
             }
         }
         for (&page, &version) in &manifest.lacking {
             self.map.raise(page, version);
             self.put(page, None)?;
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, damaged: Damaged) {
+        if self.damaged.len() < MAX_NAMED_OBJECTS && !self.damaged.contains(&damaged) {
+            self.damaged.push(damaged);
+        }
+    }
+
+    /// Each page names itself, so the packs are searched for the newest of each. If that misses
+    /// one, the digest fails, and nothing tells which. Only giving up the whole range is safe then.
+    async fn take_unindexed(&mut self, point: &Point, manifest: &Manifest) -> Result<()> {
+        if self.gives_up_unindexed {
+            for range in Vec::from_iter(self.unindexed.keys().copied()) {
+                for page in (range * RANGE_PAGES..(range + 1) * RANGE_PAGES).map(PageId) {
+                    // No page has the version of the first record, so no image passes for it.
+                    self.map.raise(page, Position::START);
+                    self.put(page, None)?;
+                }
+            }
+        } else if !self.unindexed.is_empty() {
+            for pack in manifest.packs.values() {
+                for (page, image) in point.timeline.pages_in(pack.name).await? {
+                    let version = image.version().position;
+                    if self.unindexed.contains_key(&(page.0 / RANGE_PAGES))
+                        && (self.map.position(page) + 1..point.set.through).contains(&version)
+                    {
+                        self.map.raise(page, version);
+                        self.put(page, Some(image))?;
+                    }
+                }
+            }
         }
         Ok(())
     }

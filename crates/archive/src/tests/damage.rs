@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use candor_disk::{Disk, MemoryDisk};
 
 use super::rig::*;
 use crate::{ArchiveError, Archiver, Bucket, History, Settings, UnixMs};
@@ -229,4 +230,37 @@ async fn a_folder_that_is_no_history_is_not_read() {
     let stray = format!("lost+found/db0/{}/clock", u32::MAX);
     rig.replace(&stray, Some(Bytes::new())).await;
     assert_eq!(rig.history.last_timeline(DATABASE).await.unwrap().0, 0);
+}
+
+/// Its first set is the only source of its pages, and its last pack ends with the second index.
+async fn of_two_ranges() -> (Rig, String, Bytes) {
+    let mut rig = Rig::new();
+    rig.copy.fill(0..24);
+    rig.copy.fill(5000..5008);
+    rig.flush().await;
+    rig.stop();
+    let mut objects = rig.all_objects().await.into_iter();
+    let (name, pack) = objects.find(|(name, _)| name.contains("/packs/")).unwrap();
+    (rig, name, pack)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_index_loses_no_page() {
+    let (rig, name, pack) = of_two_ranges().await;
+    let mut bytes = pack.to_vec();
+    bytes[pack.len() - 20] ^= 1;
+    rig.replace(&name, Some(bytes.into())).await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_that_is_lost_with_pages_costs_only_its_range_if_loss_is_accepted() {
+    let (rig, name, pack) = of_two_ranges().await;
+    (rig.replace(&name, Some(pack.slice(..pack.len() - 1000)))).await;
+    assert!(rig.restore(UnixMs::LATEST).await.is_err());
+    let (disk, reader) = (MemoryDisk::new(), rig.reader());
+    let disks = [&disk as &dyn Disk];
+    let restored = reader.restore(IDENTITY, UnixMs::LATEST, true, config(IDENTITY), &disks);
+    let lost = restored.await.unwrap().lost_pages;
+    assert!(lost.iter().map(|page| page.0).eq(4096..8192));
 }

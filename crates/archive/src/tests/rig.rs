@@ -48,7 +48,7 @@ pub struct Rig {
     task: Option<JoinHandle<std::convert::Infallible>>,
 }
 
-fn config(identity: Identity) -> Config {
+pub fn config(identity: Identity) -> Config {
     Config {
         log_bytes: MIN_LOG_BYTES,
         ..Config::new(DATABASE, identity)

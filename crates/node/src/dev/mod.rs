@@ -14,7 +14,7 @@ use candor_mail::Address;
 use reqwest::Method;
 use tokio::net::TcpListener;
 
-use crate::admin::status::{ClusterStatus, DatabaseStatus};
+use crate::admin::status::{ClusterStatus, CopySummary, DatabaseStatus};
 use crate::admin::test_users::TestUsers;
 use crate::cli::client::{Client, Rejection};
 use crate::config::{EtcdPaths, FleetSettings, MAX_CACHE_MIB, check_etcd_url};
@@ -181,6 +181,13 @@ async fn start(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Res
     Ok(manifest)
 }
 
+/// Pages that no source has, as after a restore that accepted their loss, are not waited for.
+fn is_ready(database: &DatabaseStatus) -> bool {
+    let is_stuck =
+        |it: &CopySummary| it.pages_pending > 0 && it.pages_pending == it.pages_unrepairable;
+    database.is_healthy() || (database.active.is_some() && database.copies.iter().all(is_stuck))
+}
+
 /// Seeding a large copy takes as long as it takes, so this explains itself instead of giving up.
 async fn await_health(client: &Client) {
     let mut explained = Instant::now();
@@ -188,7 +195,7 @@ async fn await_health(client: &Client) {
         let status = client.read::<ClusterStatus>(&["status"], &()).await;
         let is_healthy = |status: &ClusterStatus| {
             let are_up = status.nodes.iter().all(|node| node.up);
-            are_up && status.databases.iter().all(DatabaseStatus::is_healthy)
+            are_up && status.databases.iter().all(is_ready)
         };
         if status.as_ref().is_ok_and(is_healthy) {
             return;
