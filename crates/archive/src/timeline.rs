@@ -85,9 +85,37 @@ impl Timeline {
         Ok(listing.objects.iter().filter_map(parse).collect())
     }
 
-    /// Whether all the packs that a set names are listed, in their full size.
+    /// The same, without those that a scrub has found damaged.
+    pub async fn sound_packs(&self) -> Result<BTreeMap<PackName, u64>> {
+        let mut packs = self.packs().await?;
+        for name in self.damaged_packs().await? {
+            packs.remove(&name);
+        }
+        Ok(packs)
+    }
+
+    pub async fn damaged_packs(&self) -> Result<Vec<PackName>> {
+        let listing = self
+            .bucket()
+            .list(&format!("{}/damaged", self.prefix))
+            .await?;
+        Ok((listing
+            .objects
+            .iter()
+            .filter_map(|(name, _)| PackName::parse(name)))
+        .collect())
+    }
+
+    pub fn damage_note(&self, pack: PackName) -> String {
+        format!("{}/damaged/{pack}", self.prefix)
+    }
+
+    /// Whether all the packs that a set names are listed as sound, in their full size.
     pub async fn has_packs_of(&self, set: SetName) -> Result<bool> {
-        let (manifest, packs) = (self.usable(self.manifest(set).await)?, self.packs().await?);
+        let (manifest, packs) = (
+            self.usable(self.manifest(set).await)?,
+            self.sound_packs().await?,
+        );
         let is_there = |it: &Pack| packs.get(&it.name) == Some(&it.bytes.into());
         Ok(manifest.is_some_and(|it| it.packs.values().all(is_there)))
     }

@@ -6,6 +6,7 @@
 //! <cluster>/db<N>/<timeline>/log/<shard>/<start>-<end>-<time>     a segment of the log
 //!                           /sets/<from>-<through>-<time>-<kind>  a page set's manifest
 //!                           /packs/<time>-<random>                pages, and parts of the index
+//!                           /damaged/<time>-<random>              a scrub found that pack damaged
 //!                           /clock                                only its date is read
 //! ```
 

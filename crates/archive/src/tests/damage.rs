@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_disk::{Disk, MemoryDisk};
+use candor_store::PageId;
 
 use super::rig::*;
 use crate::{ArchiveError, Archiver, Bucket, History, Settings, UnixMs};
@@ -263,4 +264,21 @@ async fn an_index_that_is_lost_with_pages_costs_only_its_range_if_loss_is_accept
     let restored = reader.restore(IDENTITY, UnixMs::LATEST, true, config(IDENTITY), &disks);
     let lost = restored.await.unwrap().lost_pages;
     assert!(lost.iter().map(|page| page.0).eq(4096..8192));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_uploader_replaces_a_pack_that_a_scrub_found_damaged() {
+    let (mut rig, name, pack) = of_two_ranges().await;
+    rig.start();
+    rig.flush().await;
+    let mut bytes = pack.to_vec();
+    bytes[100] ^= 1;
+    rig.replace(&name, Some(bytes.into())).await;
+    // The set that follows the scrub waits for this page, and is cut short.
+    rig.copy.withheld.lock().push(PageId(7));
+    _ = tokio::time::timeout(Duration::from_secs(2), rig.archiver.verify()).await;
+    rig.start();
+    rig.copy.withheld.lock().clear();
+    rig.flush().await;
+    (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
 }

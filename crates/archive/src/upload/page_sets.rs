@@ -93,7 +93,7 @@ impl<C: LiveCopy> Archiver<C> {
         let (mut packs, indexes) = last.map(|it| (it.packs, it.indexes)).unwrap_or_default();
         // No number is used twice, since indexes may still name packs that are dropped here.
         let number = packs.last_key_value().map_or(0, |(last, _)| last + 1);
-        let listed = timeline.packs().await?;
+        let listed = timeline.sound_packs().await?;
         packs.retain(|_, pack| {
             listed.get(&pack.name) == Some(&pack.bytes.into()) && !avoided.contains(&pack.name)
         });

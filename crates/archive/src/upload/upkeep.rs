@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::archiver::{LOOK_EVERY, State, Task};
 use super::{Archiver, LiveCopy, Pace};
-use crate::format::{Pack, SetKind, shard_of};
+use crate::format::{SetKind, shard_of};
 use crate::read::Defects;
 use crate::rules::anchors;
 use crate::timeline::Timeline;
@@ -138,6 +138,14 @@ impl<C: LiveCopy> Archiver<C> {
             audit.is_latest_whole = false;
         }
         audit.damaged.iter().for_each(|it| self.history.report(it));
+        // In the archive, so that the next uploader knows, and every later set avoids them.
+        for &pack in &defects.packs {
+            let note = timeline.damage_note(pack);
+            timeline
+                .bucket()
+                .write(&note, Bytes::from_static(b"\n"))
+                .await?;
+        }
         self.replace_log(timeline, &defects).await?;
         let mut state = self.state.lock();
         state.damaged_objects = audit.damaged_objects;
@@ -182,9 +190,7 @@ impl Timeline {
         let segments = self.segments_between(Position(0), last_needed).await?;
         let mut anchor = None;
         for set in Vec::from_iter(anchors(&sets, &segments, cutoff).take(MAX_ANCHORS_TRIED)) {
-            let manifest = self.usable(self.manifest(set).await)?;
-            let is_there = |it: &Pack| packs.get(&it.name) == Some(&it.bytes.into());
-            if manifest.is_some_and(|it| it.packs.values().all(is_there)) {
+            if self.has_packs_of(set).await? {
                 anchor = Some(set);
                 break;
             }
@@ -209,6 +215,12 @@ impl Timeline {
         for &name in packs.keys().filter(|name| name.time < cutoff) {
             if needed.as_ref().is_some_and(|it| !it.contains(&name)) {
                 bucket.delete(&self.pack_object(name)).await?;
+            }
+        }
+        let packs = self.packs().await?;
+        for name in self.damaged_packs().await? {
+            if !packs.contains_key(&name) {
+                bucket.delete(&self.damage_note(name)).await?;
             }
         }
         self.delete_log(anchor.from).await?;
@@ -242,9 +254,12 @@ impl Timeline {
         for name in self.packs().await?.into_keys() {
             self.bucket().delete(&self.pack_object(name)).await?;
         }
+        for name in self.damaged_packs().await? {
+            self.bucket().delete(&self.damage_note(name)).await?;
+        }
         self.delete_log(Position(u64::MAX)).await?;
         (self.bucket().delete(&format!("{}/clock", self.prefix))).await?;
-        for folder in ["/sets", "/packs", "/log", ""] {
+        for folder in ["/sets", "/packs", "/damaged", "/log", ""] {
             (self.bucket().tidy(&format!("{}{folder}", self.prefix))).await;
         }
         Ok(())
