@@ -107,7 +107,8 @@ impl History {
             _ => None,
         };
         let mut evidence = Evidence {
-            is_left_out: later.as_ref().is_none_or(|it| it.epoch == Epoch(0)),
+            is_left_out: fork == Some(Position::START)
+                || later.as_ref().is_none_or(|it| it.epoch == Epoch(0)),
             ..Evidence::default()
         };
         if let Some(older) = older {
@@ -134,7 +135,8 @@ impl Timeline {
         let (mut parent, mut current) = (Epoch(0), Epoch(0));
         for opening in manifest.into_iter().flat_map(|it| it.epochs) {
             if opening.epoch.starts_timeline(parent) {
-                if current == timeline {
+                let is_left_empty = opening.position == Position::START && opening.epoch > timeline;
+                if current == timeline || is_left_empty {
                     return Ok(Some(opening.position));
                 }
                 current = opening.epoch;

@@ -34,7 +34,7 @@ async fn chosen(rig: &Rig) -> Option<u8> {
 #[tokio::test(start_paused = true)]
 async fn a_dead_cluster_that_gets_power_again_is_never_chosen() {
     let old = begun().await;
-    let new = old.successor().await;
+    let new = old.successor(false).await;
     change(&new).await;
     old.copy.lead(Epoch(2));
     old.flush().await;
@@ -48,14 +48,14 @@ async fn a_dead_cluster_whose_clock_was_ahead_is_not_chosen() {
     let old = begun().await;
     old.copy.clock_error.store(3600, Ordering::Relaxed);
     change(&old).await;
-    change(&old.successor().await).await;
+    change(&old.successor(false).await).await;
     assert_eq!(chosen(&old).await, Some(2));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_cluster_that_outlives_its_rehearsal_is_chosen() {
     let old = begun().await;
-    let rehearsal = old.successor().await;
+    let rehearsal = old.successor(false).await;
     change(&rehearsal).await;
     change(&old).await;
     assert_eq!(chosen(&old).await, Some(1));
@@ -66,7 +66,9 @@ async fn a_cluster_that_outlives_its_rehearsal_is_chosen() {
 #[tokio::test(start_paused = true)]
 async fn a_restore_that_left_a_database_empty_is_never_chosen() {
     let old = begun().await;
-    let empty = Rig::beside(old.objects.clone(), description(2, 1));
+    let empty = old.successor(true).await;
     empty.flush().await;
-    assert_ne!(chosen(&old).await, Some(2));
+    assert_eq!(chosen(&old).await, Some(1));
+    change(&empty).await;
+    assert_eq!(chosen(&old).await, None);
 }

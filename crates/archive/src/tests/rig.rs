@@ -217,11 +217,14 @@ impl Rig {
     }
 
     /// A restored cluster that archives to the same place.
-    pub async fn successor(&self) -> Self {
+    pub async fn successor(&self, is_left_empty: bool) -> Self {
         let (disk, reader) = (MemoryDisk::new(), self.reader());
         let disks = [&disk as &dyn Disk];
-        let restored = reader.restore(IDENTITY, UnixMs::LATEST, false, config(IDENTITY), &disks);
-        restored.await.unwrap();
+        let restore = || reader.restore(IDENTITY, UnixMs::LATEST, false, config(IDENTITY), &disks);
+        match is_left_empty {
+            true => reader.leave_empty(config(IDENTITY), &disks).await.unwrap(),
+            false => drop(restore().await.unwrap()),
+        }
         let copy = Lone::open(disk, IDENTITY, OpenMode::Existing);
         let epoch = copy.store.lock().timeline();
         copy.lead(Epoch(epoch.0 + 1));
