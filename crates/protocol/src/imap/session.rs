@@ -12,7 +12,7 @@ use super::commands::{
 use super::connection::{Connection, Frame, Limits};
 use super::outcome::{Done, Failure, Outcome, put_completion};
 use super::selection::Selection;
-use super::syntax::{self, Command, Credentials, Key, Numbering};
+use super::syntax::{self, Command, Credentials, Key, Malformed, Numbering};
 use super::user::User;
 use super::view::View;
 use super::{capability, enabled};
@@ -153,7 +153,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
     /// Fails only if the session must end.
     async fn answer(&mut self, frame: Frame) -> Result<(), Failure> {
         let command = match frame.is_cut_short {
-            true => Err(Failure::Bad("[TOOBIG] The literal is too long")),
+            true => Err(Malformed::LONG_LITERAL.into()),
             false => syntax::parse(&frame.text).map_err(Failure::from),
         };
         let may_renumber = command.as_ref().is_ok_and(may_renumber);
@@ -172,6 +172,11 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             Err(failure) if failure.ends_session() => return Err(failure),
             outcome => outcome,
         };
+        if let (Err(failure), Some(view)) = (&mut outcome, &mut self.selected)
+            && syntax::saves_result(&frame.text)
+        {
+            search::fail_to_save(view, failure);
+        }
         self.bad_commands_in_a_row = match outcome {
             Err(Failure::Bad(_)) => self.bad_commands_in_a_row + 1,
             _ => 0,

@@ -1,5 +1,7 @@
 //! ESEARCH, and the saved result `$`.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use crate::support::{Client, World};
 
 async fn returns(client: &mut Client, command: &str, expected: &str) {
@@ -184,4 +186,27 @@ async fn the_saved_result_is_kept_and_reset_by_the_rules() {
         .await;
     world.recover();
     has_saved(&mut client, "").await;
+}
+
+#[tokio::test]
+async fn a_search_that_is_not_let_in_or_is_over_a_limit_empties_the_saved_result() {
+    let (world, mut client) = five_messages().await;
+    for (is_busy, key, answer) in [
+        (true, "ALL".to_owned(), "a NO [UNAVAILABLE]"),
+        (false, "NOT ".repeat(200) + "ALL", "a NO [LIMIT]"),
+        (false, "ALL ".repeat(5000) + "ALL", "a NO [LIMIT]"),
+        (false, "KEYWORD k ".repeat(300) + "ALL", "a NO [LIMIT]"),
+        (false, "SUBJECT {70000}".to_owned(), "a NO [LIMIT]"),
+    ] {
+        for verb in [
+            "SEARCH RETURN (SAVE)",
+            "uid sort return (min save) (DATE) UTF-8",
+        ] {
+            client.run("SEARCH RETURN (SAVE) 1").await;
+            world.is_busy.store(is_busy, Relaxed);
+            client.check(&format!("{verb} {key}"), &[answer]).await;
+            world.is_busy.store(false, Relaxed);
+            has_saved(&mut client, "").await;
+        }
+    }
 }

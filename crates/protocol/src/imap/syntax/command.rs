@@ -94,6 +94,15 @@ pub fn awaits_message(text: &[u8]) -> bool {
         && cursor.eat(b' ')
 }
 
+/// Whether `text` begins as a search with SAVE, however it goes on.
+pub fn saves_result(text: &[u8]) -> bool {
+    let cursor = &mut Cursor::new(text);
+    take_tag(cursor);
+    cursor.eat_text(" UID");
+    (cursor.eat_text(" SEARCH RETURN ") || cursor.eat_text(" SORT RETURN "))
+        && super::query::return_options(cursor).is_ok_and(|returns| returns.save)
+}
+
 /// `text` is a command with its tag and its literals, but without its last line break.
 pub fn parse(text: &[u8]) -> Parsed<Command> {
     let cursor = &mut Cursor::new(text);

@@ -19,7 +19,9 @@ pub mod utf7;
 
 pub use account::{Credentials, QuotaCommand};
 pub use append::{Announced, Append};
-pub use command::{Command, FolderChange, Name, StatusItem, Store, awaits_message, parse, tag};
+pub use command::{
+    Command, FolderChange, Name, StatusItem, Store, awaits_message, parse, saves_result, tag,
+};
 pub use cursor::is_atom_byte;
 pub use fetch::{Attribute, Excerpt, Fetch, Label, Partial, Section, SectionText};
 pub use list::{Create, List, ListCriteria, ListForm, USES};
@@ -33,5 +35,16 @@ pub use sequence::{Numbering, SequenceSet, Target};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Malformed(pub &'static str);
+
+impl Malformed {
+    pub const LONG_LITERAL: Self = Self("[TOOBIG] The literal is too long");
+
+    /// Whether the grammar allows the command, as far as it was read.
+    pub fn is_over_a_limit(self) -> bool {
+        let of_searches = [search::TOO_DEEP, search::TOO_MANY_KEYS];
+        of_searches.contains(&self)
+            || [flags::TOO_MANY_KEYWORDS, Self::LONG_LITERAL].contains(&self)
+    }
+}
 
 type Parsed<T> = Result<T, Malformed>;

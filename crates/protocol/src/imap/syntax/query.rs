@@ -109,7 +109,7 @@ impl Search {
     }
 }
 
-fn return_options(cursor: &mut Cursor) -> Parsed<Returns> {
+pub(super) fn return_options(cursor: &mut Cursor) -> Parsed<Returns> {
     if cursor.eat_text("()") {
         return Ok(Returns::ALL);
     }

@@ -10,6 +10,8 @@ use super::{Malformed, Numbering, Parsed, SequenceSet, Target};
 /// A chain of `OR` counts as one level, since clients use it to ask for many things at once.
 const MAX_DEPTH: usize = 128;
 const MAX_KEYS: usize = 4096;
+pub(super) const TOO_DEEP: Malformed = Malformed("The search is nested too deeply");
+pub(super) const TOO_MANY_KEYS: Malformed = Malformed("The search has too many keys");
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Criteria {
@@ -135,10 +137,10 @@ impl KeyParser {
     fn key(&mut self, cursor: &mut Cursor, depth: usize) -> Parsed<Key> {
         self.keys += 1;
         if depth > MAX_DEPTH {
-            return Err(Malformed("The search is nested too deeply"));
+            return Err(TOO_DEEP);
         }
         if self.keys > MAX_KEYS {
-            return Err(Malformed("The search has too many keys"));
+            return Err(TOO_MANY_KEYS);
         }
         if cursor.eat(b'(') {
             let key = self.conjunction(cursor, depth + 1)?;

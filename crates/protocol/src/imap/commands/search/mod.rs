@@ -16,7 +16,8 @@ use candor_mime::Charset;
 use crate::imap::outcome::{Done, Failure, Outcome};
 use crate::imap::search_budget::Pace;
 use crate::imap::selection::Selection;
-use crate::imap::syntax::{Arrangement, Key, Returns, Search};
+use crate::imap::syntax::{Arrangement, Key, Malformed, Returns, Search};
+use crate::imap::view::View;
 use crate::{MailService, Transport};
 use find::{Depth, find, read_each};
 use report::Report;
@@ -35,13 +36,21 @@ pub async fn search(
 ) -> Outcome {
     let result = answer(selection, command).await;
     selection.connection.hold_nothing();
-    // Or the commands that the client has sent after it would work on an older search's messages.
-    if command.returns.is_some_and(|returns| returns.save)
-        && matches!(result, Err(Failure::No(..) | Failure::Refused(_)))
-    {
-        selection.view.saved.clear();
-    }
     result.map(|()| Done::Plainly)
+}
+
+/// For a search with SAVE, wherever it failed. The commands that the client has sent behind it must
+/// not work on an older search's messages. RFC 5182 has NO empty `$` and BAD keep it, so a limit,
+/// which no client can foresee, is a NO here.
+pub fn fail_to_save(view: &mut View, failure: &mut Failure) {
+    if let Failure::Bad(text) = *failure
+        && Malformed(text).is_over_a_limit()
+    {
+        *failure = Failure::No("LIMIT", "The search is too large");
+    }
+    if !matches!(failure, Failure::Bad(_)) {
+        view.saved.clear();
+    }
 }
 
 /// Nothing is said until all is known, so that a failure can't pass for a shorter result.
