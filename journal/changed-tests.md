@@ -88,3 +88,4 @@ These four mends were made by the one who checked. A third person has since chec
 | A storm now costs a disk its actives at once. `one_find_gets_a_whole_storm_repaired_while_mail_flows` demands exactly one takeover and then the return, where it demanded no move; after the takeover the ackers get 50 ms to be listed. `test_one_disk_lies_in_every_way_and_loses_its_actives` waits for `disk_lies` after the actives have left, and checks again that they are away | The new promise is the stricter. But the scenario was **looser**: the 50 ms were given again at every turn after the takeover. Mended in the last row. The outside test no longer shows that `disk_lies` alone moves actives; the simulation's `HandedOverLyingDisk` does |
 | † The published shape has `hedged_reads` and `hedged_pages`. The rigs of logins take a `Claim`, and a fingerprint has 16 bytes. The harness claims ports by the number of nodes, and Dovecot's takes more settings. The fuzzers' rig of tampering is shared with that of segments. The simulator sets an alarm again if it is earlier, as the host does | No assertion, limit or default changed |
 | Two mends by the one who checked. Before each check at rest the simulator makes the active the preferred copy, so "never quiet" and "an upload stays" have their old text and limits; the preference is put back for the single faults. The storm's ackers get their 50 ms once, and the active must have moved by then | As strict: both verdicts have the text and limits that they had before returns existed, and a preference that does not take fails the run |
+| A change that may have been made is now `InDoubt`, not `Unavailable`. Two tests of quarantine (`a_batch_that_loses_a_page_of_its_spool…`, `a_long_change_that_loses_its_receipt…`) and three of the router expect that. The simulator's history and the outside checker no longer allow a change that was refused outright to take effect | Stricter. Not yet checked by another |

@@ -69,6 +69,14 @@ class Checker(unittest.TestCase):
             self.finds(None, change, inbox(2), inbox(4))
             self.finds(None, change, inbox(2), inbox(4, a=1))
 
+    def test_catches_a_change_that_got_no_and_happened(self):
+        no = {"outcome": TRY_AGAIN, "is_refused": True}
+        self.finds(None, save(0, "a", **no), inbox(2))
+        self.finds("refused but done", save(0, "a", **no), inbox(2), inbox(4, a=1))
+        copy = [save(0, "a"), at(2, Copy, subjects=("a",), **no)]
+        self.finds(None, *copy, copies(4))
+        self.finds("refused but done", *copy, copies(4), copies(6, a=1))
+
     def test_catches_lost_mail_and_stale_reads(self):
         self.finds("lost or stale", save(0, "a"), inbox(2))
         self.finds("lost or stale", save(0, "a"), inbox(2), inbox(4, a=1))

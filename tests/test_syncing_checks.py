@@ -101,6 +101,8 @@ class Rules(unittest.TestCase):
         steps = [at(0, Reshape, result=before), at(2, Reshape, outcome=TRY_AGAIN, result=after)]
         old, new = at(3, Names, seen=sorted(before)), at(4, Contents, seen=after)
         self.assert_finds([], *steps, old, new, at(1, Count, folder="a", seen=2))
+        refused = at(2, Reshape, outcome=TRY_AGAIN, is_refused=True, result=after)
+        self.assert_finds(["folders not whole"], steps[0], refused, new)
         self.assert_finds(["folders went back"], *steps, new, at(5, Names, seen=sorted(before)))
         for look in (
             at(3, Names, seen=["a/x", "b"]),

@@ -10,6 +10,6 @@ calls their turn. That run's syncs took about 30 ms, judged by its failovers, an
 
 **Fix.** Time spent waiting earns steps that share a commit, up to eight (`database/leeway.rs`). The first version
 counted for each job, so that two jobs earned steps by waiting for each other. Now a database has one count.
-A change of a million messages on a slow disk can still get "try again", and then finishes by itself.
+A change that takes longer still is now waited for: [refused-changes-happened-anyway.md](refused-changes-happened-anyway.md).
 
 **Test.** `a_long_change_on_slow_disks_ends_before_its_client_gives_up`.

@@ -69,6 +69,7 @@ class Client:
             entry.outcome = OK
             return
         entry.error = repr(error)
+        entry.is_refused = isinstance(error, ImapError) and error.status == "NO"
         refused = isinstance(error, (LmtpError, ImapError))
         if error.retryable if refused else isinstance(error, self.cut_off):
             entry.outcome = TRY_AGAIN

@@ -24,6 +24,8 @@ class Exchange:
     end: float = math.inf
     outcome: str = FAILED
     error: str = ""
+    # IMAP said NO, which promises that nothing has happened.
+    is_refused: bool = field(default=False, kw_only=True)
 
 
 @dataclass(eq=False)

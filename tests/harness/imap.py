@@ -72,6 +72,7 @@ class Reply:
 class ImapError(Exception):
     def __init__(self, command, reply):
         super().__init__(f"{command[:80]}: {reply.status} {reply.text}")
+        self.status = reply.status
         self.retryable = reply.status == "NO" and reply.text.startswith("[UNAVAILABLE]")
 
 

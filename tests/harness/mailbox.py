@@ -95,6 +95,9 @@ class Mailbox:
             if isinstance(read, Fetch):
                 self.check_bytes(read)
         self.check_listings(list(self.differences()))
+        for change in self.changes:
+            if change.is_refused and self.closes[change] < math.inf:
+                self.report("refused but done", change, ", ".join(change.subjects))
         statuses = defaultdict(list)
         for status in (read for read in self.reads if isinstance(read, Status)):
             statuses[status.folder].append(status)

@@ -122,7 +122,7 @@ impl Host {
                 Step::Send(way, id) => {
                     // Asked after the id was made, so the client outlasted the position that it names.
                     if !caller.still_waits().await {
-                        return Err(Refusal::Unavailable);
+                        return Err(pending.call.failure(Refusal::Unavailable));
                     }
                     sending.set(Some(
                         self.send_call(database, way, id, &request, wants_hint),

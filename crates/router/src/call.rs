@@ -6,8 +6,12 @@
 //! | `NotActive`, or no answer | pause, then try the next way |
 //! | `NewEra` | send again in that era, unless an earlier sending may have been applied |
 //! | `Overtaken` | send again at once with the new position, to show that the client still waits |
+//! | `Advancing` | send again at once, with a new deadline |
+//! | `NotBegun` | like `NotActive`, unless the deadline is near |
 //! | another copy is believed active | send there at once |
 //! | the deadline | done: "try again" |
+//!
+//! "Try again" is `InDoubt` if any sending of a change may have been run, or may still be.
 
 use std::time::Duration;
 
@@ -18,8 +22,11 @@ use candor_store::sabotage::Sabotage;
 use crate::way::Surroundings;
 use crate::{Route, Way};
 
-/// Several failovers' worth. After this the client is told to try again.
+/// Several failovers' worth. After this long without progress, the client is told to try again.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// With less time than this, a change that the active has given up is not sent again. That would
+/// most likely turn a certain "no" into doubt.
+const LEAST_TIME_TO_BEGIN: Duration = Duration::from_secs(2);
 pub(crate) const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(4);
 /// Once a call pauses this long, it tries suspects too.
 const SHUN_SUSPECTS_BELOW_PAUSE: Duration = Duration::from_millis(64);
@@ -68,6 +75,10 @@ pub struct PendingCall {
     era: Era,
     /// An earlier sending may have been applied, or may still be.
     is_retry: bool,
+    /// It is a change whose effect a client can see.
+    is_visible: bool,
+    /// An earlier sending was run, or has had no answer.
+    may_have_run: bool,
     way: Way,
     /// The route's active at the latest sending.
     believed: NodeId,
@@ -92,6 +103,23 @@ impl PendingCall {
         }
     }
 
+    /// What the client is told if the call ends now, for that temporary reason.
+    pub fn failure(&self, reason: Refusal) -> Refusal {
+        match self.is_visible && self.may_have_run {
+            true => Refusal::InDoubt,
+            false => reason,
+        }
+    }
+
+    fn fail(&self, reason: Refusal) -> Step {
+        Step::Done(Err(self.failure(reason)))
+    }
+
+    /// The latest sending's answer, if it is still to come, will not be heard.
+    fn stop_listening(&mut self) {
+        self.may_have_run |= matches!(self.state, State::Sent);
+    }
+
     fn start_pause(&mut self, now: Duration, hint: Option<NodeId>) -> Step {
         let until = now + self.pause;
         self.pause = (self.pause * 2).min(MAX_RETRY_PAUSE);
@@ -108,6 +136,8 @@ impl Route {
             number: is_change.then(|| self.number_change()),
             era: self.era,
             is_retry: false,
+            is_visible: matches!(&request.operation, Operation::Change(it) if !it.is_about_upload()),
+            may_have_run: false,
             way: Way::direct(self.active()),
             believed: self.active(),
             pause: FIRST_RETRY_PAUSE,
@@ -127,13 +157,18 @@ impl Route {
     ) -> Step {
         let step = match (event, &call.state) {
             (Event::Answer(result), _) => self.take_answer(call, now, result),
-            (Event::NoAnswer, _) => call.start_pause(now, None),
+            (Event::NoAnswer, _) => {
+                call.stop_listening();
+                call.start_pause(now, None)
+            }
             _ if now >= call.deadline => {
                 self.believe(self.recorded_active().unwrap_or(self.active()));
-                Step::Done(Err(Refusal::Unavailable))
+                call.stop_listening();
+                call.fail(Refusal::Unavailable)
             }
             // A deposed active that is cut off from its passives never answers at all.
             (Event::ActiveChanged, _) if self.active() != call.way.to => {
+                call.stop_listening();
                 call.pause = FIRST_RETRY_PAUSE;
                 self.retry(call, Way::direct(self.active()))
             }
@@ -173,19 +208,34 @@ impl Route {
         result: Result<Reply, Refusal>,
     ) -> Step {
         match result {
-            Err(Refusal::NotActive { try_instead }) => call.start_pause(now, try_instead),
+            Err(Refusal::NotActive {
+                try_instead,
+                has_run,
+            }) => {
+                call.may_have_run |= has_run;
+                call.start_pause(now, try_instead)
+            }
+            Err(Refusal::Advancing) => {
+                (call.may_have_run, call.deadline) = (true, now + CALL_TIMEOUT);
+                call.pause = FIRST_RETRY_PAUSE;
+                self.retry(call, call.way)
+            }
+            Err(Refusal::NotBegun) if now + LEAST_TIME_TO_BEGIN > call.deadline => {
+                call.fail(Refusal::Unavailable)
+            }
+            Err(Refusal::NotBegun) => call.start_pause(now, Some(call.way.to)),
+            // These leave no receipt, so they say nothing of the other sendings.
+            Err(reason @ (Refusal::Unavailable | Refusal::NoRoom)) => call.fail(reason),
             Err(Refusal::NewEra(era)) => {
                 self.era = era;
                 // An earlier sending may have been applied, and its receipt be lost.
                 if call.is_retry || now >= call.deadline {
-                    return Step::Done(Err(Refusal::Unavailable));
+                    return call.fail(Refusal::Unavailable);
                 }
                 call.era = era;
                 self.send(call, None)
             }
-            Err(Refusal::Overtaken(..)) if now >= call.deadline => {
-                Step::Done(Err(Refusal::Unavailable))
-            }
+            Err(Refusal::Overtaken(..)) if now >= call.deadline => call.fail(Refusal::Unavailable),
             Err(Refusal::Overtaken(point, hold)) => {
                 self.note_commit(point);
                 self.send(call, Some(hold))

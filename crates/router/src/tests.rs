@@ -11,6 +11,7 @@ use crate::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const TRY_AGAIN: Step = Step::Done(Err(Refusal::Unavailable));
+const IN_DOUBT: Step = Step::Done(Err(Refusal::InDoubt));
 
 /// Node 3, which has sent one change to node 1.
 struct Sender {
@@ -68,6 +69,13 @@ fn done() -> Reply {
     Reply::new(Answer::Done, None)
 }
 
+fn not_active(try_instead: u32, has_run: bool) -> Refusal {
+    Refusal::NotActive {
+        try_instead: Some(NodeId(try_instead)),
+        has_run,
+    }
+}
+
 #[track_caller]
 fn sent_to(node: u32, step: Step) -> CallId {
     match step {
@@ -79,11 +87,7 @@ fn sent_to(node: u32, step: Step) -> CallId {
 #[test]
 fn a_change_follows_a_hint_under_the_same_number_and_the_next_goes_straight_there() {
     let mut sender = Sender::new();
-    let try_instead = Some(NodeId(3));
-    assert_eq!(
-        sender.refuse(Refusal::NotActive { try_instead }),
-        Step::Wait
-    );
+    assert_eq!(sender.refuse(not_active(3, false)), Step::Wait);
     assert_eq!(sender.step(Event::Timer), Step::Wait);
     let again = sent_to(3, sender.wake());
     assert_eq!(sender.now, FIRST_RETRY_PAUSE);
@@ -118,7 +122,7 @@ fn a_change_enters_a_new_era_only_if_no_earlier_sending_can_have_been_applied() 
 
     sender.step(Event::NoAnswer);
     sent_to(2, sender.wake());
-    assert_eq!(sender.refuse(Refusal::NewEra(Era(6))), TRY_AGAIN);
+    assert_eq!(sender.refuse(Refusal::NewEra(Era(6))), IN_DOUBT);
     assert_eq!(sender.next_change(1).era, Era(6));
 }
 
@@ -139,7 +143,7 @@ fn an_overtaken_change_goes_again_with_the_new_position_but_only_while_its_clien
     sender.now = CALL_TIMEOUT;
     assert_eq!(
         sender.refuse(Refusal::Overtaken(point, HoldId(4))),
-        TRY_AGAIN
+        IN_DOUBT
     );
 }
 
@@ -154,7 +158,41 @@ fn a_change_names_the_position_of_the_last_reply_so_a_quiet_mailbox_needs_one_ro
 #[test]
 fn an_unanswered_change_is_given_up_at_its_deadline_and_counts_as_settled() {
     let mut sender = Sender::new();
-    assert_eq!(sender.wake(), TRY_AGAIN);
+    assert_eq!(sender.wake(), IN_DOUBT);
     assert_eq!(sender.now, CALL_TIMEOUT);
     assert_eq!(sender.next_change(1).settled_below, sender.first.number + 1);
+}
+
+#[test]
+fn a_change_is_waited_for_as_long_as_it_advances_also_across_a_failover() {
+    let mut sender = Sender::new();
+    for _ in 0..5 {
+        sender.now += CALL_TIMEOUT / 2;
+        let again = sent_to(1, sender.refuse(Refusal::Advancing));
+        assert_eq!((again.number, again.is_retry), (sender.first.number, true));
+    }
+    let last_progress = sender.now;
+    sender.refuse(not_active(2, true));
+    sent_to(2, sender.wake());
+    assert_eq!(sender.wake(), IN_DOUBT);
+    assert_eq!(sender.now, last_progress + CALL_TIMEOUT);
+}
+
+#[test]
+fn a_change_is_refused_outright_only_if_no_sending_can_have_run() {
+    for (first, outcome) in [
+        (Event::Answer(Err(not_active(2, false))), TRY_AGAIN),
+        (Event::Answer(Err(not_active(2, true))), IN_DOUBT),
+        (Event::NoAnswer, IN_DOUBT),
+    ] {
+        let mut sender = Sender::new();
+        sender.step(first);
+        sent_to(2, sender.wake());
+        sender.now = CALL_TIMEOUT - Duration::from_secs(1);
+        assert_eq!(sender.refuse(Refusal::NotBegun), outcome);
+    }
+    let mut sender = Sender::new();
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    sent_to(2, sender.step(Event::ActiveChanged));
+    assert_eq!(sender.refuse(Refusal::NoRoom), IN_DOUBT);
 }

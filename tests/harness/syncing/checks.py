@@ -108,7 +108,9 @@ def check_families(entries):
         by_family[entry.family].append(entry)
     for group in by_family.values():
         steps = [entry for entry in group if isinstance(entry, Reshape)]
-        states = [{}, *(step.result for step in steps)]
+        states = [{}]
+        for step in steps:
+            states.append(states[-1] if step.is_refused else step.result)
         proofs = [(step, n) for n, step in enumerate(steps, 1) if step.outcome == OK]
         readings = []
         for look in (e for e in group if not isinstance(e, Reshape) and e.outcome == OK):

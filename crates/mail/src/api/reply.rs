@@ -177,7 +177,11 @@ pub enum Expunged {
 pub enum Refusal {
     /// Never reaches a session: the node sends the call again, while its client has patience.
     #[error("this copy is not the active one")]
-    NotActive { try_instead: Option<NodeId> },
+    NotActive {
+        try_instead: Option<NodeId>,
+        /// This copy of a change was run, and may yet be committed.
+        has_run: bool,
+    },
     #[error("the mailbox is not available just now; try again")]
     Unavailable,
     #[error("the server is short of disk space; try again")]
@@ -218,6 +222,16 @@ pub enum Refusal {
     /// Stands for `NoSuchAccount` after a forced activation or a restore, for a recipient.
     #[error("the database may have lost accounts; try again")]
     AccountsInDoubt,
+    /// The change has been made, or will be, or never. After any other refusal that reaches a
+    /// session, and does not end it, the change has not been made and never will be.
+    #[error("it is not known whether the change was made; look, and if need be try again")]
+    InDoubt,
+    /// Never reaches a session. The change is a long one, and has got further. Send it again.
+    #[error("the change is under way")]
+    Advancing,
+    /// Never reaches a session. This copy of the change has waited long, and will not be run.
+    #[error("the change has not been begun")]
+    NotBegun,
 }
 
 impl Refusal {
@@ -229,6 +243,9 @@ impl Refusal {
                 | Self::NoRoom
                 | Self::Busy
                 | Self::AccountsInDoubt
+                | Self::InDoubt
+                | Self::Advancing
+                | Self::NotBegun
                 | Self::NewEra(_)
                 | Self::NewTimeline
                 | Self::Overtaken(..)

@@ -227,7 +227,7 @@ impl Change {
     }
 
     /// No client can see the effect of such a change.
-    pub(crate) fn is_about_upload(&self) -> bool {
+    pub fn is_about_upload(&self) -> bool {
         matches!(
             self,
             Self::Upload { .. } | Self::RenewUpload { .. } | Self::AbandonUpload { .. }

@@ -51,7 +51,9 @@ impl Database {
         let answering = committing.chain(self.awaiting_proof.values().flatten().copied());
         let parked = (self.awaiting_memory.iter().chain(&self.awaiting_quarantine)).copied();
         check(
-            (parked.clone().chain(self.claims.untold())).all(|id| self.jobs.contains_key(&id)),
+            (parked.clone().chain(self.claims.untold()))
+                .chain(self.unattended.iter().copied())
+                .all(|id| self.jobs.contains_key(&id)),
             "a job that has ended leaves nothing behind",
         );
         let mut waiting = (answering

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use candor_replica::Proof;
-use candor_store::{Interrupt, JobId, PageId};
+use candor_store::{Interrupt, JobId, PageId, Position};
 use candor_tree::Progress;
 
 use super::late_changes::{Turn, is_about_messages};
@@ -21,10 +21,14 @@ pub(super) struct Job {
     pub call: Call,
     stage: Stage,
     /// It has begun a long change, whose answer it will find in the receipt.
-    has_begun: bool,
+    pub has_begun: bool,
+    /// Its change is in the log, in whole or in part, and a client could see that.
+    pub has_run: bool,
+    /// When its sender was last told of progress, and how far that was.
+    pub reported: Option<(Duration, Position)>,
     share: Share,
     proof: Option<Proof>,
-    arrived: Duration,
+    pub arrived: Duration,
     pub progressed: Duration,
     pub awaited_repair: Option<PageId>,
     pub change_bytes: usize,
@@ -62,6 +66,8 @@ impl Job {
             call,
             stage: Stage::Run,
             has_begun: false,
+            has_run: false,
+            reported: None,
             share: Share::ToAsk,
             proof,
             arrived: now,
@@ -162,6 +168,10 @@ impl Database {
             (Stage::Run, Operation::Change(change)) => {
                 let turn = self.late_changes.turn(call, change);
                 let next = replica.write(id, |pages| {
+                    // An earlier sending began it.
+                    if call.id.is_retry && !job.has_begun && model::has_begun(pages, call)? {
+                        return Ok(Some(Stage::Resume));
+                    }
                     if turn != Turn::Run && !is_quarantined && model::would_apply(pages, call)? {
                         return Ok(None);
                     }
@@ -184,6 +194,7 @@ impl Database {
                     }
                     Ok(Some(stage)) => {
                         job.has_begun |= matches!(stage, Stage::Resume);
+                        job.has_run = !change.is_about_upload();
                         Ok(stage)
                     }
                     Err(stop) => Err(stop),
@@ -235,6 +246,10 @@ impl Database {
             // The change is made, and only its receipt is lost. `NewEra` would have it sent again.
             Err(Stop::Refused(Refusal::NewEra(_))) if job.has_begun => {
                 return self.finish(id, Err(Refusal::Unavailable));
+            }
+            // A step is refused, for lack of room, say. Someone will take it later.
+            Err(Stop::Refused(_)) if job.has_begun && matches!(job.stage, Stage::Resume) => {
+                return self.finish(id, Err(Refusal::InDoubt));
             }
             Err(Stop::Refused(refusal)) if must_record && !refusal.is_temporary() => {
                 job.call.id.is_retry = false;

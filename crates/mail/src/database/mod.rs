@@ -6,6 +6,7 @@ mod invariants;
 mod job;
 mod late_changes;
 mod leeway;
+mod long_waits;
 mod shares;
 mod sizes;
 mod stopwatch;
@@ -86,6 +87,8 @@ pub struct Database {
     awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
     /// Changes wait until a new active knows which mailboxes are quarantined.
     awaiting_quarantine: BTreeSet<JobId>,
+    /// Long changes that were answered `Advancing`, and have not been asked for again.
+    unattended: BTreeSet<JobId>,
     late_changes: LateChanges,
     quarantine: Quarantine,
     claims: Claims,
@@ -112,6 +115,7 @@ impl Database {
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
             awaiting_quarantine: BTreeSet::new(),
+            unattended: BTreeSet::new(),
             late_changes: LateChanges::default(),
             quarantine: Quarantine::default(),
             claims: Claims::default(),
@@ -174,6 +178,9 @@ impl Database {
                 .outputs
                 .push_back(Output::Reply(ticket, Err(self.not_active())));
         }
+        if self.reattach(ticket, &call) {
+            return;
+        }
         if self.jobs.len() >= MAX_CALLS || self.change_bytes >= MAX_CHANGE_BYTES {
             return self
                 .outputs
@@ -228,6 +235,7 @@ impl Database {
     fn not_active(&self) -> Refusal {
         Refusal::NotActive {
             try_instead: self.replica.leader(),
+            has_run: false,
         }
     }
 
@@ -277,6 +285,7 @@ impl Database {
             self.awaiting_commit.retain(|(_, id)| is_live(id));
         }
         self.refuse_stale_changes(now);
+        self.answer_long_waits(now);
         self.late_changes.tick(now);
         self.tick_upkeep(now);
     }
@@ -287,14 +296,22 @@ impl Database {
             {
                 *committed = self.commit_point();
             }
+            match &mut result {
+                Err(Refusal::NotActive { has_run, .. }) => *has_run = job.has_run,
+                Err(it @ Refusal::Unavailable) if job.has_run => *it = Refusal::InDoubt,
+                _ => {}
+            }
             self.late_changes.note_answer(&job.call, &result);
             self.change_bytes -= job.change_bytes;
             self.reply_bytes -= job.reply_bytes;
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);
-            self.claims.conclude(id, result.is_ok());
+            let is_attended = !self.unattended.remove(&id);
+            self.claims.conclude(id, is_attended && result.is_ok());
             self.replica.abandon(id);
-            self.outputs.push_back(Output::Reply(job.ticket, result));
+            if is_attended {
+                self.outputs.push_back(Output::Reply(job.ticket, result));
+            }
         }
     }
 

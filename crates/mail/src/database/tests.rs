@@ -15,7 +15,25 @@ fn a_call_that_outlasts_a_freeze_is_sent_back_not_failed() {
     let call = trio.new_call("ann@example.test", Operation::Query(Query::Account));
     let try_instead = Some(trio.active_node());
     let answer = trio.call_and_freeze(call, 2 * PATIENCE);
-    assert_eq!(answer, Err(Refusal::NotActive { try_instead }));
+    let has_run = false;
+    assert_eq!(
+        answer,
+        Err(Refusal::NotActive {
+            try_instead,
+            has_run
+        })
+    );
+}
+
+#[test]
+fn a_change_that_is_sent_back_says_whether_it_has_run() {
+    let mut trio = with_two_new_messages();
+    let call = trio.new_call(ANN, Operation::Change(append(message(10))));
+    let answer = trio.call_and_freeze(call, 2 * PATIENCE);
+    assert!(matches!(
+        answer,
+        Err(Refusal::NotActive { has_run: true, .. })
+    ));
 }
 
 #[test]

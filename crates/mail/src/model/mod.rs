@@ -225,6 +225,14 @@ pub(crate) fn would_apply(pages: &mut dyn ReadPages, call: &Call) -> Result<bool
     }
 }
 
+/// Whether the mailbox's long change is this call's own.
+pub(crate) fn has_begun(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> {
+    match receipts::find(pages, call.id) {
+        Err(Stop::Refused(_)) => Ok(false),
+        found => Ok(matches!(found?, Some(Receipt::Begun))),
+    }
+}
+
 /// Leaves a receipt for a change that was refused, so that no other copy of the call succeeds.
 pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal) -> Result<()> {
     match receipts::find(pages, call.id)? {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use candor_mail::Refusal;
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
 
@@ -28,6 +29,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROXY_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// After this wait a client may have given up behind a partition, unseen. Most failovers are shorter.
 const PROBE_AFTER_WAIT: Duration = Duration::from_secs(2);
+/// Mail apps give a silent server 20 s or more.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a command may cost before it has been looked at.
 #[derive(Clone, Copy)]
@@ -261,6 +264,26 @@ impl<T: Transport> Connection<T> {
             ..FULL_BYTES_WHEN_TIGHT => Ok(()),
             ..FULL_BYTES if !self.settings.outflow.is_tight() => Ok(()),
             _ => self.send_holding(more_bytes).await,
+        }
+    }
+
+    /// Says something now and then, while a change that may be a long one is made. One that is sent
+    /// for a [`Caller`] needs no more than its probes.
+    pub async fn keep_alive<R>(
+        &mut self,
+        change: impl Future<Output = Result<R, Refusal>>,
+    ) -> Result<R, Refusal> {
+        // Boxed, because an idle session is as large as its largest future.
+        let mut change = Box::pin(change);
+        loop {
+            if let Ok(result) = tokio::time::timeout(KEEP_ALIVE_INTERVAL, &mut change).await {
+                return result;
+            }
+            self.out.put(PROBE);
+            if self.send().await.is_err() {
+                self.is_broken = true;
+                return Err(Refusal::InDoubt);
+            }
         }
     }
 

@@ -66,6 +66,10 @@ impl From<Refusal> for Failure {
             Refusal::NewTimeline => {
                 Self::Bye("[UNAVAILABLE] UIDVALIDITY has changed; log in again")
             }
+            // NO would say that nothing has happened.
+            Refusal::InDoubt => {
+                Self::Bye("[UNAVAILABLE] It is not known whether the change was made")
+            }
             other => Self::Refused(other),
         }
     }
@@ -78,6 +82,9 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::NoRoom
         | Refusal::Busy
         | Refusal::AccountsInDoubt
+        | Refusal::InDoubt
+        | Refusal::Advancing
+        | Refusal::NotBegun
         | Refusal::NewEra(_)
         | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",

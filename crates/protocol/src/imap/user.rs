@@ -72,7 +72,7 @@ impl<S: MailService> User<S> {
         let request = self.request(Operation::Change(change), view.as_deref());
         let reply = match is_destructive {
             true => self.service.call_for(request, connection).await?,
-            false => self.service.call(request).await?,
+            false => connection.keep_alive(self.service.call(request)).await?,
         };
         Ok(take_news(reply, view, &mut connection.out))
     }

@@ -51,6 +51,7 @@ impl From<Refusal> for Status {
             Refusal::NoSuchAccount
             | Refusal::PasswordChanged
             | Refusal::Suspended
+            | Refusal::InDoubt
             | Refusal::NewTimeline => Self(format!("BYE {}", string(&text))),
             _ if refusal.is_temporary() => Self::coded("TRYLATER", &text),
             _ => Self::no(&text),

@@ -214,3 +214,29 @@ async fn a_session_of_a_deleted_account_never_reaches_the_next_owner_of_its_addr
         next.check("STATUS INBOX (MESSAGES)", &status).await;
     }
 }
+
+const CHANGES: [&str; 4] = [
+    "COPY 1 INBOX",
+    "APPEND INBOX {1+}\r\nx {1+}\r\ny",
+    "APPEND INBOX {1+}\r\nx",
+    "MOVE 1 INBOX",
+];
+
+#[tokio::test]
+async fn a_change_that_may_have_been_made_ends_the_session_and_gets_no_no() {
+    for command in CHANGES {
+        let (world, mut client) = World::with_messages(1).await;
+        world.meddle(|mail, request| mail.call(request).and(Err(Refusal::InDoubt)));
+        client.check(command, &["* BYE [UNAVAILABLE]"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_hears_from_the_server_while_a_long_change_is_made() {
+    for command in &CHANGES[..2] {
+        let (mut world, _) = World::with_messages(1).await;
+        world.delay = Duration::from_secs(12);
+        let text = world.selected().await.run(command).await;
+        assert_eq!(text.matches("* OK Still working").count(), 2, "{text}");
+    }
+}

@@ -312,8 +312,10 @@ impl Cluster {
     fn end_call(&mut self, node: NodeId, client: usize, result: Result<Reply, Refusal>) {
         let pending = self.process(node).router.pending.remove(&client);
         let pending = pending.expect("it has a call");
-        if matches!(result, Err(Refusal::Unavailable | Refusal::NoRoom)) {
-            return self.give_up(pending.errand);
+        match result {
+            Err(Refusal::InDoubt) => return self.give_up(pending.errand),
+            Err(Refusal::Unavailable | Refusal::NoRoom) => return self.refused(pending.errand),
+            _ => {}
         }
         if pending.went_unanswered && pending.errand.deed.is_change() {
             self.totals.hit(Path::RetryAcknowledged);

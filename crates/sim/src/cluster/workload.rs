@@ -378,6 +378,15 @@ impl Cluster {
         self.end(errand, None);
     }
 
+    /// The client was told that nothing has happened, so the history must do without the change.
+    pub(super) fn refused(&mut self, errand: Errand) {
+        let changed = errand.account.filter(|_| errand.deed.is_change());
+        self.give_up(errand);
+        if let Some(account) = changed {
+            self.workload.accounts[account].history.pop();
+        }
+    }
+
     fn end(&mut self, errand: Errand, told: Option<Told>) {
         let timeline = errand.timeline();
         let Errand {

@@ -53,3 +53,24 @@ fn a_long_change_on_slow_disks_ends_before_its_client_gives_up() {
     }
     cluster.finish();
 }
+
+#[test]
+fn a_change_that_outlasts_a_call_s_timeout_is_answered_also_across_a_failover() {
+    let mut cluster = Cluster::calm_with_short_steps(0);
+    for _ in 0..1500 {
+        assert!(cluster.deliver_to(NodeId(0), ACCOUNT, 100).is_some());
+    }
+    for node in NODES {
+        cluster.slow_disk(node, Duration::from_millis(120));
+    }
+    let active = cluster.active().unwrap();
+    let through = NodeId((active.0 + 1) % 3);
+    let is_done = cluster.reshape(through, ACCOUNT, Reshaping::RenameInbox, |cluster| {
+        cluster.run_for(Duration::from_secs(12));
+        cluster.kill(active);
+    });
+    assert!(is_done);
+    assert_eq!(cluster.count(Path::ReshapedAcrossFailover), 1);
+    cluster.start(active);
+    cluster.finish();
+}

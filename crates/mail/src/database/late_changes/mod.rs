@@ -72,7 +72,7 @@ struct Hold {
 
 /// The same for every sending of one change.
 #[derive(Clone, Copy, PartialEq)]
-struct ChangeId(NodeId, u64, u64);
+pub(super) struct ChangeId(NodeId, u64, u64);
 
 impl From<CallId> for ChangeId {
     fn from(id: CallId) -> Self {
@@ -221,7 +221,7 @@ impl LateChanges {
         std::mem::take(&mut self.released)
     }
 
-    fn last_change_of(&self, account: AccountKey) -> Position {
+    pub fn last_change_of(&self, account: AccountKey) -> Position {
         *self.last_change.get(slot(account)).unwrap_or(&self.start)
     }
 

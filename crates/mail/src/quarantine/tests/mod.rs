@@ -426,7 +426,7 @@ fn a_batch_that_loses_a_page_of_its_spool_shows_nothing_until_a_source_returns()
     let folder = INBOX.into();
     assert_eq!(
         trio.change(ANN, Change::AppendBatch { folder, batch }),
-        TRY_AGAIN
+        Err(Refusal::InDoubt)
     );
     assert_eq!(trio.quarantined(), [ANN]);
     assert_eq!(trio.ask(ANN, Query::Usage), TRY_AGAIN);

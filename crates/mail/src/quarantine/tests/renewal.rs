@@ -154,5 +154,5 @@ fn a_long_change_that_loses_its_receipt_is_not_invited_to_happen_again() {
     let call = trio.new_call(ANN, Operation::Change(double()));
     let answer = trio.call_and_freeze(call, SECOND);
     assert_eq!(trio.messages(ANN), 2 * before);
-    assert_eq!(answer, Err(Refusal::Unavailable));
+    assert_eq!(answer, Err(Refusal::InDoubt));
 }

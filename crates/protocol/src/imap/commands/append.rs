@@ -55,7 +55,7 @@ pub async fn append(
             next = receive(connection, &message, intake.await?).await?;
         }
         let count = batch.count() as u32;
-        (batch.finish().await, count)
+        (connection.keep_alive(batch.finish()).await, count)
     };
     let saved = result.map_err(|refusal| Failure::from(refusal).or_try_create())?;
     if let (Some(view), Some(news)) = (view, saved.news) {

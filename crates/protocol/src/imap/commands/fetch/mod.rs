@@ -145,6 +145,8 @@ async fn mark_seen(
         // Not `change`: a client that has closed only its sending half may still read its mail.
         let stored = match selection.ask(Operation::Change(change)).await {
             Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
+            // A FETCH that fails promises nothing about the flag, and repeating it does no harm.
+            Err(Refusal::InDoubt) => Err(Refusal::Unavailable.into()),
             result => result.map_err(Failure::from),
         };
         // A read-only mailbox still gives out its intact mail, which then stays unseen.

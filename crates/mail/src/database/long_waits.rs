@@ -1,0 +1,59 @@
+//! Tells the sender of a change how it stands, before the sender's time runs out.
+//!
+//! A long change that has got further is answered `Advancing`, and goes on. Its sender asks again
+//! with new time, and the same job takes that sending. A change that has not begun in time is given
+//! up here, so that its client can be told for certain that nothing happened.
+
+use std::time::Duration;
+
+use super::late_changes::ChangeId;
+use super::{Database, Output, Ticket};
+use crate::{Call, Operation, Refusal};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A little less than a sender waits.
+const MAX_WAIT_TO_RUN: Duration = Duration::from_secs(9);
+
+impl Database {
+    pub(super) fn answer_long_waits(&mut self, now: Duration) {
+        let committed = self.replica.store().applied().position;
+        let mut given_up = Vec::new();
+        for (&id, job) in &mut self.jobs {
+            if job.has_begun {
+                // After a failover, the sender may have little time left.
+                let is_due = match job.reported {
+                    Some((at, _)) => now >= at + REPORT_INTERVAL,
+                    None => job.call.id.is_retry || now >= job.arrived + REPORT_INTERVAL,
+                };
+                let account = job.call.request.account.key();
+                let reached = self.late_changes.last_change_of(account).min(committed);
+                let is_further = job.reported.is_none_or(|(_, before)| reached > before);
+                if is_due && is_further && job.answer().is_none() && self.unattended.insert(id) {
+                    job.reported = Some((now, reached));
+                    let report = Output::Reply(job.ticket, Err(Refusal::Advancing));
+                    self.outputs.push_back(report);
+                }
+            } else if now > job.arrived + MAX_WAIT_TO_RUN
+                && !job.has_run
+                && job.answer().is_none()
+                && matches!(&job.call.request.operation, Operation::Change(it) if !it.is_about_upload())
+            {
+                given_up.push(id);
+            }
+        }
+        for id in given_up {
+            self.finish(id, Err(Refusal::NotBegun));
+        }
+    }
+
+    /// Gives the ticket to the job that is at work on this very change, if there is one.
+    pub(super) fn reattach(&mut self, ticket: Ticket, call: &Call) -> bool {
+        let is_same = |id: &_| ChangeId::from(self.jobs[id].call.id) == call.id.into();
+        let Some(id) = self.unattended.iter().copied().find(is_same) else {
+            return false;
+        };
+        self.unattended.remove(&id);
+        self.jobs.entry(id).and_modify(|job| job.ticket = ticket);
+        true
+    }
+}
