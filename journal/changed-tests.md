@@ -89,3 +89,4 @@ These four mends were made by the one who checked. A third person has since chec
 | † The published shape has `hedged_reads` and `hedged_pages`. The rigs of logins take a `Claim`, and a fingerprint has 16 bytes. The harness claims ports by the number of nodes, and Dovecot's takes more settings. The fuzzers' rig of tampering is shared with that of segments. The simulator sets an alarm again if it is earlier, as the host does | No assertion, limit or default changed |
 | Two mends by the one who checked. Before each check at rest the simulator makes the active the preferred copy, so "never quiet" and "an upload stays" have their old text and limits; the preference is put back for the single faults. The storm's ackers get their 50 ms once, and the active must have moved by then | As strict: both verdicts have the text and limits that they had before returns existed, and a preference that does not take fails the run |
 | A change that may have been made is now `InDoubt`, not `Unavailable`. Two tests of quarantine (`a_batch_that_loses_a_page_of_its_spool…`, `a_long_change_that_loses_its_receipt…`) and three of the router expect that. The simulator's history and the outside checker no longer allow a change that was refused outright to take effect | Stricter. Not yet checked by another |
+| Deleting an account no longer waits for a long change or a quarantine. `nobody_sees_half_a_change…` and `only_the_owner_of_a_lost_page…` list a change of quota in its place. In `a_long_change_happens_once_and_leaks_nothing…`, a change whose account was deleted under it gets `NoSuchAccount` | The promise has changed. The checks for leaks and for the next owner's mail are the same, and now meet a deletion half way through a change. Not yet checked by another |

@@ -24,7 +24,7 @@ sweep that follows a fault was not kept apart, so take that as a rough guide. Th
 **Read-only, not offline.** Intact mail can be read. A FETCH then leaves it unseen, but only if the mailbox says that it is
 quarantined, so that an ordinary failure still fails. A retried change gets its receipt's answer, since "try again"
 would make the sender deliver it twice. Tidying passes the mailbox over. One that was half way through a long
-change is closed to readers as well: finishing an expunge would free its pages.
+change is closed to readers as well: finishing an expunge would free its pages. The operator can still change its access, or delete it.
 
 **Across failover.** Pages and owners are kept in the fourth fixed tree. A new active loads it before its first
 change, and then reads each page itself. Those that it can read are lifted. If that tree's root is lost it is written

@@ -26,6 +26,12 @@ pub enum Operation {
     Change(Change),
 }
 
+impl Operation {
+    pub(crate) fn controls_access(&self) -> bool {
+        matches!(self, Self::Change(change) if change.controls_access())
+    }
+}
+
 /// What a session already knows of its selected folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watch {
@@ -224,6 +230,15 @@ impl Change {
             | Self::File { .. }
             | Self::AppendBatch { .. } => false,
         }
+    }
+
+    /// Whether it decides who may log in. Nothing that the account does or suffers may hold that
+    /// up: not its share, a long change or a quarantine.
+    pub(crate) fn controls_access(&self) -> bool {
+        matches!(
+            self,
+            Self::SetPassword { .. } | Self::EditAccess(_) | Self::DeleteAccount
+        )
     }
 
     /// No client can see the effect of such a change.

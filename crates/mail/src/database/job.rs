@@ -135,7 +135,10 @@ impl Database {
             return self.answer(id);
         }
         let account = job.call.request.account.key();
-        if job.share == Share::ToAsk && !self.shares.admits(id, account, job.claim(), now.monotonic)
+        let controls_access = job.call.request.operation.controls_access();
+        if job.share == Share::ToAsk
+            && !controls_access
+            && !self.shares.admits(id, account, job.claim(), now.monotonic)
         {
             return;
         }
@@ -172,7 +175,10 @@ impl Database {
                     if call.id.is_retry && !job.has_begun && model::has_begun(pages, call)? {
                         return Ok(Some(Stage::Resume));
                     }
-                    if turn != Turn::Run && !is_quarantined && model::would_apply(pages, call)? {
+                    if turn != Turn::Run
+                        && (controls_access || !is_quarantined)
+                        && model::would_apply(pages, call)?
+                    {
                         return Ok(None);
                     }
                     let reply =
@@ -184,7 +190,7 @@ impl Database {
                 match next {
                     Ok(None) if turn == Turn::Wait => {
                         replica.abandon(id);
-                        return self.late_changes.wait(id, call, change);
+                        return self.late_changes.wait(id, call);
                     }
                     Ok(None) => {
                         let hold = self.late_changes.hold_for(call, change);
@@ -201,6 +207,10 @@ impl Database {
                 }
             }
             (Stage::Resume, _) if is_quarantined => Err(Refusal::Unavailable.into()),
+            (Stage::Resume, _) if self.late_changes.is_held_for_deletion(account) => {
+                replica.abandon(id);
+                return self.late_changes.wait(id, call);
+            }
             (Stage::Resume, _) => replica
                 .write(id, |pages| {
                     model::resume(pages, &call.request.account, self.stride)
@@ -272,6 +282,12 @@ impl Database {
             self.late_changes.note_record(&job.call, new_end);
         }
         let operation = &job.call.request.operation;
+        if new_end > end
+            && matches!(operation, Operation::Change(Change::DeleteAccount))
+            && matches!(job.answer(), Some(Ok(_)))
+        {
+            self.quarantine.note_deletion(&job.call.request.account);
+        }
         if extends_lease(operation) {
             self.upkeep.note_lease(self.served.elapsed());
         }

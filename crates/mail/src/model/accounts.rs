@@ -1,10 +1,12 @@
 //! Creating, changing and deleting accounts.
 
-use candor_store::{Epoch, ReadPages, WritePages};
+use candor_store::{ReadPages, WritePages};
+use candor_tree::Tree;
 
 use super::directory::{self, Listing};
 use super::mailbox::Mailbox;
 use super::misses::{Misses, unless_missed};
+use super::stop::unless_damaged;
 use super::{Result, Stop, Time, access, disk_space, graveyard};
 use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota, UidValidity};
 
@@ -12,6 +14,8 @@ use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Qu
 const MAX_HASH_BYTES: usize = 512;
 /// A clock that is far ahead must not use up the UIDVALIDITYs.
 pub(super) const MAX_SEED: u64 = 3 << 30;
+/// So many ids are skipped if the count of the folders that an account has ever had is lost.
+const FOLDERS_OF_A_LOST_HEADER: u32 = 1 << 20;
 
 /// Returns how many did not exist.
 pub(super) fn create(
@@ -85,6 +89,8 @@ pub(super) fn set_quota(
     address: &Address,
     bytes: Option<u64>,
 ) -> Result<()> {
+    // A long copy may still be weighing itself against the quota.
+    Mailbox::open(pages, address)?;
     edit(pages, address, |it| it.account.quota_bytes = bytes)
 }
 
@@ -122,21 +128,35 @@ fn try_edit(
     address: &Address,
     edit: impl FnOnce(&mut Listing) -> Result<()>,
 ) -> Result<()> {
-    // A long copy may still be weighing itself against the quota.
-    Mailbox::open(pages, address)?;
     let mut listing = directory::require(pages, address)?;
     edit(&mut listing)?;
     check(&listing.account)?;
     directory::put(pages, address, &listing)
 }
 
-pub(super) fn delete(pages: &mut dyn WritePages, address: &Address, timeline: Epoch) -> Result<()> {
-    let mailbox = Mailbox::open(pages, address)?;
-    let last = mailbox.header.last_folder;
+/// A long change that is under way goes with the rest.
+pub(super) fn delete(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    now: Time,
+    is_quarantined: bool,
+) -> Result<()> {
+    let listing = directory::require(pages, address)?;
+    let mailbox = match is_quarantined {
+        true => unless_damaged(Mailbox::find(pages, address))?.flatten(),
+        false => Mailbox::find(pages, address)?,
+    };
+    let beyond_lost_header = (listing.inbox.0.saturating_add(FOLDERS_OF_A_LOST_HEADER))
+        .max(now.unix_seconds.min(MAX_SEED) as u32);
+    let last = mailbox.map_or(beyond_lost_header, |it| it.header.last_folder.0);
     // The next account of this name starts above this one's ids and its UIDVALIDITYs.
-    let validity = directory::require(pages, address)?.validity(UidValidity(last.0), timeline);
-    graveyard::bury(pages, mailbox.tree, FolderId(last.0.max(validity.0)))?;
-    super::former::remember(pages, address, timeline)?;
+    let validity = listing.validity(UidValidity(last), now.timeline);
+    let tree = listing.root.map(Tree::at);
+    if let Some(tree) = tree {
+        disk_space::release_all(pages, tree)?;
+    }
+    graveyard::bury(pages, tree, FolderId(last.max(validity.0)))?;
+    super::former::remember(pages, address, now.timeline)?;
     directory::delete(pages, address)
 }
 

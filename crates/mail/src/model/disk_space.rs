@@ -92,6 +92,15 @@ pub(super) fn release(pages: &mut dyn WritePages, mailbox: Tree, bytes: u64) -> 
     Ok(())
 }
 
+/// For a mailbox that is deleted, and may not be able to tell what it has booked.
+pub(super) fn release_all(pages: &mut dyn WritePages, mailbox: Tree) -> Result<()> {
+    let prefix = join(&[&[BOOKING], &mailbox.root().0.to_be_bytes()]);
+    for key in records::keys(pages, TREE, KeyRange::prefix(&prefix), MAX_BOOKINGS_COUNTED)? {
+        TREE.delete(pages, &key)?;
+    }
+    Ok(())
+}
+
 fn booked_bytes(pages: &mut dyn ReadPages) -> Result<u64> {
     let keys = records::keys(
         pages,

@@ -10,7 +10,7 @@ use candor_tree::{Tree, space};
 
 use super::owners::is_damaged;
 use super::stop::unless_damaged;
-use super::{Result, Stop, records};
+use super::{Result, Stop, directory, records};
 use crate::Owner;
 
 pub(crate) const TREE: Tree = Tree::fixed(3);
@@ -34,6 +34,15 @@ pub(crate) fn load(pages: &mut dyn ReadPages, from: &[u8], lost: Option<PageId>)
             next: stretch.end,
         }),
     }
+}
+
+/// Whether the owner is the mailbox of an account that has been deleted since.
+pub(crate) fn is_deleted(pages: &mut dyn ReadPages, owner: &Owner) -> Result<bool> {
+    let Owner::Mailbox { address, root } = owner else {
+        return Ok(false);
+    };
+    let listing = unless_damaged(directory::find(pages, address))?;
+    Ok(listing.is_some_and(|it| it.and_then(|it| it.root) != Some(*root)))
 }
 
 fn parse(key: &[u8], value: &[u8]) -> Result<(PageId, Owner)> {

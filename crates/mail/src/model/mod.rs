@@ -179,7 +179,7 @@ pub(crate) fn query(
 
 /// Applies the change, or repeats its first answer. `None` means that a long change has only been
 /// begun: call again, and get `Unfinished`, or in the end its answer. A quarantined mailbox only
-/// repeats answers.
+/// repeats answers, and lets its access be changed.
 pub(crate) fn change(
     pages: &mut dyn WritePages,
     call: &Call,
@@ -194,14 +194,19 @@ pub(crate) fn change(
         Some(Receipt::Refused(refusal)) => return Err(refusal.into()),
         Some(Receipt::Begun) => {
             Mailbox::open(pages, &call.request.account)?;
+            // The account may have been deleted under the change, and made again.
+            directory::check_incarnation(pages, &call.request)?;
             return Err(Stop::broken("a long change has ended with no answer"));
         }
         // New accounts have nothing to do with the address that brought them here.
-        None if is_quarantined && !matches!(change, Change::CreateAccounts(_)) => {
+        None if is_quarantined
+            && !change.controls_access()
+            && !matches!(change, Change::CreateAccounts(_)) =>
+        {
             return Err(Refusal::Unavailable.into());
         }
         None => {
-            let Some(answer) = apply(pages, call, change, now, stride)? else {
+            let Some(answer) = apply(pages, call, change, now, stride, is_quarantined)? else {
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
             };
@@ -218,6 +223,9 @@ pub(crate) fn change(
 pub(crate) fn would_apply(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> {
     if receipts::find(pages, call.id)?.is_some() {
         return Ok(false);
+    }
+    if call.request.operation.controls_access() {
+        return Ok(true);
     }
     match Mailbox::find(pages, &call.request.account)? {
         Some(mailbox) if mailbox.header.has_long_change => Err(Stop::Unfinished),
@@ -276,6 +284,7 @@ fn apply(
     change: &Change,
     now: Time,
     stride: Stride,
+    is_quarantined: bool,
 ) -> Result<Option<Answer>> {
     let listing = directory::check_incarnation(pages, &call.request)?;
     let address = &call.request.account;
@@ -293,7 +302,7 @@ fn apply(
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
         Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,
         Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
-        Change::DeleteAccount => accounts::delete(pages, address, now.timeline)?,
+        Change::DeleteAccount => accounts::delete(pages, address, now, is_quarantined)?,
         Change::ReviveAccount { was, locked } => {
             let revival = former::revive(pages, address, (*was, locked), now)?;
             return Ok(Some(Answer::Revival(revival)));

@@ -106,6 +106,14 @@ impl Quarantine {
         }
     }
 
+    /// Its lost pages hold back no later account of that name.
+    pub fn note_deletion(&mut self, address: &Address) {
+        self.suspects.remove(address);
+        for page in self.register.pages_of(address) {
+            self.assign(page, Owner::DeletedMail);
+        }
+    }
+
     fn suspect(&mut self, address: Address) {
         if self.suspects.len() < MAX_SUSPECTS {
             let entry = self.suspects.entry(address);

@@ -45,6 +45,10 @@ impl Register {
         self.mailboxes.contains_key(address)
     }
 
+    pub fn pages_of(&self, address: &Address) -> BTreeSet<PageId> {
+        self.mailboxes.get(address).cloned().unwrap_or_default()
+    }
+
     pub fn has_root(&self, page: PageId) -> bool {
         self.roots.contains(&page)
     }

@@ -126,8 +126,16 @@ impl Quarantine {
             }
             part => part?,
         };
-        for (page, owner) in part.entries {
-            self.register.assign(page, owner);
+        // The last active may have had no time to note a deletion.
+        let deleted = replica.write(job, |pages| {
+            let owners = part.entries.iter().map(|(_, owner)| owner);
+            (owners.map(|it| ledger::is_deleted(pages, it))).collect::<Result<Vec<_>, _>>()
+        })?;
+        for ((page, owner), is_deleted) in part.entries.into_iter().zip(deleted) {
+            match is_deleted {
+                true => self.assign(page, Owner::DeletedMail),
+                false => self.register.assign(page, owner),
+            }
         }
         self.loading = part.next;
         Ok(())

@@ -16,6 +16,9 @@
 //! Racing changes to messages share a hold and are answered at once, so that they still share a
 //! commit. One may overwrite another, but only one that was here before its own sender confirmed.
 //!
+//! A busy account must not be able to keep the operator out. So its access counts as a mailbox of
+//! its own, and the hold for its deletion displaces any other, and stops a long change too.
+//!
 //! Nothing here is stored. A position of another epoch is always overtaken.
 
 #[cfg(test)]
@@ -63,11 +66,18 @@ struct Hold {
     /// The changes that it is held for, and that have not run yet.
     members: Vec<ChangeId>,
     is_shared: bool,
+    is_for_deletion: bool,
     /// Once a member has been answered, its sender may give up, so no later change may join.
     has_answered: bool,
     expires: Option<Duration>,
     waiting_to_add: Vec<JobId>,
     waiting_to_destroy: Vec<JobId>,
+}
+
+impl Hold {
+    fn gives_way_to(&self, change: &Change) -> bool {
+        matches!(change, Change::DeleteAccount) && !self.is_for_deletion
+    }
 }
 
 /// The same for every sending of one change.
@@ -99,7 +109,7 @@ impl LateChanges {
         if change.is_about_upload() || Sabotage::RunLateChanges.is_on() {
             return Turn::Run;
         }
-        let (account, seen) = (call.request.account.key(), call.id.seen);
+        let (account, seen) = (subject(call), call.id.seen);
         let run_if = |is_current| match is_current && Some(seen.epoch) == self.epoch {
             true => Turn::Run,
             false => Turn::Confirm,
@@ -115,6 +125,7 @@ impl LateChanges {
             Some(hold) if hold.is_shared && !hold.has_answered && is_about_messages(change) => {
                 Turn::Confirm
             }
+            Some(hold) if hold.gives_way_to(change) => Turn::Confirm,
             Some(_) => Turn::Wait,
         }
     }
@@ -122,11 +133,16 @@ impl LateChanges {
     /// After [`Turn::Confirm`].
     pub fn hold_for(&mut self, call: &Call, change: &Change) -> HoldId {
         self.last_hold.0 += 1;
-        let hold = self.holds.entry(call.request.account.key());
+        let account = subject(call);
+        if (self.holds.get(&account)).is_some_and(|hold| hold.gives_way_to(change)) {
+            self.end_hold(account);
+        }
+        let hold = self.holds.entry(account);
         let hold = hold.or_insert_with(|| Hold {
             id: self.last_hold,
             members: Vec::new(),
             is_shared: is_about_messages(change),
+            is_for_deletion: matches!(change, Change::DeleteAccount),
             has_answered: false,
             expires: None,
             waiting_to_add: Vec::new(),
@@ -138,11 +154,16 @@ impl LateChanges {
         hold.id
     }
 
-    /// After [`Turn::Wait`].
-    pub fn wait(&mut self, job: JobId, call: &Call, change: &Change) {
-        let hold = self.holds.get_mut(&call.request.account.key());
+    /// Then the steps of a long change must wait too, since each would end the hold.
+    pub fn is_held_for_deletion(&self, account: AccountKey) -> bool {
+        (self.holds.get(&account)).is_some_and(|hold| hold.is_for_deletion)
+    }
+
+    /// Until the hold ends.
+    pub fn wait(&mut self, job: JobId, call: &Call) {
+        let hold = self.holds.get_mut(&subject(call));
         let hold = hold.expect("a change waits only for a hold");
-        match change.is_destructive() {
+        match matches!(&call.request.operation, Operation::Change(it) if it.is_destructive()) {
             true => hold.waiting_to_destroy.push(job),
             false => hold.waiting_to_add.push(job),
         }
@@ -153,17 +174,25 @@ impl LateChanges {
         match &call.request.operation {
             Operation::Change(change) if change.is_about_upload() => {}
             Operation::Change(Change::CreateAccounts(accounts)) => {
-                for (address, _) in accounts {
-                    self.note_change(address.key(), end);
-                    self.end_hold(address.key());
+                let keys = accounts.iter().map(|(address, _)| address.key());
+                for key in keys.flat_map(|key| [key, other_part(key)]) {
+                    self.note_change(key, end);
+                    self.end_hold(key);
                 }
             }
-            _ => {
-                let account = call.request.account.key();
+            operation => {
+                let account = subject(call);
                 self.note_change(account, end);
                 // A step of a long change, say. The members have not seen it, so they start again.
                 if !self.leave_hold(call) {
                     self.end_hold(account);
+                }
+                // Deleting or reviving an account and changing its access can overwrite each other.
+                if operation.controls_access()
+                    || matches!(operation, Operation::Change(Change::ReviveAccount { .. }))
+                {
+                    self.note_change(other_part(account), end);
+                    self.end_hold(other_part(account));
                 }
             }
         }
@@ -174,7 +203,7 @@ impl LateChanges {
             return;
         }
         if let Err(Refusal::Overtaken(_, id)) = result {
-            let hold = self.holds.get_mut(&call.request.account.key());
+            let hold = self.holds.get_mut(&subject(call));
             if let Some(hold) = hold.filter(|hold| hold.id == *id) {
                 hold.has_answered = true;
             }
@@ -232,7 +261,7 @@ impl LateChanges {
 
     /// Returns whether the call was a member.
     fn leave_hold(&mut self, call: &Call) -> bool {
-        let account = call.request.account.key();
+        let account = subject(call);
         let Some(hold) = self.holds.get_mut(&account) else {
             return false;
         };
@@ -254,6 +283,22 @@ impl LateChanges {
             self.released.extend(hold.waiting_to_destroy);
         }
     }
+}
+
+/// What the call can overwrite: the account's mailbox, or only its access.
+fn subject(call: &Call) -> AccountKey {
+    let mailbox = call.request.account.key();
+    match call.request.operation {
+        Operation::Change(Change::SetPassword { .. } | Change::EditAccess(_)) => {
+            other_part(mailbox)
+        }
+        _ => mailbox,
+    }
+}
+
+/// The key of an account's access for that of its mailbox, and the other way round.
+fn other_part(key: AccountKey) -> AccountKey {
+    AccountKey(!key.0)
 }
 
 fn slot(account: AccountKey) -> usize {

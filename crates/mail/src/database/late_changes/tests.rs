@@ -76,6 +76,7 @@ fn no_late_change_touches_what_was_saved_after_it_was_sent_even_on_the_next_acti
         (subscribe.clone(), unsubscribe.clone()),
         (unsubscribe, subscribe),
         (password("old"), password("new")),
+        (Change::DeleteAccount, password("new")),
         (quota(Some(1)), quota(None)),
     ];
     for (late, later) in late_and_later {

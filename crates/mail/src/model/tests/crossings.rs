@@ -105,8 +105,10 @@ fn cross(long: Long, intruder: Intruder, steps: usize) -> bool {
         }
     }
     lone.tidy();
-    let answer = lone.call(&call).unwrap();
-    assert_eq!(lone.call(&call), Ok(answer));
+    let answer = lone.call(&call);
+    let refusal = matches!(intruder, Intruder::NewOwner).then_some(&Refusal::NoSuchAccount);
+    assert_eq!(answer.as_ref().err(), refusal);
+    assert_eq!(lone.call(&call), answer);
 
     assert_eq!(
         lone.folder_names(),

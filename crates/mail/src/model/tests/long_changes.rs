@@ -102,7 +102,7 @@ fn nobody_sees_half_a_change_and_a_later_active_finishes_it() {
         Operation::Query(Query::Usage),
         Operation::Query(Query::Marked { folder: inbox }),
         Operation::Change(append(message(1))),
-        Operation::Change(Change::DeleteAccount),
+        Operation::Change(Change::SetQuota { bytes: None }),
     ] {
         assert!(matches!(attempt(ANN, operation), Err(Stop::Unfinished)));
     }

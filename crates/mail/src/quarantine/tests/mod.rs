@@ -1,3 +1,4 @@
+mod access;
 mod recent;
 mod renewal;
 
@@ -128,7 +129,7 @@ fn only_the_owner_of_a_lost_page_is_read_only_until_a_source_returns() {
             uids: None,
         },
         create_folder("New"),
-        Change::DeleteAccount,
+        Change::SetQuota { bytes: None },
     ] {
         assert_eq!(trio.change(ANN, change), TRY_AGAIN);
     }

@@ -1,3 +1,5 @@
+mod busy;
+
 use std::time::Duration;
 
 use super::PATIENCE;

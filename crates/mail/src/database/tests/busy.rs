@@ -1,0 +1,65 @@
+//! What a busy account can't do to its operator and its neighbours.
+
+use candor_replica::TICK;
+
+use crate::model::tests::support::*;
+use crate::testing::trio::Trio;
+use crate::*;
+
+/// Ann is in the middle of a long change, and waits for her share, since Bob has just asked too.
+fn with_a_long_change() -> (Trio, Call) {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    trio.change(ANN, append(message(10))).unwrap();
+    let Ok(Answer::Folder(inbox)) = trio.ask(ANN, Query::Folder { name: INBOX.into() }) else {
+        panic!("no INBOX");
+    };
+    let double = copy(inbox.id, set(EVERY), INBOX, false);
+    for _ in 0..14 {
+        trio.change(ANN, double.clone()).unwrap();
+    }
+    trio.ask(BOB, Query::Account).unwrap();
+    let long = trio.new_call(ANN, Operation::Change(double));
+    trio.submit_together(&[&long]);
+    trio.run_for(2 * TICK);
+    assert_eq!(trio.take_answer(&long), None);
+    (trio, long)
+}
+
+#[test]
+fn a_change_of_access_waits_for_no_share_and_no_long_change() {
+    let (mut trio, long) = with_a_long_change();
+    let asked = trio.now;
+    trio.change(ANN, Change::EditAccess(AccessEdit::Suspend))
+        .unwrap();
+    trio.change(ANN, Change::SetPassword { hash: "new".into() })
+        .unwrap();
+    assert_eq!((trio.now, trio.take_answer(&long)), (asked, None));
+}
+
+#[test]
+fn a_long_change_stops_while_a_deletion_is_confirmed_and_goes_with_its_account() {
+    let (mut trio, long) = with_a_long_change();
+    let mut delete = trio.new_call(ANN, Operation::Change(Change::DeleteAccount));
+    delete.id.seen = CommitPoint::default();
+    let Err(Refusal::Overtaken(seen, hold)) = trio.send(delete.clone()) else {
+        panic!("it was not sent back");
+    };
+    trio.run_for(5 * TICK);
+    (delete.id.seen, delete.id.hold) = (seen, Some(hold));
+    assert_eq!(trio.send(delete), Ok(Answer::Done));
+    trio.run_for(20 * TICK);
+    assert_eq!(trio.take_answer(&long), Some(Err(Refusal::NoSuchAccount)));
+}
+
+#[test]
+fn a_deletion_displaces_the_hold_of_another_change() {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    let late = trio.new_call(ANN, Operation::Change(delete_folder("Work")));
+    trio.change(ANN, create_folder("Work")).unwrap();
+    assert!(matches!(trio.send(late), Err(Refusal::Overtaken(..))));
+    let asked = trio.now;
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    assert_eq!(trio.now, asked);
+}
