@@ -141,7 +141,11 @@ fn work_on_a_hostile_message_is_charged() {
         ("body :contains \"x\"".into(), nested),
         (
             "header \"a\" \"x\"".into(),
-            format!("a: {}\r\n\r\n", "=?a?q?x".repeat(2000)),
+            format!(
+                "a: {}{}\r\n\r\n",
+                "=?a?q?x".repeat(2000),
+                "?= ".repeat(2000)
+            ),
         ),
         (
             format!("exists \"{name}\""),

@@ -16,7 +16,7 @@ const UNITS_PER_PARSED_BYTE: usize = 8;
 const UNITS_PER_FIELD: usize = 2;
 const UNITS_PER_DECODED_PART: usize = 128;
 /// As far as the decoder looks for the end of an encoded word.
-const UNITS_PER_UNFINISHED_WORD: usize = 1024;
+const MAX_UNITS_PER_WORD: usize = 1024;
 
 type Values<'a> = Vec<Cow<'a, [u8]>>;
 
@@ -26,9 +26,13 @@ fn lookup_units(fields: &[Field], name: &str) -> usize {
     UNITS_PER_FIELD * fields.len() + alike.count() * name.len()
 }
 
-fn unfinished_word_units(value: &[u8]) -> usize {
-    let [starts, ends] = [b"=?", b"?="].map(|it| memmem::find_iter(value, it).count());
-    UNITS_PER_UNFINISHED_WORD * starts.saturating_sub(ends)
+fn encoded_word_units(value: &[u8]) -> usize {
+    let mut ends = memmem::find_iter(value, b"?=").peekable();
+    let units = |start| {
+        while ends.next_if(|&end| end <= start).is_some() {}
+        MAX_UNITS_PER_WORD.min(ends.peek().unwrap_or(&value.len()) - start)
+    };
+    memmem::find_iter(value, b"=?").map(units).sum()
 }
 
 impl<'a> Run<'a> {
@@ -157,7 +161,7 @@ impl<'a> Run<'a> {
                             plain.trim_ascii().into()
                         }
                         value => {
-                            fuel.spend(unfinished_word_units(&value))?;
+                            fuel.spend(encoded_word_units(&value))?;
                             owned(candor_mime::decode_header(&value).trim_ascii())
                         }
                     });
