@@ -54,12 +54,21 @@ struct Words {
     comment: Option<Vec<u8>>,
 }
 
-/// Reads the unfolded value of a field that lists addresses.
+/// Reads the unfolded value of a field that lists addresses, up to the 2,000th.
 pub fn parse_list(value: &[u8]) -> Vec<Address> {
+    parse_up_to(value, MAX_ADDRESSES)
+}
+
+/// The same to its end, for a caller that bounds the value.
+pub fn parse_whole_list(value: &[u8]) -> Vec<Address> {
+    parse_up_to(value, usize::MAX)
+}
+
+fn parse_up_to(value: &[u8], limit: usize) -> Vec<Address> {
     let mut lexer = Lexer::new(value);
     let mut list = Vec::new();
     let mut is_in_group = false;
-    while lexer.peek().is_some() && list.len() < MAX_ADDRESSES {
+    while lexer.peek().is_some() && list.len() < limit {
         let first = words(&mut lexer);
         match lexer.next_byte() {
             Some(b':') if !is_in_group => {

@@ -61,6 +61,14 @@ impl ContentFields {
         })
     }
 
+    /// Whether the type is so long that its boundary or its charset may have been passed over.
+    pub fn may_be_cut(&self, long_bytes: usize) -> bool {
+        self.content_type.as_ref().is_some_and(|value| {
+            value.len() >= long_bytes
+                || memchr::memchr_iter(b';', value).count() > parameters::MAX_PARAMETERS
+        })
+    }
+
     /// A message that does not claim to be MIME has no content fields, but must still be readable.
     pub fn of_whole_message(self) -> Self {
         match (&self.version, &self.content_type) {

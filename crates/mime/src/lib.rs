@@ -22,7 +22,9 @@ mod subject;
 mod text;
 mod transfer;
 
-pub use address::{Address, parse_list as parse_addresses};
+pub use address::{
+    Address, parse_list as parse_addresses, parse_whole_list as parse_all_addresses,
+};
 pub use charset::{Charset, TextDecoder};
 pub use codec::{BadStructure, MAX_ENCODED_BYTES};
 pub use collation::{fold, fold_into, squeeze};

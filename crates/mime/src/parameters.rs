@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lexer::Lexer;
 
-const MAX_PARAMETERS: usize = 128;
+pub(crate) const MAX_PARAMETERS: usize = 128;
 
 /// Continuations (RFC 2231) are joined. An encoded value stays so, and its name ends in `*`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,7 +61,7 @@ pub fn header_bytes(content: &[u8]) -> Option<usize> {
 
 /// The addresses of a field, as far as they have both parts.
 pub(crate) fn addresses(field: &Field) -> impl Iterator<Item = String> + use<> {
-    candor_mime::parse_addresses(&field.value())
+    candor_mime::parse_all_addresses(&field.value())
         .into_iter()
         .filter_map(|it| {
             let whole = [it.given_mailbox()?, b"@", it.given_host()?].concat();
@@ -137,7 +137,9 @@ impl<'a> Message<'a> {
             scanner.feed(slice);
             fuel.spend(scanner.take_work())?;
         }
-        Ok(scanner.finish())
+        // A test that saw only some parts would answer wrongly.
+        (scanner.finish_whole())
+            .ok_or_else(|| Problem::invalid("body: the message is too intricate"))
     }
 
     /// What RFC 5173 compares of a part: of a multipart its prologue, and of a message its header.

@@ -166,3 +166,34 @@ fn an_outcome_is_small() {
     );
     assert!(run(&script, "", LETTER).is_err());
 }
+
+#[test]
+fn no_test_answers_for_a_part_of_the_message() {
+    let keeps = |test: &str, content: &str| {
+        let script = format!("require \"body\"; if not {test} {{ discard; }}");
+        let outcome = run(&script, "", content).map_err(|it| it.problem);
+        assert_ne!(outcome, Err(Problem::TooCostly));
+        outcome.map(|it| it.keep.is_some()).ok()
+    };
+    let to = format!("To: {}ann@a.test\r\n\r\n", "a@b,".repeat(2500));
+    assert_eq!(keeps("address \"to\" \"ann@a.test\"", &to), Some(true));
+
+    let start = |parameters: usize| {
+        let parameters = "; a=b".repeat(parameters);
+        format!("Content-Type: multipart/mixed{parameters}; boundary=b\r\n\r\n")
+    };
+    let (other, last) = (
+        "--b\r\n\r\n",
+        "--b\r\nContent-Type: a/b\r\n\r\nword\r\n--b--\r\n",
+    );
+    let deep = "Content-Type: message/rfc822\r\n\r\n".repeat(100);
+    for (before, answer) in [
+        (start(127) + &other.repeat(100), Some(true)),
+        (start(0) + &other.repeat(5000), None),
+        (start(128), None),
+        (deep + &start(0), None),
+    ] {
+        let test = "body :content \"a/b\" :contains \"word\"";
+        assert_eq!(keeps(test, &(before + last)), answer);
+    }
+}

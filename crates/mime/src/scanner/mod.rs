@@ -58,7 +58,14 @@ impl Scanner {
 
     pub fn finish(mut self) -> Structure {
         self.end_line();
-        self.outline.finish(self.position)
+        self.outline.finish(self.position).0
+    }
+
+    /// `None` if a limit has hidden a part, or how to read one.
+    pub fn finish_whole(mut self) -> Option<Structure> {
+        self.end_line();
+        let (structure, is_cut) = self.outline.finish(self.position);
+        (!is_cut).then_some(structure)
     }
 
     /// What lines have cost since this was last asked, beyond finding them. A unit is about one byte compared.

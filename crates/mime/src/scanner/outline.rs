@@ -1,7 +1,7 @@
 //! Turns lines into parts, with a stack of the parts that are open.
 
-use super::MAX_DEPTH;
 use super::fields::Fields;
+use super::{MAX_DEPTH, MAX_FIELD_BYTES};
 use crate::codec::{MAX_ENCODED_BYTES, MAX_FRAME_BYTES, encoded_bytes};
 use crate::header::without_line_ending;
 use crate::{Content, Envelope, Inside, Part, Structure};
@@ -51,6 +51,8 @@ pub(super) struct Outline {
     settled: Position,
     /// What is left of [`MAX_ENCODED_BYTES`].
     room: usize,
+    /// Whether a limit has hidden a part, or how to read one.
+    is_cut: bool,
 }
 
 impl Default for Outline {
@@ -61,6 +63,7 @@ impl Default for Outline {
             header: None,
             settled: Position::default(),
             room: MAX_ENCODED_BYTES,
+            is_cut: false,
         };
         outline.begin_part(Position::default(), Some(Envelope::default()));
         outline
@@ -89,7 +92,8 @@ impl Outline {
 
     pub fn take_line(&mut self, text: &[u8], line: Line, end: Position) {
         let text = without_line_ending(text);
-        if let Some((index, is_last)) = self.find_boundary(text)
+        let boundary = self.find_boundary(text);
+        if let Some((index, is_last)) = boundary
             && (is_last || self.room >= ROOM_FOR_A_PART)
         {
             // The line ending before a boundary belongs to the boundary.
@@ -103,19 +107,23 @@ impl Outline {
             // Ending the parts may have used up the room.
             if !is_last && self.room >= ROOM_FOR_A_PART {
                 self.begin_part(end, None);
+                return;
             }
         } else if text.is_empty() {
             self.end_header(end);
         } else if let Some(header) = &mut self.header {
             header.take_line(text);
         }
+        // A part should have begun.
+        self.is_cut |= matches!(boundary, Some((_, false)));
     }
 
-    pub fn finish(mut self, end: Position) -> Structure {
+    /// And whether it is cut.
+    pub fn finish(mut self, end: Position) -> (Structure, bool) {
         self.end_parts_below(1, end);
         let (root, envelope) = self.end_part(end);
         let envelope = envelope.expect("the outermost part is a message");
-        Structure { envelope, root }
+        (Structure { envelope, root }, self.is_cut)
     }
 
     /// The longest boundary that starts the line, and whether this is its last use. An exact match
@@ -150,6 +158,7 @@ impl Outline {
         let Some((mut content, envelope)) = self.header.take().map(Fields::finish) else {
             return;
         };
+        self.is_cut |= content.may_be_cut(MAX_FIELD_BYTES / 2);
         let mut open = self.open.pop().expect("a header belongs to a part");
         if open.envelope.is_some() {
             content = content.of_whole_message();
@@ -164,7 +173,7 @@ impl Outline {
         let depth = self.open.len() + 1;
         let may_look_inside = depth < MAX_DEPTH && self.room >= 2 * ROOM_FOR_A_PART;
         if (content.is_type("multipart") || is_message) && !may_look_inside {
-            (boundary, is_message) = (None, false);
+            (boundary, is_message, self.is_cut) = (None, false, true);
             content = Content::of(b"application", b"octet-stream");
         }
         if let Some(kept) = &mut open.envelope {
