@@ -2,7 +2,7 @@
 //!
 //! A long record *spills*: its entry is left empty, and its bytes become a large value whose key is
 //! [`SPILLED`] and then the record's own. Most changes keep a record's length, and then only the
-//! bytes that differ are logged.
+//! bytes that differ are logged. So no key of a record that may spill is another's with a zero after it.
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::value::{CHUNK_BYTES, Value};

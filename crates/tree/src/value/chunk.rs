@@ -20,6 +20,8 @@ use crate::space::{self, Extent};
 
 const INLINE: u8 = 0;
 const PAGED: u8 = 1;
+/// Its first byte is zero, so a value's chunks sort before any key that goes on with another byte.
+const MAX_OFFSET: u64 = u64::MAX >> 8;
 
 const _: () = assert!(INLINE_BYTES < MAX_VALUE_BYTES);
 
@@ -107,6 +109,7 @@ impl Value<'_> {
 
     /// The keys of the chunks that start from `first` to `last`, both included.
     pub(super) fn chunk_range(self, first: u64, last: u64) -> KeyRange {
+        let (first, last) = (first.min(MAX_OFFSET), last.min(MAX_OFFSET));
         KeyRange::new(&self.chunk_key(first)[..]..=&self.chunk_key(last)[..])
     }
 

@@ -31,8 +31,8 @@ pub const MAX_READ_BYTES: usize = 4 * CHUNK_BYTES;
 /// The longest key of a large value.
 pub const MAX_KEY_BYTES: usize = btree::MAX_KEY_BYTES - drafts::KEY_OVERHEAD_BYTES;
 
-/// Names a large value. Every longer key in the tree that starts with `key` belongs to the value,
-/// so no other entry or value may have such a key.
+/// Names a large value. Every longer key in the tree that starts with `key` and a zero belongs to the
+/// value, so no other entry or value may have such a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Value<'k> {
     pub tree: Tree,

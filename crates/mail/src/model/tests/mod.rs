@@ -5,6 +5,7 @@ mod comparison;
 mod costs;
 mod crossings;
 mod exactly_once;
+mod filters;
 mod forged;
 mod hierarchy;
 mod limits;
