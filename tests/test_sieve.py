@@ -298,6 +298,17 @@ class Managing(SieveCase):
         self.assertNotIn("mine", succeed("--list"))
         self.assertFalse(connect("--list", password="wrong")[0])
 
+    def test_one_address_gets_few_of_the_connections(self):
+        node = self.start(users=1).nodes[0]
+        config = Path(node.entry["config"])
+        config.write_text(config.read_text().replace("connections_per_address = 0", "connections_per_address = 200"))
+        node.kill()
+        node.start()
+        self.cluster.wait_healthy()
+        sessions = [ManageSieve(node) for _ in range(11)]
+        self.assertIn("Candor ready", sessions[0].greeting)
+        self.assertTrue(any(it.greeting.startswith("BYE (TRYLATER)") for it in sessions))
+
     def test_bad_commands_change_nothing(self):
         node = self.start(users=2).nodes[0]
         self.assertTrue(ManageSieve(node).run("LISTSCRIPTS").startswith("NO"))

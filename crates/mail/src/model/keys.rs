@@ -234,6 +234,13 @@ pub(super) fn sendings_from(id: SendingId) -> KeyRange {
     KeyRange::new(&sending(id)[..]..&[SENDING + 1][..])
 }
 
+/// The notes whose ids have the same first 12 bits.
+pub(super) fn sendings_near(id: SendingId) -> KeyRange {
+    let (id, rest) = (u128::from_be_bytes(id.0), u128::MAX >> 12);
+    let [first, last] = [id & !rest, id | rest].map(|it| sending(SendingId(it.to_be_bytes())));
+    KeyRange::new(&first[..]..=&last[..])
+}
+
 /// No chunk of a large value has a key as low as this one.
 pub(super) fn is_below_values(key: &[u8]) -> bool {
     key < [STORED].as_slice()

@@ -11,6 +11,8 @@ use crate::{Answer, Sending, SendingId, SendingStep};
 
 /// Each new note looks at so many others. Ids are hashes, so about one note in as many has expired.
 const SAMPLED_NOTES: usize = 8;
+/// In each of 4,096 ranges of ids. No quota counts notes, so this bounds them: to 8 MiB an account.
+const MAX_NEAR_NOTES: usize = 32;
 const NOTE_BYTES: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -107,7 +109,23 @@ fn add(
             records::delete(pages, tree, &other)?;
         }
     }
+    make_room(pages, tree, id)?;
     disk_space::require(pages, NOTE_BYTES)?;
     records::put(pages, tree, &keys::sending(id), note)?;
     Ok(Answer::Sending(Sending::New))
+}
+
+/// The note that would expire first gives way, and one in doubt only if all are.
+fn make_room(pages: &mut dyn WritePages, tree: Tree, id: SendingId) -> Result<()> {
+    let near = records::keys(pages, tree, keys::sendings_near(id), MAX_NEAR_NOTES)?;
+    if near.len() < MAX_NEAR_NOTES {
+        return Ok(());
+    }
+    let mut ranked = Vec::new();
+    for key in near {
+        let note: Note = records::require(pages, tree, &key)?;
+        ranked.push((note.cause.is_some(), note.until_unix_seconds, key));
+    }
+    let (.., key) = ranked.into_iter().min().expect("the range is full");
+    records::delete(pages, tree, &key)
 }

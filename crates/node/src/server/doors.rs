@@ -252,6 +252,8 @@ fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
         + SPARE_FILES;
     let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
     let kept = kept + config.listen.sieve.map_or(0, |_| sieve::CONNECTIONS);
+    let relay = config.delivery.relay.as_ref();
+    let kept = kept + relay.map_or(0, |_| filter::Relay::MAX_CONNECTIONS as u64);
     let (room, total) = (
         open_files.unwrap_or(u64::MAX).saturating_sub(kept),
         wanted.iter().sum(),

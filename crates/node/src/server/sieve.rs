@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use candor_protocol::filter::{self, Memory, Relay, Script};
 use candor_protocol::managesieve;
+use tokio::io::AsyncWriteExt;
 
 use super::HostService;
 use super::entrance::ImapEntrance;
@@ -19,10 +20,7 @@ const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 pub fn filter_settings(config: &Config) -> anyhow::Result<filter::Settings> {
     let hostname = rustix::system::uname().nodename().to_string_lossy().into();
-    let relay = (config.delivery.relay.clone()).map(|it| Relay {
-        address: it.into(),
-        hostname,
-    });
+    let relay = (config.delivery.relay.clone()).map(|it| Relay::new(it.into(), hostname));
     let site_script = config.delivery.site_script.as_ref().map(|file| {
         let read = || anyhow::Ok(Script::compile(&std::fs::read(file)?, relay.is_some())?);
         read().with_context(|| format!("cannot use the site_script {}", file.display()))
@@ -63,9 +61,14 @@ pub async fn serve(
     let session = move |stream, peer| {
         let (entrance, settings, service) = (entrance.clone(), settings.clone(), service.clone());
         async move {
-            if let Some((stream, _, login)) = entrance.admit(stream, peer, false).await {
-                let service = service.under(login.master());
-                managesieve::serve(stream, settings, service, login).await;
+            let Some((mut stream, _, login)) = entrance.admit(stream, peer, false).await else {
+                return;
+            };
+            let service = service.under(login.master());
+            match login.take_sieve_seats() {
+                Some(_seats) => managesieve::serve(stream, settings, service, login).await,
+                // A new socket has room for one line.
+                None => _ = stream.write_all(REFUSAL.as_bytes()).await,
             }
         }
     };

@@ -1,10 +1,12 @@
 //! Hands one message to the site's SMTP relay (RFC 5321), which must trust this node by its address.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 
 use crate::alarm::within;
 use crate::pace;
@@ -21,6 +23,7 @@ pub struct Relay {
     pub address: String,
     /// This node's.
     pub hostname: String,
+    connections: Arc<Semaphore>,
 }
 
 pub(super) struct Letter<'a> {
@@ -46,7 +49,20 @@ pub(super) enum Failure {
 struct Connection(BufReader<TcpStream>);
 
 impl Relay {
+    /// At once, from a relay and its clones. Postfix allows a client 50.
+    pub const MAX_CONNECTIONS: usize = 48;
+
+    pub fn new(address: String, hostname: String) -> Self {
+        Self {
+            address,
+            hostname,
+            connections: Semaphore::new(Self::MAX_CONNECTIONS).into(),
+        }
+    }
+
     pub(super) async fn send(&self, letter: &Letter<'_>) -> Result<(), Failure> {
+        let place = async { self.connections.acquire().await.map_err(io::Error::other) };
+        let _place = within(CONNECT_TIMEOUT, place).await?;
         let stream = within(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await?;
         stream.set_nodelay(true)?;
         let mut connection = Connection(BufReader::new(stream));
@@ -146,6 +162,38 @@ impl Stuffer {
                 _ => output.push(byte),
             }
             self.last = byte;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_relay_gets_only_so_many_connections() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let relay = Relay::new(listener.local_addr().unwrap().to_string(), "node".into());
+        let letter = Letter {
+            from: "",
+            to: "a@b",
+            parts: Vec::new(),
+        };
+        let sendings = join_all((0..=Relay::MAX_CONNECTIONS).map(|_| relay.send(&letter)));
+        let count = async {
+            let mut open = Vec::new();
+            while open.len() < Relay::MAX_CONNECTIONS {
+                open.push(listener.accept().await.unwrap());
+            }
+            let another = tokio::time::timeout(Duration::from_millis(100), listener.accept());
+            assert!(another.await.is_err());
+        };
+        tokio::select! {
+            _ = sendings => panic!("the relay has not answered"),
+            () = count => {}
         }
     }
 }

@@ -38,3 +38,27 @@ fn long_scripts_whose_names_begin_one_another_do_not_jam() {
         edit(ScriptEdit::Delete { name });
     }
 }
+
+#[test]
+fn notes_of_sendings_are_bounded_and_those_in_doubt_go_last() {
+    let ask = with_ann();
+    let note = |number: u8, step| {
+        let id = SendingId(u128::from(number).to_be_bytes());
+        ask(Operation::Change(Change::NoteSending { id, step }))
+    };
+    let begin = |number| {
+        let step = SendingStep::Begin {
+            cause: [0; 16],
+            unix_seconds: u64::from(number),
+            kept_seconds: 1000,
+        };
+        note(number, step)
+    };
+    begin(0);
+    for number in 1..40 {
+        begin(number);
+        note(number, SendingStep::Finish);
+    }
+    let expected = [Sending::InDoubt, Sending::Needless, Sending::New];
+    assert_eq!([0, 9, 8].map(begin), expected.map(Answer::Sending));
+}

@@ -22,6 +22,9 @@ use crate::config::Logins;
 const FAILURE_TIME: Duration = Duration::from_secs(1);
 /// A site may have as many connections that have not logged in as this many addresses.
 const ADDRESSES_PER_SITE: u32 = 10;
+/// ManageSieve has few connections in all, so an address gets this part of its usual limit.
+const SIEVE_DIVISOR: u32 = 20;
+const SIEVE_ADDRESSES_PER_SITE: u32 = 3;
 
 /// Sessions from before a change of password can linger, and must not use up the owner's seats.
 type Holder = (Address, Incarnation);
@@ -38,6 +41,8 @@ pub struct Gate<Service> {
     by_origin: Seats<Origin>,
     by_site: Seats<Origin>,
     by_account: Seats<Holder>,
+    sieve_by_origin: Seats<Origin>,
+    sieve_by_site: Seats<Origin>,
 }
 
 pub struct Visitor<Service> {
@@ -79,6 +84,7 @@ impl<Service: MailService> Gate<Service> {
         settings: Logins,
     ) -> Arc<Self> {
         let per_site = (settings.connections_per_address).saturating_mul(ADDRESSES_PER_SITE);
+        let per_sieve_origin = settings.connections_per_address.div_ceil(SIEVE_DIVISOR);
         Arc::new(Self {
             service,
             passwords,
@@ -88,6 +94,8 @@ impl<Service: MailService> Gate<Service> {
             by_origin: Seats::new(settings.connections_per_address),
             by_site: Seats::new(per_site),
             by_account: Seats::new(settings.connections_per_account),
+            sieve_by_origin: Seats::new(per_sieve_origin),
+            sieve_by_site: Seats::new(per_sieve_origin * SIEVE_ADDRESSES_PER_SITE),
         })
     }
 
@@ -123,6 +131,18 @@ impl<Service: MailService> Gate<Service> {
 impl<Service> Visitor<Service> {
     pub fn master(&self) -> Master {
         self.master.clone()
+    }
+
+    /// To hold for a whole ManageSieve session. `None` if the address or its site has too many.
+    pub fn take_sieve_seats(&self) -> Option<Vec<Seat<Origin>>> {
+        if self.is_trusted() {
+            return Some(Vec::new());
+        }
+        let origin = Origin::from(self.peer);
+        Some(vec![
+            self.gate.sieve_by_origin.take(&origin)?,
+            self.gate.sieve_by_site.take(&origin.site())?,
+        ])
     }
 
     fn is_trusted(&self) -> bool {
