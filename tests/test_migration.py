@@ -13,6 +13,7 @@ from harness.cluster import CANDOR, PASSWORD, address
 from harness.dovecot import MASTER, MASTER_PASSWORD, Dovecot
 from harness.moving import Apps, Relay, everything, folder_state
 from harness.secure import start_securely
+from harness.sieve import ManageSieve
 
 USER = address(0)
 MAILDIR = "maildir:~/Maildir"
@@ -138,6 +139,13 @@ class MovingInAndOut(MigrationCase):
         self.assert_fails("cut over", *arguments)
         self.assertEqual(len(self.here().bodies()), 1)
         self.assertEqual(self.migrate(*arguments, "--allow-deletions")[0]["expunged"], 1)
+
+    def test_an_export_names_the_scripts_that_it_leaves_behind(self):
+        self.start(users=1, databases=1)
+        ManageSieve(self.cluster.living(), USER).install("keep;")
+        result = self.cluster.command("user export", USER, self.folder / "without-scripts")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn('left out: the Sieve script "main"', result.stdout)
 
 
 class MigrationFaults(MigrationCase):

@@ -6,6 +6,7 @@ use candor_mail::{Address, Answer, Change, FolderId, FolderOrigin, ListedName, M
 use candor_mail::{
     Message, ModSeq, Operation, PIECE_BYTES, Packed, Query, Refusal, Step, Uid, UidSet,
 };
+use candor_mail::{Opened, Phase};
 use candor_protocol::MailService;
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +24,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub struct Account<S> {
     service: S,
     address: Address,
-    listed: Option<FolderId>,
+    /// With whether it is closed.
+    listed: Option<(FolderId, bool)>,
 }
 
 impl<S: MailService> Account<S> {
@@ -91,15 +93,42 @@ impl<S: MailService> Account<S> {
         while let Some(from) = next {
             let messages;
             (messages, next) = self.messages(Query::Inventory { folder, from }).await?;
-            all.extend(messages.into_iter().map(|message| Summary {
-                uid: message.uid,
-                modseq: message.modseq,
-                flags: message.flags,
-                date: message.date,
-                bytes: message.bytes,
-            }));
+            all.extend(messages.into_iter().map(summary));
         }
         Ok(all)
+    }
+
+    pub async fn open(&self, name: &str) -> Result<Opened> {
+        match self.query(Query::Open { name: name.into() }).await? {
+            Answer::Opened(opened) => Ok(opened),
+            _ => Err(Error::BadAnswer("no folder")),
+        }
+    }
+
+    /// The first of `uids`, and the UID to go on from.
+    pub async fn list_some(
+        &self,
+        folder: FolderId,
+        uids: UidSet,
+    ) -> Result<(Vec<Summary>, Option<Uid>)> {
+        let query = Query::Messages {
+            folder,
+            uids,
+            changed_since: ModSeq(0),
+            with_structure: false,
+            content_bytes: 0,
+        };
+        let (messages, next) = self.messages(query).await?;
+        Ok((messages.into_iter().map(summary).collect(), next))
+    }
+
+    /// What a Maildir has no place for, in words for the operator.
+    pub async fn left_out_of_exports(&self) -> Result<Vec<String>> {
+        let Answer::Scripts(scripts) = self.query(Query::Scripts).await? else {
+            return Err(Error::BadAnswer("no scripts"));
+        };
+        let tell = |name| format!("the Sieve script {name:?}; ManageSieve gives it");
+        Ok(scripts.names.iter().map(tell).collect())
     }
 
     async fn messages(&self, query: Query) -> Result<(Vec<Message>, Option<Uid>)> {
@@ -145,6 +174,16 @@ impl<S: MailService> Account<S> {
     }
 }
 
+fn summary(message: Message) -> Summary {
+    Summary {
+        uid: message.uid,
+        modseq: message.modseq,
+        flags: message.flags,
+        date: message.date,
+        bytes: message.bytes,
+    }
+}
+
 pub(crate) fn folder_names(names: &[ListedName]) -> Vec<String> {
     let folders = names.iter().filter(|it| it.is_folder);
     folders.map(|it| it.name.clone()).collect()
@@ -175,11 +214,12 @@ impl<S: MailService> Source for Account<S> {
             .await?
             .pop();
         let FolderOrigin { folder, transfer } = origin.ok_or(Refusal::NoSuchFolder)?;
-        if transfer.is_some_and(|it| it.phase != candor_mail::Phase::Whole) {
-            let why = "it is closed, because a migration into it has not finished";
-            return Err(Error::Unsupported(why.into()));
-        }
-        self.listed = Some(folder.id);
+        let is_closed = transfer.is_some_and(|it| it.phase != Phase::Whole);
+        let unfinished = is_closed.then(|| {
+            let name = &folder.name;
+            format!("whatever an unfinished migration has not yet brought to folder {name:?}")
+        });
+        self.listed = Some((folder.id, is_closed));
         let mut messages = self.inventory(folder.id).await?;
         messages.retain(|it| it.uid < folder.uid_next);
         Ok(Listing {
@@ -187,13 +227,22 @@ impl<S: MailService> Source for Account<S> {
             uid_next: folder.uid_next,
             highest_modseq: Some(folder.highest_modseq),
             messages,
-            left_out: Default::default(),
+            left_out: unfinished.into_iter().collect(),
         })
     }
 
     async fn read(&mut self, wanted: &[Summary]) -> Result<Vec<Mail>> {
-        let folder = self.listed.expect("a folder is listed before it is read");
+        let (folder, is_closed) = self.listed.expect("a folder is listed before it is read");
         let (mut uids, mut mails) = (UidSet::from_iter(wanted.iter().map(|it| it.uid.0)), vec![]);
+        // A closed folder gives its messages only one by one.
+        if is_closed {
+            for summary in wanted.iter().cloned() {
+                let content = self.content(folder, &summary, &Packed::default()).await?;
+                let content = content.map(Into::into);
+                mails.extend(content.map(|content| Mail { summary, content }));
+            }
+            return Ok(mails);
+        }
         while !uids.is_empty() {
             let query = Query::Messages {
                 folder,

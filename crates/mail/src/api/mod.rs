@@ -7,6 +7,7 @@ mod filters;
 mod names;
 mod reply;
 mod request;
+mod salvage;
 mod transfer;
 mod values;
 
@@ -18,5 +19,6 @@ pub use filters::*;
 pub use names::*;
 pub use reply::*;
 pub use request::*;
+pub use salvage::*;
 pub use transfer::*;
 pub use values::*;

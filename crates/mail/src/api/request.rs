@@ -108,6 +108,8 @@ pub enum Query {
     Scripts,
     /// `Script`.
     Script { name: String },
+    /// As that query, even of a closed folder, or of a long change that a quarantine has stopped half way.
+    Salvage(Salvaging),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,6 +23,8 @@ pub(super) struct Mailbox<'a> {
     pub header: Header,
     /// Otherwise a folder that a transfer has closed answers "try again".
     pub shows_closed_folders: bool,
+    /// Then no page is read that only a transfer needs, since it may be the lost one.
+    pub is_salvaged: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -105,6 +107,22 @@ impl<'a> Mailbox<'a> {
         }
     }
 
+    /// A quarantine stops a long change for good. Each of its steps has left every message whole.
+    pub fn open_for_salvage(
+        pages: &mut dyn ReadPages,
+        address: &'a Address,
+        is_quarantined: bool,
+    ) -> Result<Self> {
+        let mailbox = match is_quarantined {
+            true => Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?,
+            false => Self::open(pages, address)?,
+        };
+        Ok(Self {
+            is_salvaged: true,
+            ..mailbox.with_closed_folders()
+        })
+    }
+
     /// The mailbox, even in the middle of a long change.
     pub fn find(pages: &mut dyn ReadPages, address: &'a Address) -> Result<Option<Self>> {
         let listing = directory::find(pages, address)?;
@@ -134,6 +152,7 @@ impl<'a> Mailbox<'a> {
             tree,
             header,
             shows_closed_folders: false,
+            is_salvaged: false,
         })
     }
 

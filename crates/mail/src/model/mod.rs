@@ -82,11 +82,17 @@ pub(crate) fn query(
     let listing = directory::check_incarnation(pages, request)?;
     let address = &request.account;
     let mut opened = None;
-    let mut open = |pages: &mut dyn ReadPages| {
-        Mailbox::open_with(pages, address, listing.as_ref())
-            .inspect(|&mailbox| opened = Some(mailbox))
+    let salvaging = match query {
+        Query::Salvage(it) => Some(it.clone().plain()),
+        _ => None,
     };
-    let answer = match query {
+    let mut open = |pages: &mut dyn ReadPages| match salvaging {
+        Some(_) => Mailbox::open_for_salvage(pages, address, is_quarantined),
+        None => Mailbox::open_with(pages, address, listing.as_ref())
+            .inspect(|&mailbox| opened = Some(mailbox)),
+    };
+    let answer = match salvaging.as_ref().unwrap_or(query) {
+        Query::Salvage(_) => unreachable!("it has been unwrapped"),
         Query::Account => {
             let listing = directory::require(pages, address)?;
             let incarnation = listing.incarnation(timeline);

@@ -104,7 +104,7 @@ impl Mailbox<'_> {
             phase: origin.phase,
             is_validity_shared: origin.is_validity_shared,
             renumbered_from: origin.renumbered_from(),
-            is_cut_over: Past::read(pages, self.tree()?)?.is_cut_over,
+            is_cut_over: !self.is_salvaged && Past::read(pages, self.tree()?)?.is_cut_over,
             uid_next: origin.uid_next,
             is_changed: is_whole && (origin.is_renamed || folder.highest_modseq != origin.modseq),
             has_own_mail: is_whole && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),

@@ -50,6 +50,8 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Query::Messages { .. }
                 | Query::Content { .. }
                 | Query::Quarantined
+                | Query::Scripts
+                | Query::Salvage(_)
         ) | Operation::Change(
             Change::Transfer { .. }
                 | Change::Upload { .. }

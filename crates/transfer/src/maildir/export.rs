@@ -84,6 +84,7 @@ async fn write_folder(
 ) -> Result<()> {
     let listing = source.list(folder).await?;
     (outcome.digests).insert(folder.name.clone(), digest(&listing));
+    outcome.left_out.extend(listing.left_out.iter().cloned());
     let mut path = root.to_owned();
     if folder.name != INBOX {
         path.push(format!(".{}", format::stored_name(&folder.name, ".")));

@@ -344,3 +344,25 @@ async fn an_export_reads_back_the_same_and_names_the_keywords_that_do_not_fit() 
     let (differences, left_out) = export_to("second").await.unwrap();
     assert!(differences == 1 && left_out.first().unwrap().contains("keywords Z,"));
 }
+
+#[tokio::test]
+async fn an_export_gives_what_a_broken_pass_has_closed_and_says_so() {
+    let (source, target) = (Store::new(), Store::new());
+    source.append(INBOX, 10, Vec::new());
+    pass(&mut source.account(), &target).await.unwrap();
+    source.append(INBOX, 20, Vec::new());
+    target.changes_left.store(1, Relaxed);
+    pass(&mut source.account(), &target).await.unwrap_err();
+    assert_eq!(target.listings().await, []);
+
+    let directory = tempfile::tempdir().unwrap();
+    let (root, progress) = (directory.path().join("m"), Progress::default());
+    let outcome = export(&mut target.account(), &root, &progress)
+        .await
+        .unwrap();
+    assert_eq!((outcome.copied, outcome.left_out.len()), (1, 1));
+    // The export is a source too, so the folder can open again.
+    target.changes_left.store(i64::MAX, Relaxed);
+    pass(&mut MaildirSource::new(root), &target).await.unwrap();
+    assert_eq!(target.listings().await[0].1.messages.len(), 1);
+}

@@ -29,7 +29,10 @@ impl Export {
             Progress::default(),
         );
         let work = async {
-            let outcome = export(&mut account, &self.target, &progress).await?;
+            let mut outcome = export(&mut account, &self.target, &progress).await?;
+            outcome
+                .left_out
+                .extend(account.left_out_of_exports().await?);
             let strictness = Strictness {
                 reads_all: false,
                 copy_is_maildir: true,
@@ -44,6 +47,12 @@ impl Export {
         if report.state != State::Identical {
             bail!(
                 "{} was written, but differs from the account",
+                self.target.display()
+            );
+        }
+        if !report.left_out.is_empty() {
+            bail!(
+                "{} was written, without what is left out",
                 self.target.display()
             );
         }

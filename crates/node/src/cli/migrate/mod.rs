@@ -172,6 +172,7 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
             bytes as f64 / 1e6 / seconds
         ));
     }
+    eprintln!("Sieve scripts, ACLs and METADATA are not copied: docs/migration.md");
     if failed > 0 {
         bail!(
             "{failed} of {all} accounts failed. A folder that is not whole answers \"try again\" \

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid};
+use candor_mail::{Address, Answer, Operation, Query, Refusal, Reply, Request, Uid, UidSet};
 use candor_protocol::MailService;
 use candor_transfer::maildir::export;
 use candor_transfer::{Account, Error, Listing, Mail, Progress, Result, Source};
@@ -44,6 +44,8 @@ struct Readable {
     account: Account<Impatient>,
     folder: String,
     lost_folders: Vec<String>,
+    /// By folder, the UIDs of which nothing else is known.
+    lost_entries: BTreeMap<String, UidSet>,
     lost_messages: BTreeMap<(String, Uid), Summary>,
 }
 
@@ -54,6 +56,7 @@ impl Salvage {
             account: Account::new(Impatient(Remote::new(client, 0)), self.address),
             folder: String::new(),
             lost_folders: Vec::new(),
+            lost_entries: BTreeMap::new(),
             lost_messages: BTreeMap::new(),
         };
         let progress = Progress::default();
@@ -68,6 +71,14 @@ impl Salvage {
             self.target.display()
         ));
         (outcome.left_out.iter()).for_each(|it| say(format_args!("left out: {it}")));
+        // The mail is out, so no failure here is worth more than a line.
+        let scripts = source.account.left_out_of_exports().await;
+        let scripts = scripts.unwrap_or_else(|_| vec!["any Sieve scripts".into()]);
+        (scripts.iter()).for_each(|it| say(format_args!("left out: {it}")));
+        for (folder, uids) in &source.lost_entries {
+            let uids = Vec::from_iter(uids.iter().map(|it| it.to_string())).join(",");
+            say(format_args!("LOST: in {folder:?}, the UIDs {uids}"));
+        }
         for folder in &source.lost_folders {
             say(format_args!("LOST: the list of the messages in {folder:?}"));
         }
@@ -79,14 +90,20 @@ impl Salvage {
                 uid.0
             ));
         }
-        let is_whole = source.lost_folders.is_empty() && source.lost_messages.is_empty();
+        let is_whole = source.lost_folders.is_empty()
+            && source.lost_messages.is_empty()
+            && source.lost_entries.is_empty()
+            && outcome.left_out.is_empty();
         anyhow::ensure!(is_whole, PartlySalvaged);
         Ok(())
     }
 }
 
 impl MailService for Impatient {
-    async fn call(&self, request: Request) -> std::result::Result<Reply, Refusal> {
+    async fn call(&self, mut request: Request) -> std::result::Result<Reply, Refusal> {
+        if let Operation::Query(query) = request.operation {
+            request.operation = Operation::Query(query.for_salvage());
+        }
         for _ in 0..TRIES {
             match self.0.call(request.clone()).await {
                 Err(Refusal::Unavailable) => {}
@@ -108,6 +125,42 @@ fn unless_lost<T>(result: Result<T>) -> Result<Option<T>> {
     }
 }
 
+impl Readable {
+    /// A stretch of the list that fails is halved, until the lost entries stand alone.
+    async fn list_what_is_left(&mut self) -> Result<Option<Listing>> {
+        let Some(opened) = unless_lost(self.account.open(&self.folder).await)? else {
+            return Ok(None);
+        };
+        let (folder, all) = (opened.folder, Vec::from_iter(opened.uids.iter()));
+        let (mut stretches, mut messages) = (vec![&all[..]], Vec::new());
+        while let Some(stretch) = stretches.pop() {
+            let uids = UidSet::from_iter(stretch.iter().copied());
+            match (
+                unless_lost(self.account.list_some(folder.id, uids).await)?,
+                stretch,
+            ) {
+                (Some((listed, next)), _) => {
+                    messages.extend(listed);
+                    let done = next.map(|next| stretch.partition_point(|&it| it < next.0));
+                    stretches.extend(done.map(|done| &stretch[done..]));
+                }
+                (None, [] | [_]) => {
+                    let lost = self.lost_entries.entry(self.folder.clone()).or_default();
+                    lost.extend(stretch.iter().copied());
+                }
+                (None, _) => stretches.extend(stretch.chunks(stretch.len().div_ceil(2)).rev()),
+            }
+        }
+        Ok(Some(Listing {
+            uid_validity: folder.uid_validity,
+            uid_next: folder.uid_next,
+            highest_modseq: Some(folder.highest_modseq),
+            messages,
+            left_out: Default::default(),
+        }))
+    }
+}
+
 impl Source for Readable {
     async fn survey(&mut self) -> Result<Survey> {
         self.account.survey().await
@@ -115,7 +168,11 @@ impl Source for Readable {
 
     async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
         self.folder = folder.name.clone();
-        let Some(mut listing) = unless_lost(self.account.list(folder).await)? else {
+        let listing = match unless_lost(self.account.list(folder).await)? {
+            None => self.list_what_is_left().await?,
+            whole => whole,
+        };
+        let Some(mut listing) = listing else {
             self.lost_folders.push(folder.name.clone());
             return Ok(Listing {
                 uid_validity: folder.uid_validity,

@@ -1,0 +1,39 @@
+"""`candor user salvage` gets out all that a lost page has not taken."""
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.disk import PAGE_BYTES, Pages
+from harness.lying import NO_SCRUBBING
+from harness.syncing.shuffler import multiappend
+from harness.system import wait_until
+
+USER = address(0)
+
+
+class Salvage(ClusterCase):
+    def test_a_lost_leaf_that_stops_a_long_change_costs_only_its_own_messages(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        session = self.cluster.living().imap(USER)
+        session.ok(multiappend("INBOX", [mail.message("one", 300)]))
+        session.ok("SELECT INBOX")
+        for _ in range(13):
+            session.ok("COPY 1:* INBOX")
+        # Only the leaf with this message's entry, and the folder's list of keywords, have the word.
+        session.ok("STORE 6000 +FLAGS (needle)")
+        self.cluster.checkpoint()
+        leaf = max(number for number, image in Pages(self.cluster.living(), 0).all().items() if b"needle" in image)
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
+            Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+        self.assertNotEqual(session.run(r"STORE 1:* +FLAGS.SILENT (\Seen)").status, "OK")
+        wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
+
+        result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)
+        self.assertEqual(result.returncode, 3, result.stderr)
+        lost = result.stdout.split("the UIDs ")[1].split()[0].split(",")
+        self.assertIn("6000", lost)
+        self.assertLess(len(lost), 1000)
+        self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))) + len(lost), 8192)
