@@ -78,6 +78,8 @@ pub(crate) struct Context {
     /// The number of the one on the node's disk.
     pub saved_placement: u64,
     pub verification: Verification,
+    /// The move that `verification` belongs to.
+    pub verified_move: u64,
     pub trusted: bool,
     pub unwilling_until: Duration,
     /// An operator's order to activate whatever is missing.
@@ -119,6 +121,7 @@ impl Context {
             placement: Placement::default(),
             saved_placement: 0,
             verification: Verification::default(),
+            verified_move: 0,
             store,
             coordinator: Coordinator::default(),
             now: Duration::ZERO,

@@ -7,7 +7,7 @@ use crate::chores::Chores;
 use crate::context::Context;
 use crate::passive::Passive;
 use crate::roles::Role;
-use crate::{Chore, ChoreId};
+use crate::{Assignment, Chore, ChoreId};
 
 /// The copy's own verification. No caller counts its chores this far.
 pub(crate) const VERIFICATION: ChoreId = ChoreId(u64::MAX);
@@ -49,10 +49,14 @@ impl Context {
     }
 
     pub fn verify_if_joining(&mut self, role: &Role, chores: &mut Chores) {
-        let moving = (self.coordinator.known.as_ref()).and_then(|known| known.moving);
-        if moving.is_none_or(|it| it.joining != self.me) {
-            // Should the copy be asked to join again, its pages are read again.
+        let is_joining = |it: &&Assignment| it.moving.is_some_and(|it| it.joining == self.me);
+        let Some(known) = self.coordinator.known.as_ref().filter(is_joining) else {
             return self.spoil_verification();
+        };
+        // Should the copy be asked to join again, its pages are read again.
+        let begun_in = known.move_begun_in;
+        if std::mem::replace(&mut self.verified_move, begun_in) != begun_in {
+            self.spoil_verification();
         }
         let is_due = match self.verification {
             Verification::Due => true,

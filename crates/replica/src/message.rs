@@ -174,8 +174,8 @@ pub struct Ack {
     pub(crate) disk_lies: bool,
     pub(crate) room: crate::Room,
     pub(crate) is_sound: bool,
-    /// It is joining, and has read every page back.
-    pub(crate) is_verified: bool,
+    /// It is joining, and has read every page back during the move with this `move_begun_in`.
+    pub(crate) verified_for: Option<u64>,
     /// The number of the placement that its node has saved.
     pub(crate) placement: u64,
 }

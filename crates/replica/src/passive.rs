@@ -184,7 +184,7 @@ impl Passive {
                 disk_lies: false,
                 room: cx.room(),
                 is_sound: false,
-                is_verified: false,
+                verified_for: None,
                 placement: 0,
             },
             sent: None,
@@ -403,7 +403,7 @@ impl Stream {
         self.ack.disk_lies = cx.disk_lies;
         self.ack.room = cx.room();
         self.ack.is_sound = cx.is_sound();
-        self.ack.is_verified = cx.is_verified();
+        self.ack.verified_for = cx.is_verified().then_some(cx.verified_move);
         self.ack.placement = cx.saved_placement;
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {

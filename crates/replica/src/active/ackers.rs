@@ -327,7 +327,7 @@ mod tests {
             disk_lies: false,
             room: Ok(0),
             is_sound: true,
-            is_verified: false,
+            verified_for: None,
             placement: 0,
         });
         let is_heard = |active: &Active, cx: &Context, node, session| {

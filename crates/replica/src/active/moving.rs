@@ -15,6 +15,7 @@ use candor_store::sabotage::Sabotage;
 
 use super::{Active, Feed, HAND_OVER_EVERY};
 use crate::context::Context;
+use crate::message::Ack;
 use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Proof};
 
 /// A closing move waits this long for a copy that does not keep up. Then it goes on, or back,
@@ -85,8 +86,12 @@ impl Active {
             return;
         }
         self.refresh_acks(cx);
+        let is_behind = |ack: Ack| {
+            ack.placement < self.assignment.placement_number
+                || (ack.verified_for).is_some_and(|it| it != self.assignment.move_begun_in)
+        };
         for (&node, feed) in &self.feeds {
-            if (feed.ack).is_some_and(|ack| ack.placement < self.assignment.placement_number) {
+            if feed.ack.is_some_and(is_behind) {
                 cx.send(node, Message::CoordinatorBehind);
             }
         }
@@ -138,7 +143,8 @@ impl Active {
         let feed = &self.feeds[&node];
         feed.keeps_up(cx)
             && (feed.ack).is_some_and(|ack| {
-                ack.disk_works && (ack.is_verified || Sabotage::FinishMoveUnverified.is_on())
+                let is_verified = ack.verified_for == Some(self.assignment.move_begun_in);
+                ack.disk_works && (is_verified || Sabotage::FinishMoveUnverified.is_on())
             })
     }
 

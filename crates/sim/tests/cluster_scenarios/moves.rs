@@ -149,3 +149,21 @@ fn a_node_that_only_a_forgotten_placement_names_starts_its_copy_again() {
         assert_delivers_within(cluster, staying, 8 * SECOND);
     });
 }
+
+#[test]
+fn a_verification_does_not_count_for_a_later_move() {
+    moving(|cluster, [_, one, other]| {
+        super::damage::stop_clients(cluster);
+        let page = super::damage::new_body_page(cluster, super::damage::COLD);
+        cluster.begin_move(one, NEW);
+        await_closing(cluster);
+        cluster.pause(NEW);
+        cluster.cancel_move();
+        assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_none()));
+        super::damage::rot_page(cluster, NEW, page);
+        cluster.begin_move(other, NEW);
+        cluster.resume(NEW);
+        assert!(cluster.await_move() && cluster.copies().contains(&NEW));
+        assert!(cluster.harmed_pages(NEW).is_empty());
+    });
+}
