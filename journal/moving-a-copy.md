@@ -11,7 +11,8 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
 1. **Begin.** The record gets `moving: (C, D)`. D is seeded and fed, and may supply pages. It has no voice: it is not
    fenced, and is no acker, no candidate and no reason to keep or drop log (I9). Cancelling is one swap.
 2. **D verifies.** Once it is trusted and lacks no page, it writes everything out and reads every page back. It counts as
-   verified until it restarts, is seeded again or has a page that is not confirmed. If C is the active, it then hands over.
+   verified until it restarts, is seeded again or has a page that is not confirmed, and for this move only. It may lack the pages
+   that neither it nor the active finds a source for. If C is the active, it then hands over.
 3. **Closing.** The record gets `closing`, and D is fenced like the others. A failover must hear two of A, B and C, and two of
    A, B and D. Two of the latter must hold an opening record before it is published, and an acker's mark before that acker counts.
 4. **Finish** with one swap that puts D in C's place, among the ackers too, once:
@@ -22,6 +23,7 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
 6. **A copy is deleted** only on a linearizable read of a published record that lacks it, and is no older than a saved
    placement that has it. That record's active must also answer, with an acker and no page pending. It is set aside instead if its log has a later epoch or version, the database was forced since,
    the active's history lacks its last epoch or its commits (`replica/src/history.rs`), or it cannot be opened.
+   Before either, two of the three must have read every page right since it asked them. Until then it supplies pages.
 7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
    and D, never for C. A node runs a copy by the later of the record and its own file, so the first three stay empty.
 
@@ -54,7 +56,7 @@ An earlier draft asked only that two of the new three *answer the fence*. A depo
 again, and committed beside the new active.
 
 The model has one move. Chains of moves, seeding and deletion are in the simulation (`--example moving`: five nodes, about
-seven finished moves a run). Within the 200 seeds of its test it catches a finish before verification, and a deletion on a restored record.
+seven finished moves a run). Within the 200 seeds of its test it catches a finish before verification, a deletion on a restored record, and that of a last source.
 It found four faults:
 
 - Two passives whose disks lied handed the database back to C, which handed over again: 2,111 epochs, and no finish. A working active now shuns C for a while.

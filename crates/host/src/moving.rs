@@ -180,7 +180,9 @@ impl Host {
                 }
                 // A watch may show an old record, so only a read decides.
                 if record.dismisses(self.me(), saved) {
-                    if let Some(record) = self.read_assignment(copy.id).await
+                    // A copy that cannot be opened is set aside, and not deleted.
+                    if copy.inspect(|it| it.replica().is_spare()).unwrap_or(true)
+                        && let Some(record) = self.read_assignment(copy.id).await
                         && record.dismisses(self.me(), saved)
                         && self.is_served_without_me(copy.id, &record).await
                     {

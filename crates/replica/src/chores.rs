@@ -117,7 +117,7 @@ impl Chores {
 fn end(cx: &mut Context, id: ChoreId, report: Option<ChoreReport>) {
     match id {
         // What it found bad counts as unconfirmed until its repair has been read back.
-        VERIFICATION => cx.end_verification(report.is_some_and(|it| it.unrepairable == 0)),
+        VERIFICATION => cx.end_verification(report.is_some()),
         _ => cx.actions.push_back(Action::ChoreDone(id, report)),
     }
 }

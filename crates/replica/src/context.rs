@@ -9,8 +9,10 @@ use candor_store::sabotage::Sabotage;
 use candor_store::{
     Epoch, Finding, IoId, JobId, LogError, Position, ReadErrorTimer, ReadId, Record, Store,
 };
+use roaring::RoaringBitmap;
 
 use crate::coordinator::Coordinator;
+use crate::dismissed::Dismissals;
 use crate::failover::PendingForce;
 use crate::health::LogWrite;
 use crate::invariant::invariant;
@@ -80,6 +82,9 @@ pub(crate) struct Context {
     pub verification: Verification,
     /// The move that `verification` belongs to.
     pub verified_move: u64,
+    /// The pages that it may join without: no source has them, and the active has lost just these.
+    pub lost_everywhere: RoaringBitmap,
+    pub dismissals: Dismissals,
     pub trusted: bool,
     pub unwilling_until: Duration,
     /// An operator's order to activate whatever is missing.
@@ -122,6 +127,8 @@ impl Context {
             saved_placement: 0,
             verification: Verification::default(),
             verified_move: 0,
+            lost_everywhere: RoaringBitmap::new(),
+            dismissals: Dismissals::default(),
             store,
             coordinator: Coordinator::default(),
             now: Duration::ZERO,

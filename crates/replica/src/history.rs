@@ -7,7 +7,7 @@ use candor_store::{Position, Run, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::failover::is_only_opened;
-use crate::standing::common_end;
+use crate::standing::{common_end, end_of};
 
 /// Where each epoch of a copy's log began and ended, from the very first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +42,13 @@ impl History {
             && islands.all(|island| has(island, false))
             && common_end(&self.runs, &other.runs) >= other.known_commit.min(end))
             || Sabotage::DeleteByNumbers.is_on()
+    }
+
+    /// Where `other` leaves this history, if all before that is committed and nothing after it can be.
+    pub(crate) fn committed_part_of(&self, other: &Self) -> Option<Position> {
+        let end = common_end(&self.runs, &other.runs);
+        let is_later = end_of(&self.runs) >= end_of(&other.runs);
+        (is_later && end <= self.known_commit && self.includes(other)).then_some(end)
     }
 }
 

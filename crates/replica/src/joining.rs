@@ -1,13 +1,16 @@
 //! A copy that a move brings in reads every page back from its own disk before it replaces another.
-//! Being trusted says only that it has the log's end.
+//! Being trusted says only that it has the log's end. It may lack only what the active has lost too.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
+
+use candor_store::PageId;
 
 use crate::chores::Chores;
 use crate::context::Context;
 use crate::passive::Passive;
 use crate::roles::Role;
-use crate::{Assignment, Chore, ChoreId};
+use crate::{Assignment, Chore, ChoreId, Message, NodeId};
 
 /// The copy's own verification. No caller counts its chores this far.
 pub(crate) const VERIFICATION: ChoreId = ChoreId(u64::MAX);
@@ -30,8 +33,19 @@ impl Context {
     /// Every page has been read right since the copy's last seed, and none has been bad since.
     pub fn is_verified(&self) -> bool {
         self.verification == Verification::Passed
-            && self.store.unconfirmed().is_empty()
+            && self.store.unconfirmed().is_subset(&self.lost_everywhere)
             && !self.store.is_seeding()
+    }
+
+    pub fn tell_lost_pages(&mut self, joining: NodeId, lost: &BTreeSet<PageId>) {
+        self.send(joining, Message::LostPages(digest(lost)));
+    }
+
+    pub fn compare_lost_pages(&mut self, lost: &BTreeSet<PageId>, actives_digest: u64) {
+        self.lost_everywhere.clear();
+        if digest(lost) == actives_digest {
+            self.lost_everywhere.extend(lost.iter().map(|page| page.0));
+        }
     }
 
     pub fn spoil_verification(&mut self) {
@@ -41,8 +55,8 @@ impl Context {
         };
     }
 
-    pub fn end_verification(&mut self, is_clean: bool) {
-        self.verification = match is_clean && self.verification == Verification::Running {
+    pub fn end_verification(&mut self, is_done: bool) {
+        self.verification = match is_done && self.verification == Verification::Running {
             true => Verification::Passed,
             false => Verification::FailedAt(self.now),
         };
@@ -51,6 +65,7 @@ impl Context {
     pub fn verify_if_joining(&mut self, role: &Role, chores: &mut Chores) {
         let is_joining = |it: &&Assignment| it.moving.is_some_and(|it| it.joining == self.me);
         let Some(known) = self.coordinator.known.as_ref().filter(is_joining) else {
+            self.lost_everywhere.clear();
             return self.spoil_verification();
         };
         // Should the copy be asked to join again, its pages are read again.
@@ -70,11 +85,17 @@ impl Context {
         if is_due
             && matches!(role, Role::Passive(passive) if has_commits(passive))
             && self.store.has_pages()
-            && self.store.pending().is_empty()
+            && self.store.pending().is_subset(&self.lost_everywhere)
         {
             self.verification = Verification::Running;
             let (through, verify) = (self.store.committed(), true);
             chores.start(self, VERIFICATION, Chore { through, verify });
         }
     }
+}
+
+fn digest(pages: &BTreeSet<PageId>) -> u64 {
+    pages.iter().fold(u64::MAX, |sum, page| {
+        ((sum ^ u64::from(page.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15)).rotate_left(29)
+    })
 }

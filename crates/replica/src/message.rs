@@ -10,7 +10,7 @@ use candor_store::{Epoch, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::standing::Standing;
-use crate::{InstanceId, NodeId};
+use crate::{History, InstanceId, NodeId};
 
 /// One attempt to follow. The passive picks it at random, so nothing that was meant for an earlier
 /// attempt, or for an earlier run of the process, is taken for part of this one.
@@ -136,6 +136,21 @@ pub enum Message {
         at: Position,
     },
     KeptRecord(Bytes),
+
+    /// The active's unrepairable pages, as a digest. The joining copy is told at every patrol.
+    LostPages(u64),
+    /// The record no longer names the sender, which asks at every patrol whether it can be spared.
+    Dismissed {
+        ticket: u64,
+        history: History,
+        has_pages: bool,
+    },
+    /// An answer: the sender has read every page right since it first saw the ticket.
+    Whole {
+        ticket: u64,
+    },
+    /// Another, from an active that lacks pages, to a copy that cannot read its own yet.
+    Kept(History),
 }
 
 /// What a leader asks of a copy that has diverged.

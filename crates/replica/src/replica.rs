@@ -1,4 +1,5 @@
 mod export;
+mod messages;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use crate::chores::Chores;
 use crate::context::Context;
 use crate::failover::Canvass;
 use crate::message::Witness;
-use crate::repair::{Lending, Repair};
+use crate::repair::Repair;
 use crate::roles::Role;
 use crate::{
     Action, CopyStatus, FolderId, Input, Message, NodeId, Notice, Pacer, Proof, RoleName, Room,
@@ -88,12 +89,11 @@ impl Replica {
                     active.patrol(cx);
                 }
                 self.repair.patrol.patrol(cx);
+                self.patrol_moves();
                 self.heed_health();
             }
             Input::HealthChanged => self.heed_health(),
-            // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
-            Input::Message(from, message) if cx.is_peer(from) => self.receive(from, message),
-            Input::Message(..) => {}
+            Input::Message(from, message) => self.receive(from, message),
             Input::PeerUp(node) => {
                 cx.up.insert(node);
                 self.repair.fetcher.start_afresh();
@@ -142,34 +142,6 @@ impl Replica {
         self.cx.suspects = self.cx.health.suspects();
         if let Role::Passive(passive) = &mut self.role {
             passive.consider_taking_over(&mut self.cx);
-        }
-    }
-
-    fn receive(&mut self, from: NodeId, message: Message) {
-        let (cx, repair) = (&mut self.cx, &mut self.repair);
-        // After an epoch was used twice, a version here may name other bytes than at the peer.
-        let is_misleading = matches!(&self.role, Role::Passive(passive) if passive.has_diverged);
-        match message {
-            Message::FetchPages { id, .. } if is_misleading => {
-                let (images, lag) = (Vec::new(), Duration::ZERO);
-                cx.send(from, Message::Pages { id, images, lag });
-            }
-            Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}
-            Message::FetchKeptRecord { at } => repair.lending.asked(cx, from, at),
-            Message::KeptRecord(record) => Lending::answered(cx, record),
-            Message::FetchPages { id, pages, through } => {
-                repair.source.asked(cx, from, id, pages, through)
-            }
-            Message::Pages { id, images, lag } => repair.peer_answered(cx, from, id, images, lag),
-            Message::OldLog {
-                from: at,
-                records,
-                boundary,
-            } => {
-                let records = cx.parse(records).collect();
-                (repair.log_patrol).peer_answered(cx, from, at, records, boundary);
-            }
-            message => self.role.receive(cx, from, message),
         }
     }
 

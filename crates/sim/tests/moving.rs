@@ -21,6 +21,7 @@ fn copies_move_under_every_fault() {
         Path::MoveReopened,
         Path::RebuiltFromActiveAlone,
         Path::CopyRemoved,
+        Path::LastSourceDismissed,
         Path::CoordinatorRestored,
         Path::Seeding,
     ] {
@@ -49,4 +50,9 @@ fn finishing_a_move_before_its_pages_are_verified_is_seen_at_the_disk() {
 #[test]
 fn believing_a_restored_record_deletes_a_copy_that_is_needed() {
     assert_caught(Sabotage::DeleteOnOldRecord, "lost copy");
+}
+
+#[test]
+fn deleting_a_copy_before_the_others_have_read_their_pages_loses_one() {
+    assert_caught(Sabotage::DeleteLastSource, "last source deleted");
 }

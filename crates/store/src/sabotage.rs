@@ -69,6 +69,8 @@ pub enum Sabotage {
     FinishMoveUnverified,
     /// A copy is deleted on any record that lacks it, even one from a backup.
     DeleteOnOldRecord,
+    /// A copy that has moved is deleted before the others have read their pages.
+    DeleteLastSource,
 }
 
 #[cfg(not(feature = "sabotage"))]

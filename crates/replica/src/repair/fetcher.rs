@@ -320,11 +320,10 @@ impl Fetcher {
         if pages.is_empty() {
             return false;
         }
-        let mut peers = cx.peers();
-        peers.retain(|peer| cx.up.contains(peer));
+        let mut peers = cx.page_sources();
         let first = self.turn.checked_rem(peers.len()).unwrap_or(0);
         peers.rotate_left(first);
-        peers.sort_by_key(|&peer| cx.suspects(peer));
+        peers.sort_by_key(|&peer| cx.is_last_choice(peer));
         let mut suppliers: Vec<_> = peers.into_iter().map(Supplier::Peer).collect();
         if cx.pacer.settings().log_rebuilds {
             let place = if urgency <= Urgency::Reader {
@@ -347,7 +346,7 @@ impl Fetcher {
                 cx.store.may_rebuild(page) && !(is_last_resort && has_peer())
             };
             // Room in a well peer's window comes sooner than a suspect's answer.
-            let is_suspect = |it| matches!(it, Supplier::Peer(node) if cx.suspects(node));
+            let is_suspect = |it| matches!(it, Supplier::Peer(node) if cx.is_last_choice(node));
             let is_well_peer = |it| matches!(it, Supplier::Peer(_)) && !is_suspect(it);
             let has_well_peer =
                 || (suppliers.iter()).any(|&it| is_well_peer(it) && attempts.may_try(page, it));

@@ -44,9 +44,10 @@ impl Cluster {
         }
         self.run_for(STRAGGLERS);
         self.expect("no active copy", |it| it.active().is_some());
-        if self.swarm.moves_copies && !self.move_copies_home() {
-            self.totals.hit(Path::PageLostBeyondHelp);
-        } else if self.mend() {
+        if self.swarm.moves_copies {
+            self.move_copies_home();
+        }
+        if self.mend() {
             self.expect("the accounts are not created", |it| {
                 it.workload.has_accounts
             });

@@ -222,8 +222,12 @@ impl Cluster {
             return;
         }
         let page = PageId(self.random.random_range(0..pages));
-        self.story(format_args!("page {page} rots on every disk"));
         self.totals.hit(Path::SamePageRotted);
+        self.rot_everywhere(page);
+    }
+
+    pub fn rot_everywhere(&mut self, page: PageId) {
+        self.story(format_args!("page {page} rots on every disk"));
         self.liars.rotted.insert(page);
         for node in self.copies() {
             self.rot(node, FileKind::Pages, page.offset());

@@ -1,7 +1,8 @@
 //! Copies that move among five nodes: who orders it, the node's part in it, and what must hold.
 //!
-//! - A move finishes only once the new copy's disk has been seen to return every page.
-//! - No node deletes a copy that the database counts on.
+//! - A move finishes only once the new copy's disk has been seen to return every page
+//!   that has a source.
+//! - No node deletes a copy that the database counts on, or that is the last source of a page.
 //! - Once the faults end, every move finishes, and only three nodes keep files. The copies are then
 //!   moved back to [`NODES`], for the checks that end every run.
 
@@ -19,6 +20,7 @@ use super::faults::Relief;
 use super::process::Local;
 use super::swarm::millis;
 use super::world::{Cluster, Event, MACHINES, NODES};
+use crate::store::format::whole_page;
 
 const ORDER_EVERY: Duration = Duration::from_millis(500);
 const MOVE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -30,6 +32,8 @@ pub(super) struct Moves {
     closed: Vec<Placement>,
     /// For each joining node, the pages that the database had when it began with an empty disk.
     owed: BTreeMap<NodeId, Vec<(PageId, Position)>>,
+    /// The page that each of these nodes alone had, when its copy was dismissed.
+    last_sources: BTreeMap<NodeId, PageId>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,6 +49,7 @@ impl Moves {
             latest: first_placement(),
             closed: Vec::new(),
             owed: BTreeMap::new(),
+            last_sources: BTreeMap::new(),
         }
     }
 }
@@ -119,31 +124,19 @@ impl Cluster {
         }
     }
 
-    /// Returns false if the move waits for a page that no fault could have spared.
-    pub fn await_move(&mut self) -> bool {
+    pub fn await_move(&mut self) {
         let is_over = |it: &Self| it.assignment().moving.or(it.assignment().closing).is_none();
-        if self.run_until(MOVE_TIMEOUT, is_over) {
-            return true;
-        }
-        let joining = (self.assignment().moving).and_then(|it| self.nodes[it.joining].replica());
-        let lost = joining
-            .map(|it| it.unrepairable().0.clone())
-            .unwrap_or_default();
         assert!(
-            !lost.is_empty() && lost.iter().all(|&page| self.is_beyond_help(page)),
+            self.run_until(MOVE_TIMEOUT, is_over),
             "hang: a move does not end {}",
             self.describe()
         );
-        false
     }
 
-    /// Returns false as [`Self::await_move`] does.
-    pub(super) fn move_copies_home(&mut self) -> bool {
+    pub(super) fn move_copies_home(&mut self) {
         self.expect("not healthy", Self::is_healthy);
         loop {
-            if !self.await_move() {
-                return false;
-            }
+            self.await_move();
             let copies = &self.assignment().copies;
             let leaving = copies.iter().find(|node| !NODES.contains(node));
             match leaving.zip(NODES.iter().find(|node| !copies.contains(node))) {
@@ -153,12 +146,10 @@ impl Cluster {
         }
         let is_spare = |node: &&NodeId| !NODES.contains(node);
         self.expect("an old copy stays", |it| {
-            MACHINES
-                .iter()
-                .filter(is_spare)
-                .all(|&node| !it.has_files(node))
+            let has_lost = |node| it.status(node).is_some_and(|it| it.pages_unrepairable > 0);
+            let mut spares = MACHINES.iter().filter(is_spare);
+            spares.all(|&node| !it.has_files(node)) || NODES.into_iter().all(has_lost)
         });
-        true
     }
 
     pub(super) fn take_move_step(&mut self, step: Step) {
@@ -229,14 +220,22 @@ impl Cluster {
         let last = std::mem::replace(&mut self.moves.latest, new.placement());
         if let Some(&joining) = new.copies.iter().find(|it| !last.copies.contains(it)) {
             for (page, version) in self.moves.owed.remove(&joining).unwrap_or_default() {
+                let is_lost = |&node: &NodeId| {
+                    (self.incidents(node)).any(|it| it.fault.page == page && it.source.is_none())
+                };
                 assert!(
-                    self.sources.has_seen_right(joining, page, version),
+                    self.sources.has_seen_right(joining, page, version)
+                        || last.copies.iter().any(is_lost),
                     "unverified copy: node {joining} replaces another, and never read page {page} right"
                 );
             }
             let is_alone = self.rememberers(&last) < 2;
             self.totals
                 .add(Path::RebuiltFromActiveAlone, is_alone.into());
+            if !self.swarm.harms.is_empty() && self.random.random_bool(0.1) {
+                let leaving = last.copies.iter().find(|it| !new.copies.contains(it));
+                self.leave_last_source(*leaving.expect("one has left"));
+            }
             self.moves.closed.push(last);
         } else if last.closing.is_some() {
             self.totals.hit(Path::MoveReopened);
@@ -248,6 +247,27 @@ impl Cluster {
             let delay = millis(&mut self.random, 1, 400);
             self.after(delay, Event::Move(Step::Strike));
         }
+    }
+
+    /// The oldest page rots on the three copies, unseen, as the old one is dismissed.
+    fn leave_last_source(&mut self, old: NodeId) {
+        let store = self.nodes[old].replica().map(|it| it.store());
+        let oldest = store.and_then(|it| it.written(0..u32::MAX).min_by_key(|&(_, at)| at));
+        if let Some((page, _)) = oldest
+            && self.liars.is_empty()
+            && self.may_lose_data(old)
+            && self.is_right_on(old, old, page)
+        {
+            self.totals.hit(Path::LastSourceDismissed);
+            self.moves.last_sources.insert(old, page);
+            self.rot_everywhere(page);
+        }
+    }
+
+    /// Whether the node's disk has the version that `judge` expects.
+    fn is_right_on(&self, node: NodeId, judge: NodeId, page: PageId) -> bool {
+        let version = (self.nodes[judge].replica()).map(|it| (page, it.store().version(page)));
+        version.is_some() && whole_page(&self.page_on_disk(node, page)) == version
     }
 
     fn rememberers(&self, closing: &Placement) -> usize {
@@ -297,8 +317,13 @@ impl Cluster {
             self.nodes[node].device.placement = placement.clone();
             self.input(node, Input::PlacementSaved(placement));
         }
-        if record.dismisses(node, &self.nodes[node].device.placement)
-            && let Some(own) = self.nodes[node].replica().map(|it| it.store())
+        if !record.dismisses(node, &self.nodes[node].device.placement) {
+            return;
+        }
+        let version = record.version;
+        self.input(node, Input::AssignmentSeen { version });
+        if let Some(own) =
+            (self.nodes[node].replica().filter(|it| it.is_spare())).map(|it| it.store())
             && let Some(active) = self.nodes[record.active].replica()
             && active.serving().is_some()
         {
@@ -333,6 +358,14 @@ impl Cluster {
             is_kept || self.swarm.has_operator || self.count(Path::CoordinatorRestored) > 0,
             "false alarm: node {node} sets aside a copy that has only moved"
         );
+        if let Some(page) = self.moves.last_sources.remove(&node) {
+            let lacks = |&it: &NodeId| self.harmed_pages(it).contains(&page);
+            assert!(
+                !(is_kept && self.copies().iter().all(lacks))
+                    || !self.is_right_on(node, record.active, page),
+                "last source deleted: node {node} alone has page {page}"
+            );
+        }
         self.totals.hit(Path::CopyRemoved);
         self.swap_disk(node, MemoryDisk::new());
         self.sources.forget(node);

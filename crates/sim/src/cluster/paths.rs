@@ -115,6 +115,7 @@ crate::totals::paths! {
     MoveReopened,
     RebuiltFromActiveAlone,
     CopyRemoved,
+    LastSourceDismissed,
 
     RunWithSeveralLiars,
     /// Every disk lost the same page, and the log could not save it. Its owner is excused then.

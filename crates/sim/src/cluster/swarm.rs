@@ -193,11 +193,9 @@ impl Swarm {
         }
     }
 
-    /// A page that every disk has lost stops a move for good, so the disks lie one at a time.
     pub fn with_moves(self) -> Self {
         Self {
             moves_copies: true,
-            has_several_liars: false,
             ..self
         }
     }

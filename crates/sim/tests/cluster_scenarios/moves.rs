@@ -2,7 +2,9 @@
 
 use candor_disk::{Fault, FaultRates, FileKind, Filter};
 use candor_sim::cluster::MACHINES;
+use candor_store::PageId;
 
+use super::damage::{COLD, lap_the_ring, new_body_page, rot_page, stop_clients, unscrubbed};
 use super::*;
 
 const NEW: NodeId = MACHINES[3];
@@ -22,7 +24,8 @@ fn moving(script: impl Fn(&mut Cluster, [NodeId; 3])) {
 
 fn move_copy(cluster: &mut Cluster, leaving: NodeId, joining: NodeId) {
     cluster.begin_move(leaving, joining);
-    assert!(cluster.await_move() && cluster.copies().contains(&joining));
+    cluster.await_move();
+    assert!(cluster.copies().contains(&joining));
 }
 
 fn await_closing(cluster: &mut Cluster) {
@@ -153,17 +156,75 @@ fn a_node_that_only_a_forgotten_placement_names_starts_its_copy_again() {
 #[test]
 fn a_verification_does_not_count_for_a_later_move() {
     moving(|cluster, [_, one, other]| {
-        super::damage::stop_clients(cluster);
-        let page = super::damage::new_body_page(cluster, super::damage::COLD);
+        stop_clients(cluster);
+        let page = new_body_page(cluster, COLD);
         cluster.begin_move(one, NEW);
         await_closing(cluster);
         cluster.pause(NEW);
         cluster.cancel_move();
         assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_none()));
-        super::damage::rot_page(cluster, NEW, page);
+        rot_page(cluster, NEW, page);
         cluster.begin_move(other, NEW);
         cluster.resume(NEW);
-        assert!(cluster.await_move() && cluster.copies().contains(&NEW));
+        cluster.await_move();
+        assert!(cluster.copies().contains(&NEW));
         assert!(cluster.harmed_pages(NEW).is_empty());
+    });
+}
+
+/// A page of the cold account, which only the page files have.
+fn cold_page(cluster: &mut Cluster) -> PageId {
+    cluster.set_repair(unscrubbed());
+    stop_clients(cluster);
+    let page = new_body_page(cluster, COLD);
+    lap_the_ring(cluster);
+    stop_clients(cluster);
+    page
+}
+
+#[test]
+fn a_copy_that_has_moved_supplies_a_page_whose_loss_nobody_has_met_yet() {
+    moving(|cluster, [active, old, _]| {
+        let page = cold_page(cluster);
+        // It comes back with a record that it does not know to be committed.
+        cluster.deliver(active).unwrap();
+        cluster.kill(old);
+        move_copy(cluster, old, NEW);
+        cluster.rot_everywhere(page);
+        (cluster.copies().into_iter()).for_each(|node| cluster.drop_page_cache(node));
+        cluster.start(old);
+        assert!(cluster.run_until(30 * SECOND, |it| !it.has_files(old)));
+        assert!(cluster.read_inbox(active, COLD).is_some());
+    });
+}
+
+#[test]
+fn a_lone_active_that_has_lost_a_page_rebuilds_and_the_old_copy_still_supplies_it() {
+    moving(|cluster, [active, old, other]| {
+        let page = cold_page(cluster);
+        cluster.kill(old);
+        cluster.kill(other);
+        rot_page(cluster, active, page);
+        cluster.drop_page_cache(active);
+        move_copy(cluster, old, NEW);
+        assert_delivers_within(cluster, active, SECOND);
+        assert_eq!(cluster.quarantined_accounts(), [COLD]);
+        cluster.start(old);
+        assert!(cluster.run_until(30 * SECOND, |it| !it.has_files(old)));
+        assert!(cluster.read_inbox(active, COLD).is_some());
+    });
+}
+
+#[test]
+fn copies_move_though_a_page_is_lost_for_good_and_the_old_ones_are_kept() {
+    moving(|cluster, [_, old, _]| {
+        let page = cold_page(cluster);
+        cluster.rot_everywhere(page);
+        NODES
+            .into_iter()
+            .for_each(|node| cluster.drop_page_cache(node));
+        move_copy(cluster, old, NEW);
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.has_files(old));
     });
 }

@@ -2,6 +2,7 @@
 
 mod read_back;
 mod scrub;
+mod spare;
 mod sweep;
 
 use candor_store::{PageFault, PageId, ReadId};
@@ -9,6 +10,7 @@ use roaring::RoaringBitmap;
 
 use read_back::{BatchReadBack, RepairReadBack};
 use scrub::Scrub;
+use spare::SparePass;
 use sweep::Sweep;
 
 use super::log_patrol::LogPatrol;
@@ -22,12 +24,16 @@ pub(crate) struct Patrol {
     repairs: RepairReadBack,
     sweep: Sweep,
     scrub: Scrub,
+    pub spare: SparePass,
 }
 
 impl Patrol {
     /// The scrubber needs no ticks: it moves on `Input::Patrol`.
     pub fn is_idle(&self) -> bool {
-        self.batch.is_idle() && self.repairs.is_idle() && self.sweep.is_idle()
+        self.batch.is_idle()
+            && self.repairs.is_idle()
+            && self.sweep.is_idle()
+            && self.spare.is_idle()
     }
 
     pub fn is_sweeping(&self) -> bool {
@@ -61,6 +67,7 @@ impl Patrol {
         self.repairs.advance(cx);
         self.sweep.advance(cx, log);
         self.scrub.advance(cx, log);
+        self.spare.advance(cx);
     }
 
     pub fn inspected(&mut self, cx: &Context, id: ReadId) {
@@ -68,5 +75,6 @@ impl Patrol {
         self.repairs.inspected(cx, id);
         self.sweep.inspected(cx, id);
         self.scrub.inspected(id);
+        self.spare.inspected(cx, id);
     }
 }

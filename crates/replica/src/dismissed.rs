@@ -1,0 +1,115 @@
+//! A copy that has moved away may be the last source of a page (I9). So it supplies pages until two
+//! of the database's copies have read every page right, in a pass that began after it asked.
+//! Their side is `repair::patrol::spare`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use candor_store::sabotage::Sabotage;
+
+use crate::context::Context;
+use crate::{History, Message, NodeId};
+
+/// Each side repeats itself at every patrol, so anything older no longer holds.
+const WORD_LIFETIME: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Dismissals {
+    /// If this copy is dismissed: the placement's number, and the ticket under which it asks.
+    ticket: Option<(u64, u64)>,
+    /// When each copy last answered that ticket.
+    whole: BTreeMap<NodeId, Duration>,
+    /// When each dismissed copy last offered its pages to this one.
+    sources: BTreeMap<NodeId, Duration>,
+}
+
+impl Context {
+    fn is_dismissed(&self) -> bool {
+        (self.coordinator.known.as_ref()).is_some_and(|it| it.dismisses(self.me, &self.placement))
+    }
+
+    /// The node's regular call.
+    pub fn ask_if_dismissed(&mut self, is_misleading: bool) {
+        let Some(known) = self.coordinator.known.as_ref() else {
+            return;
+        };
+        if known.hosts().any(|host| host == self.me) {
+            self.dismissals.ticket = None;
+        }
+        if !self.is_dismissed() {
+            return;
+        }
+        let (number, copies) = (known.placement_number, known.copies.clone());
+        let ticket = match self.dismissals.ticket {
+            Some((of, ticket)) if of == number => ticket,
+            _ => {
+                self.dismissals.whole.clear();
+                self.nonce.wrapping_add(self.next_id())
+            }
+        };
+        self.dismissals.ticket = Some((number, ticket));
+        let message = Message::Dismissed {
+            ticket,
+            history: History::of(&self.store),
+            has_pages: self.store.has_pages() && self.disk_works() && !is_misleading,
+        };
+        (copies.into_iter()).for_each(|node| self.send(node, message.clone()));
+    }
+
+    pub fn note_whole(&mut self, node: NodeId, ticket: u64) {
+        if self.dismissals.ticket.is_some_and(|it| it.1 == ticket) {
+            self.dismissals.whole.insert(node, self.now);
+        }
+    }
+
+    pub fn is_spare(&self) -> bool {
+        let Some((known, (number, _))) =
+            self.coordinator.known.as_ref().zip(self.dismissals.ticket)
+        else {
+            return false;
+        };
+        let said = known
+            .copies
+            .iter()
+            .filter_map(|it| self.dismissals.whole.get(it));
+        let whole = said.filter(|&&at| self.since(at) < WORD_LIFETIME).count();
+        number == known.placement_number && (whole >= 2 || Sabotage::DeleteLastSource.is_on())
+    }
+
+    /// No page is read after a restart until the fate of the log's tail is known, and nobody
+    /// feeds a dismissed copy.
+    pub fn settle_tail(&mut self, from: NodeId, active: &History) {
+        let serves = (self.coordinator.known.as_ref()).is_some_and(|it| it.active == from);
+        if serves
+            && self.is_dismissed()
+            && self.store.is_recovering()
+            && let Some(end) = active.committed_part_of(&History::of(&self.store))
+            && self.cut(end).is_ok()
+        {
+            self.store.commit(end);
+        }
+    }
+
+    /// Returns whether the node was no source before.
+    pub fn note_dismissed_source(&mut self, node: NodeId) -> bool {
+        let last = self.dismissals.sources.insert(node, self.now);
+        last.is_none_or(|at| self.since(at) >= WORD_LIFETIME)
+    }
+
+    /// The peers and the dismissed copies that can be asked for a page now.
+    pub fn page_sources(&self) -> Vec<NodeId> {
+        let mut nodes = self.peers();
+        for (&node, &at) in &self.dismissals.sources {
+            if self.since(at) < WORD_LIFETIME && !nodes.contains(&node) {
+                nodes.push(node);
+            }
+        }
+        nodes.retain(|node| self.up.contains(node));
+        nodes
+    }
+
+    /// A suspect is slow, and a dismissed copy is behind.
+    pub fn is_last_choice(&self, node: NodeId) -> bool {
+        self.suspects(node) || !self.is_peer(node)
+    }
+}

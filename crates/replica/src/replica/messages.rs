@@ -1,0 +1,94 @@
+//! Hands each message to the part that it is for, and speaks to the copies that come and go.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::repair::Lending;
+use crate::roles::Role;
+use crate::{History, Message, NodeId};
+
+impl Replica {
+    pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+        let is_misleading = self.is_misleading();
+        let (cx, repair) = (&mut self.cx, &mut self.repair);
+        match message {
+            Message::Dismissed {
+                ticket,
+                history,
+                has_pages,
+            } => self.answer_dismissed(from, ticket, &history, has_pages),
+            Message::Whole { ticket } => cx.note_whole(from, ticket),
+            Message::Pages { id, images, lag } => repair.peer_answered(cx, from, id, images, lag),
+            // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
+            _ if !cx.is_peer(from) => {}
+            Message::Kept(history) => {
+                if matches!(self.role, Role::Leaderless(_)) {
+                    cx.settle_tail(from, &history);
+                }
+            }
+            Message::LostPages(digest) => {
+                cx.compare_lost_pages(repair.fetcher.unrepairable().0, digest)
+            }
+            Message::FetchPages { id, .. } if is_misleading => {
+                let (images, lag) = (Vec::new(), Duration::ZERO);
+                cx.send(from, Message::Pages { id, images, lag });
+            }
+            Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}
+            Message::FetchKeptRecord { at } => repair.lending.asked(cx, from, at),
+            Message::KeptRecord(record) => Lending::answered(cx, record),
+            Message::FetchPages { id, pages, through } => {
+                repair.source.asked(cx, from, id, pages, through)
+            }
+            Message::OldLog {
+                from: at,
+                records,
+                boundary,
+            } => {
+                let records = cx.parse(records).collect();
+                (repair.log_patrol).peer_answered(cx, from, at, records, boundary);
+            }
+            message => self.role.receive(cx, from, message),
+        }
+    }
+
+    /// After an epoch was used twice, a version here may name other bytes than at the peer.
+    fn is_misleading(&self) -> bool {
+        matches!(&self.role, Role::Passive(passive) if passive.has_diverged)
+    }
+
+    /// Whether this copy is dismissed, and two others have every page without it.
+    pub fn is_spare(&self) -> bool {
+        self.cx.is_spare()
+    }
+
+    pub(super) fn patrol_moves(&mut self) {
+        self.cx.ask_if_dismissed(self.is_misleading());
+        let (cx, lost) = (&mut self.cx, self.repair.fetcher.unrepairable().0);
+        self.repair.patrol.spare.patrol(cx, !lost.is_empty());
+        if let Role::Active(active) = &self.role
+            && let Some(moving) = active.assignment.moving
+        {
+            cx.tell_lost_pages(moving.joining, lost);
+        }
+    }
+
+    fn answer_dismissed(&mut self, node: NodeId, ticket: u64, history: &History, has_pages: bool) {
+        let is_serving = self.serving().is_some();
+        let is_abreast =
+            is_serving || matches!(&self.role, Role::Passive(passive) if passive.is_caught_up());
+        let (cx, repair) = (&mut self.cx, &mut self.repair);
+        if is_abreast && repair.patrol.spare.asked(cx, node, ticket) {
+            cx.send(node, Message::Whole { ticket });
+        }
+        // On a fork, the same version may name other bytes.
+        let own = History::of(&cx.store);
+        if !own.includes(history) {
+            return;
+        }
+        if has_pages && cx.note_dismissed_source(node) {
+            repair.fetcher.start_afresh();
+        } else if !has_pages && is_serving && !cx.store.pending().is_empty() {
+            cx.send(node, Message::Kept(own));
+        }
+    }
+}
