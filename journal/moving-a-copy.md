@@ -29,7 +29,7 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
 
 **Only the active is left.** If both others are absent for 5 s, steps 4 and 5 go on without them. The active is trusted and holds
 every commit, and the swap shows that nobody has replaced it, so nothing is lost. Mail waits until D is verified.
-Move the dead copies in either order. A forced activation gives up closing, and leaves D out.
+Move the dead copies in either order. A forced activation gives up closing, and leaves D out, unless D has the best log.
 
 **Not survived.** A move that ended with two copies absent, together with a restore from before its end: those two and the
 coordinator have then all forgotten it. A test holds this. To those two it looks like an active that died while the coordinator

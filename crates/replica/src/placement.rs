@@ -172,6 +172,21 @@ impl Assignment {
         }
     }
 
+    /// Ends a move by force, unless that has been done. The new copy answers for the one that it
+    /// replaces, and is named for nothing.
+    pub(crate) fn swap_in(&mut self, swap: Move) {
+        let is_joining =
+            (self.closing.or(self.moving)).is_some_and(|it| it.joining == swap.joining);
+        if is_joining && self.copies.contains(&swap.leaving) {
+            self.reopen_move();
+            self.copies = swap.applied_to(&self.copies);
+            self.ackers = swap.applied_to(&self.ackers);
+            self.active = swap.applied_to(&[self.active])[0];
+            self.members.remove(&swap.leaving);
+            (self.moving, self.placement_number) = (None, self.placement_number.saturating_add(3));
+        }
+    }
+
     /// Puts into a claim a later placement than the coordinator's. Who was active in it, and who
     /// acknowledged, is not known.
     pub(crate) fn recall(&mut self, placement: &Placement) {

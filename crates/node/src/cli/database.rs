@@ -131,6 +131,12 @@ fn render(report: &ForceReport) -> String {
         }
         None => "  The coordinator has no note of any commit.".to_owned(),
     });
+    if let Some(swap) = loss.brings_in {
+        lines.push(format!(
+            "  The new copy on node {} has the best log, and replaces the one on node {}.",
+            swap.joining, swap.leaving
+        ));
+    }
     if loss.lacks_pages {
         lines.push(
             "  The best copy lacks pages. Mailboxes that need them may stay read-only.".into(),

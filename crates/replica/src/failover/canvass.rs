@@ -89,19 +89,23 @@ impl Canvass {
             cx.coordinator.refresh();
         }
 
-        self.others
-            .retain(|&node, (_, at)| cx.since(*at) < FORGET_AFTER && cx.placement.has_voter(node));
-        if !cx.placement.copies.contains(&cx.me) {
+        // A joining copy has no voice, but forcing must know what it holds.
+        let is_heard = |node| cx.placement.has_voter(node) || known.is_joining(node);
+        (self.others).retain(|&node, (_, at)| cx.since(*at) < FORGET_AFTER && is_heard(node));
+        let (mut heard, force) = (self.standings(cx), cx.valid_force());
+        let base = force.map_or_else(|| known.clone(), |it| it.place(&known));
+        let is_brought_in = |node| base.copies.contains(&node) && !known.copies.contains(&node);
+        if !cx.placement.copies.contains(&cx.me) && !is_brought_in(cx.me) {
             self.waiting = None;
             return;
         }
-        let (mut heard, force) = (self.standings(cx), cx.valid_force());
-        let claim = claim(cx.me, cx.instance, &known, heard.values());
+        heard.retain(|&node, _| cx.placement.has_voter(node) || is_brought_in(node));
+        let claim = claim(cx.me, cx.instance, &base, heard.values());
         let Some(claim) = claim.and_then(|it| force.map_or(Some(it.clone()), |by| by.raise(it)))
         else {
             return;
         };
-        // Forcing gives up a closing move, whose new copy then has no voice.
+        // Forcing gives up a closing move, whose new copy then has no voice, unless it is brought in.
         heard.retain(|&node, _| claim.placement().has_voter(node));
         let verdict = match force {
             Some(force) => force.judge(&claim, &heard),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{Heard, Permit, WaitReason, Waiting, chain, rule};
 use crate::context::Context;
 use crate::roles::Role;
-use crate::{Assignment, NodeId, NotedCommit};
+use crate::{Assignment, Move, NodeId, NotedCommit};
 
 /// An order is good for a few attempts. After that the operator must look again.
 const ORDER_LIFETIME: Duration = Duration::from_secs(15);
@@ -39,14 +39,19 @@ pub struct Loss {
     pub lacks_pages: bool,
     /// The answering copies whose disks may hold log or pages from beyond `kept`.
     pub with_evidence: Vec<NodeId>,
+    /// The new copy of a move has the best log, and takes the place of another.
+    #[serde(default)]
+    pub brings_in: Option<Move>,
 }
 
 impl Loss {
     fn new(cx: &Context, heard: &Heard) -> Option<Self> {
         let (known, noted) = (cx.coordinator.known.as_ref()?, cx.coordinator.noted_commit);
-        // A forced activation leaves a joining copy out.
+        let brings_in = joining_with_best_log(cx, known, heard);
+        let mut copies = cx.placement.copies.clone();
+        copies.extend(brings_in.map(|it| it.joining));
         let mut heard = heard.clone();
-        heard.retain(|node, _| cx.placement.copies.contains(node));
+        heard.retain(|node, _| copies.contains(node));
         let heard = &heard;
         let mut unbroken = heard.clone();
         unbroken.values_mut().for_each(|its| its.islands.clear());
@@ -74,6 +79,7 @@ impl Loss {
                 .filter(|its| rank(&its.runs, known.published_epoch) == (kept_epoch, kept))
                 .all(|its| its.has_pending_pages),
             with_evidence: with_evidence.map(|(&node, _)| node).collect(),
+            brings_in,
         })
     }
 
@@ -82,6 +88,7 @@ impl Loss {
         Force {
             published_epoch: self.published_epoch,
             keeps: (self.kept_epoch, self.kept),
+            brings_in: self.brings_in,
             unix_seconds,
         }
     }
@@ -102,6 +109,19 @@ impl fmt::Display for Loss {
     }
 }
 
+/// Two of the old copies must answer as ever, so that no others can go on. The new copy replaces the
+/// one that does not, if any, since all that do must be fenced.
+fn joining_with_best_log(cx: &Context, known: &Assignment, heard: &Heard) -> Option<Move> {
+    let Move { leaving, joining } = cx.placement.closing.or(known.moving)?;
+    let (copies, published) = (&cx.placement.copies, known.published_epoch);
+    let rank_of = |node: &NodeId| Some(rank(&heard.get(node)?.runs, published));
+    let old: Vec<_> = copies.iter().filter_map(rank_of).collect();
+    let silent = copies.iter().find(|it| !heard.contains_key(it));
+    let leaving = silent.copied().unwrap_or(leaving);
+    (old.len() >= 2 && rank_of(&joining) > old.into_iter().max())
+        .then_some(Move { leaving, joining })
+}
+
 fn rank(log: &[Run], published: Epoch) -> (Epoch, Position) {
     chain::rank(log, published).unwrap_or((Epoch(0), Position::START))
 }
@@ -111,6 +131,7 @@ fn rank(log: &[Run], published: Epoch) -> (Epoch, Position) {
 pub struct Force {
     published_epoch: Epoch,
     keeps: (Epoch, Position),
+    brings_in: Option<Move>,
     unix_seconds: u64,
 }
 
@@ -129,6 +150,15 @@ impl Force {
         let silent = claim.copies.iter().filter(|it| !heard.contains_key(it));
         let nodes = silent.copied().collect();
         Err(Waiting { reason, nodes })
+    }
+
+    /// The record on which a claim under this order builds.
+    pub(super) fn place(&self, known: &Assignment) -> Assignment {
+        let mut record = known.clone();
+        if let Some(swap) = self.brings_in {
+            record.swap_in(swap);
+        }
+        record
     }
 
     /// Raises a claim above every epoch and version that a missing copy can have seen.

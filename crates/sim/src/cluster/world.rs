@@ -130,6 +130,10 @@ impl Cluster {
         Self::settled(seed, |random| Swarm::calm(random).with_moves())
     }
 
+    pub fn calm_with_spare_nodes_and_operator(seed: u64) -> Self {
+        Self::settled(seed, |it| Swarm::calm(it).with_moves().with_operator())
+    }
+
     fn settled(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
         let mut cluster = Self::new(seed, swarm);
         cluster.await_health();

@@ -4,7 +4,9 @@ use candor_disk::{Fault, FaultRates, FileKind, Filter};
 use candor_sim::cluster::MACHINES;
 use candor_store::PageId;
 
-use super::damage::{COLD, lap_the_ring, new_body_page, rot_page, stop_clients, unscrubbed};
+use super::damage::{
+    COLD, lap_the_ring, log_end, new_body_page, rot_page, stop_clients, unscrubbed,
+};
 use super::*;
 
 const NEW: NodeId = MACHINES[3];
@@ -12,9 +14,13 @@ const OTHER_NEW: NodeId = MACHINES[4];
 
 /// Like [`scenario`], with two nodes to spare.
 fn moving(script: impl Fn(&mut Cluster, [NodeId; 3])) {
+    moving_in(Cluster::calm_with_spare_nodes, script);
+}
+
+fn moving_in(start: fn(u64) -> Cluster, script: impl Fn(&mut Cluster, [NodeId; 3])) {
     for seed in 0..SEEDS / 2 {
         println!("seed {seed}");
-        let mut cluster = Cluster::calm_with_spare_nodes(seed);
+        let mut cluster = start(seed);
         let mut nodes = NODES;
         nodes.rotate_left(cluster.active().unwrap().0 as usize);
         script(&mut cluster, nodes);
@@ -227,4 +233,38 @@ fn copies_move_though_a_page_is_lost_for_good_and_the_old_ones_are_kept() {
         cluster.run_for(10 * SECOND);
         assert!(cluster.has_files(old));
     });
+}
+
+#[test]
+fn forcing_keeps_the_log_of_a_new_copy_that_has_not_joined_yet() {
+    for does_old_return in [false, true] {
+        moving_in(
+            Cluster::calm_with_spare_nodes_and_operator,
+            |cluster, [active, old, acker]| {
+                cluster.kill(old);
+                cluster.run_for(3 * SECOND);
+                cluster.set_load(false);
+                cluster.run_for(SECOND);
+                cluster.begin_move(old, NEW);
+                let is_fed = |it: &Cluster| it.status(NEW).is_some_and(|it| it.caught_up);
+                assert!(cluster.run_until(5 * SECOND, is_fed));
+                cluster.stop_coordinator();
+                cluster.run_for(2 * SECOND);
+                let end = log_end(cluster);
+                cluster.kill(acker);
+                cluster.wipe_disk(active);
+                cluster.wipe_disk(acker);
+                cluster.reconnect_coordinator();
+                cluster.start(active);
+                cluster.start([acker, old][usize::from(does_old_return)]);
+                cluster.run_for(4 * SECOND);
+                let loss = cluster.loss().expect("it waits");
+                assert_eq!(loss.kept, end);
+                cluster.force(&loss);
+                assert!(cluster.run_until(10 * SECOND, |it| it.active().is_some()));
+                assert!(cluster.copies().contains(&NEW));
+                assert_delivers_within(cluster, NEW, 3 * SECOND);
+            },
+        );
+    }
 }
