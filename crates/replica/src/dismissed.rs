@@ -63,6 +63,9 @@ impl Context {
     }
 
     pub fn is_spare(&self) -> bool {
+        if Sabotage::DeleteLastSource.is_on() || Sabotage::DeleteOnOldRecord.is_on() {
+            return true;
+        }
         let Some((known, (number, _))) =
             self.coordinator.known.as_ref().zip(self.dismissals.ticket)
         else {
@@ -73,7 +76,7 @@ impl Context {
             .iter()
             .filter_map(|it| self.dismissals.whole.get(it));
         let whole = said.filter(|&&at| self.since(at) < WORD_LIFETIME).count();
-        number == known.placement_number && (whole >= 2 || Sabotage::DeleteLastSource.is_on())
+        number == known.placement_number && whole >= 2
     }
 
     /// No page is read after a restart until the fate of the log's tail is known, and nobody

@@ -361,8 +361,9 @@ impl Cluster {
         if let Some(page) = self.moves.last_sources.remove(&node) {
             let lacks = |&it: &NodeId| self.harmed_pages(it).contains(&page);
             assert!(
-                !(is_kept && self.copies().iter().all(lacks))
-                    || !self.is_right_on(node, record.active, page),
+                !(is_kept
+                    && self.copies().iter().all(lacks)
+                    && self.is_right_on(node, record.active, page)),
                 "last source deleted: node {node} alone has page {page}"
             );
         }
