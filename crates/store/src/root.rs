@@ -96,6 +96,16 @@ impl Root {
         io.sync(file).await
     }
 
+    /// Whether the disk holds just this root.
+    pub async fn check(&self, io: &Io, config: &Config) -> Result<(), Finding> {
+        let is_same = Self::read(io, config, self.sequence).await? == *self;
+        is_same.then_some(()).ok_or(Finding {
+            file: config.file(FileKind::Root),
+            offset: Self::offset(self.sequence),
+            damage: Damage::Leftover,
+        })
+    }
+
     pub async fn read(io: &Io, config: &Config, slot: u64) -> Result<Self, Finding> {
         let (file, offset) = (config.file(FileKind::Root), Self::offset(slot));
         let (bytes, present) = io.read(file, offset, BLOCK_BYTES).await?;

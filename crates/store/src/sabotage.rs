@@ -51,6 +51,10 @@ pub enum Sabotage {
     NoPrecaution,
     /// The log is recycled without its pages being read back. It is for the benchmarks too.
     NoReadBack,
+    /// The log is recycled without the map and the root being read back.
+    NoMapReadBack,
+    /// Recovery replays the ring alone.
+    NoRollingThroughSegments,
     /// Tags are made with a key of zeros, which any sender of mail can use too.
     NoSecret,
     /// Every process of a node passes for the same one, in claims, promises and acknowledgements.

@@ -3,6 +3,7 @@
 //! | the log | is copied to a segment | which is deleted |
 //! |---|---|---|
 //! | changed a page that is not right on this disk: a *last source* | always, or the ring waits | once that page is right, or its image is saved |
+//! | is needed at a start, as this disk keeps losing its map or root: a last source too | always, or the ring waits | once they are read back right |
 //! | is not yet with two other sound copies: a *precaution* | if there is room | once they are sound, or room is short |
 //! | neither | never | |
 //!
@@ -79,7 +80,8 @@ impl Retention {
     /// Why the log of the batch that is being read back must be kept, if it must.
     fn need(cx: &Context) -> Option<Need> {
         let (pages, end) = (cx.store.read_back_pages()?, cx.store.read_back_end()?);
-        if !pages.is_disjoint(cx.store.unconfirmed()) && !Sabotage::RecycleLastSource.is_on() {
+        let is_last = !pages.is_disjoint(cx.store.unconfirmed()) || cx.store.is_map_lost(end);
+        if is_last && !Sabotage::RecycleLastSource.is_on() {
             return Some(Need::LastSource);
         }
         (end > cx.sound_through && !Sabotage::NoPrecaution.is_on()).then_some(Need::Precaution)
@@ -99,8 +101,9 @@ impl Retention {
         match Self::need(cx) {
             _ if self.writing_bytes.is_some() => false,
             _ if cx.store.is_batch_in_segments() => true,
-            None => true,
             Some(Need::LastSource) => false,
+            _ if (self.read_batch).is_some_and(|end| !cx.store.is_map_read_back(end)) => false,
+            None => true,
             Some(Need::Precaution) => {
                 let log = cx.store.log_due_for_segment();
                 let can_keep = (self.failures.is_none() || self.read_failures > 0)

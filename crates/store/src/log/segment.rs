@@ -216,6 +216,21 @@ impl Segment {
         (whole.collect(), read.error)
     }
 
+    /// Some of the records from `at` on, up to the first that is not whole. The caller checks the chain.
+    pub async fn read_records(
+        self,
+        io: &Io,
+        config: &Config,
+        at: Position,
+    ) -> Result<Vec<Record>, Finding> {
+        let offset = at.block_start() - self.start().block_start();
+        let skipped = (at - at.block_start()) as usize;
+        let length = skipped + (self.end() - at).min(config.max_record_bytes()) as usize;
+        let (buffer, _) = io.read(self.file(config), offset, length).await?;
+        let mut bytes = Bytes::from_owner(buffer).slice(skipped..length);
+        Ok(std::iter::from_fn(|| Record::take(&mut bytes, config.identity).ok()).collect())
+    }
+
     /// The record at that position, if it is whole. The caller checks its version.
     pub async fn read_record(self, io: &Io, config: &Config, at: Position) -> Option<Record> {
         let offset = at.block_start() - self.start().block_start();

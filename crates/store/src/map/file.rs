@@ -61,6 +61,10 @@ impl MapExtent {
         self.bytes == 0
     }
 
+    fn is_part_of(&self, later: &Self) -> bool {
+        self.generation == later.generation && self.bytes <= later.bytes
+    }
+
     /// Deltas of half the snapshot's size keep both the writing and the loading cheap.
     pub fn wants_snapshot(&self) -> bool {
         let deltas = self.bytes.saturating_sub(self.snapshot_bytes);
@@ -95,12 +99,37 @@ pub(crate) async fn read(
     io: &Io,
     config: &Config,
     extent: MapExtent,
+    take: impl FnMut(MapPart) -> Result<(), Damage>,
+) -> Result<(), Finding> {
+    read_beyond(io, config, None, extent, take).await
+}
+
+/// Whether a start could use at least the snapshot. A read error does not show that it could not.
+pub(crate) async fn has_snapshot(io: &Io, config: &Config, extent: MapExtent) -> bool {
+    let mut is_whole = false;
+    let note = |part: MapPart| {
+        is_whole |= part.is_last();
+        Ok(())
+    };
+    let read = read(io, config, extent, note).await;
+    is_whole || read.is_err_and(|finding| finding.is_read_error())
+}
+
+/// Like [`read`], but leaves out what the extent shares with a `known` one.
+pub(crate) async fn read_beyond(
+    io: &Io,
+    config: &Config,
+    known: Option<MapExtent>,
+    extent: MapExtent,
     mut take: impl FnMut(MapPart) -> Result<(), Damage>,
 ) -> Result<(), Finding> {
     let file = config.file(extent.file);
-    let mut hash = MapExtent::seed(extent.generation);
+    let (mut offset, mut hash) = match known.filter(|known| known.is_part_of(&extent)) {
+        Some(known) => (known.bytes, known.hash),
+        None => (0, MapExtent::seed(extent.generation)),
+    };
     // `window[used..]` holds the file from `offset` on.
-    let (mut window, mut used, mut offset) = (Vec::new(), 0, 0);
+    let (mut window, mut used) = (Vec::new(), 0);
     while offset < extent.bytes {
         let found = |damage| Finding {
             file,

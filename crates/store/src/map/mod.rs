@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use file::{MapExtent, append, read};
+pub(crate) use file::{MapExtent, append, has_snapshot, read, read_beyond};
 pub use image::{MapBuilder, MapImage, MapPart, MapParts};
 
 use crate::log::Epochs;

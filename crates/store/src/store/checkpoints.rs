@@ -43,6 +43,7 @@ pub(super) struct Checkpoints {
     stage: Stage,
     requested: bool,
     needs_snapshot: bool,
+    is_writing_snapshot: bool,
     /// The root still describes the state from before a seed.
     saving_seed: bool,
     /// The running checkpoint writes no pages, so it is not the one that anybody asked for.
@@ -59,6 +60,7 @@ impl Checkpoints {
             stage: Stage::Idle,
             requested: needs_snapshot,
             needs_snapshot,
+            is_writing_snapshot: false,
             saving_seed: false,
             only_makes_room: false,
             due_at: None,
@@ -74,6 +76,11 @@ impl Checkpoints {
         self.stage = Stage::Idle;
         self.saving_seed = true;
         self.root.marks.clear();
+    }
+
+    /// The map that `root` names is not known to be damaged, or about to be replaced.
+    pub fn is_root_whole(&self) -> bool {
+        !(self.needs_snapshot || self.is_writing_snapshot || self.saving_seed)
     }
 
     pub fn is_saving_seed(&self) -> bool {
@@ -164,6 +171,7 @@ impl Store {
         image.unconfirmed.optimize();
         let last = &checkpoints.root;
         let snapshot = std::mem::take(&mut checkpoints.needs_snapshot) || last.map.wants_snapshot();
+        checkpoints.is_writing_snapshot = snapshot;
         if !checkpoints.saving_seed {
             let pages = changed.iter().map(|page| page.0).collect();
             let log = last.checkpoint.position..image.point.position;
@@ -203,7 +211,9 @@ impl Store {
         if !std::mem::take(&mut checkpoints.only_makes_room) {
             self.out.push(Event::Checkpointed(root.sequence));
         }
+        self.read_back.note_map(&root);
         checkpoints.root = root;
+        checkpoints.is_writing_snapshot = false;
         checkpoints.root_is_amended = false;
         checkpoints.stage = Stage::Idle;
         // The seed may have cut short a checkpoint that someone was counting on.

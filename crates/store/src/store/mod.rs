@@ -13,6 +13,7 @@ mod check;
 mod checkpoints;
 mod export;
 mod invariants;
+mod map_read_back;
 mod read_back;
 mod repair;
 mod replicate;
@@ -30,6 +31,7 @@ use candor_disk::{Buffer, Disk, DiskError, Operation, Outcome};
 use check::Check;
 pub use check::CheckReport;
 use checkpoints::Checkpoints;
+use map_read_back::{MapChecked, MapReadBack};
 use read_back::ReadBack;
 pub(crate) use segments::Segments;
 pub use segments::{Deleting, SegmentBytes, SegmentOutcome};
@@ -65,6 +67,7 @@ pub struct Store {
     time: Option<u64>,
     check: Option<Check>,
     read_back: ReadBack,
+    map_read_back: MapReadBack,
     segments: Segments,
     borrowed: borrowed::Borrowed,
     bookmark: PageId,
@@ -102,6 +105,7 @@ pub(crate) enum Finished {
     MetadataChecked(check::FileFindings),
     /// With the positions of the records that it lacked.
     Rebuilt(ReadId, Vec<(PageId, Buffer)>, Vec<Position>),
+    MapReadBack(MapChecked),
     LogMended(Result<Option<Stretch>, DiskError>),
     Segment(segments::SegmentIo),
 }
@@ -113,6 +117,7 @@ impl Store {
             recovered.root.read_back_from.min(image.point.position)..image.point.position;
         let mut store = Self {
             read_back: ReadBack::default(),
+            map_read_back: MapReadBack::new(to_read_back.start.min(recovered.map_on_disk)),
             segments: recovered.segments,
             borrowed: Default::default(),
             bookmark: recovered.root.bookmark,
@@ -197,6 +202,7 @@ impl Store {
         }
         self.advance_check();
         self.advance_checkpoint();
+        self.advance_map_read_back();
         // Until a seed is saved a restart finds the old map, which a patched page would be ahead of.
         if !self.checkpoints.is_saving_seed() {
             let is_late = self.is_checkpoint_late();
@@ -289,6 +295,7 @@ impl Store {
                 self.log.written();
                 self.out.push(Event::LogMended);
             }
+            Step::Done(Finished::MapReadBack(done)) => self.map_read_back_done(done),
             Step::Done(Finished::Segment(done)) => self.segment_io_done(done),
             Step::Done(Finished::Rebuilt(id, pages, holes)) => {
                 self.borrowed.note_holes(holes);
@@ -341,6 +348,7 @@ impl Store {
             self.flush_now = true;
             self.pager.sync_repairs(&mut self.out);
             self.checkpoint_if_old(now);
+            self.map_read_back.tick(now);
             self.log.retry_failed_read();
             self.reopen_if_due(now);
         }
@@ -352,6 +360,7 @@ impl Store {
         self.failure.is_none()
             && (unsaved
                 || must_read_again
+                || self.map_read_back.is_paused()
                 || !self.out.is_drained()
                 || self.pager.has_due_pages()
                 || self.pager.unconfirmed.wants_sync())

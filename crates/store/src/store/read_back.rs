@@ -22,6 +22,8 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 
 use super::Store;
+use crate::map::MapExtent;
+use crate::root::Root;
 use crate::{Config, Position};
 
 /// The pages that changed between two checkpoints.
@@ -29,6 +31,8 @@ struct Batch {
     /// The part of their log that only the ring has.
     log: Range<Position>,
     pages: RoaringBitmap,
+    /// The map at the log's end, if it was saved since the start.
+    map: Option<MapExtent>,
 }
 
 #[derive(Default)]
@@ -44,13 +48,30 @@ impl ReadBack {
     pub fn add(&mut self, config: &Config, log: Range<Position>, pages: RoaringBitmap) {
         let may_join = self.batches.len() > usize::from(self.is_under_way);
         match self.batches.back_mut() {
-            _ if !config.reads_back || pages.is_empty() => {}
+            // Log that changes no page counts too: recovery cannot cross a gap between segments.
+            _ if !config.reads_back || (pages.is_empty() && log.is_empty()) => {}
             Some(last) if may_join && log.start - last.log.start < config.log_bytes / 16 => {
                 last.log.end = log.end;
                 last.pages |= pages;
             }
-            _ => self.batches.push_back(Batch { log, pages }),
+            _ => self.batches.push_back(Batch {
+                log,
+                pages,
+                map: None,
+            }),
         }
+    }
+
+    pub fn note_map(&mut self, root: &Root) {
+        let last = self.batches.back_mut();
+        if let Some(batch) = last.filter(|batch| batch.log.end == root.checkpoint.position) {
+            batch.map = Some(root.map);
+        }
+    }
+
+    /// The end of the batch under way, and the map as of then.
+    pub fn map_under_way(&self) -> Option<(Position, Option<MapExtent>)> {
+        self.under_way().map(|batch| (batch.log.end, batch.map))
     }
 
     /// The ring must keep everything from here on.
@@ -120,7 +141,7 @@ impl Store {
     }
 
     /// Starts on the oldest batch, if it is due. [`Store::inspect`] its pages. Then keep its log,
-    /// if any of them is unconfirmed, and call [`Store::finish_read_back`].
+    /// if any of them is unconfirmed or until [`Store::is_map_read_back`], and call [`Store::finish_read_back`].
     pub fn begin_read_back(&mut self) -> Option<RoaringBitmap> {
         if self.read_back.is_under_way || !self.is_step_due(5) {
             return None;

@@ -78,7 +78,7 @@ pub(crate) enum SegmentIo {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SegmentBytes {
     pub all: u64,
-    /// Those that are known to be this copy's only source of some page.
+    /// Those that are known to be this copy's only source of some page, or of its map.
     pub needed: u64,
 }
 
@@ -125,7 +125,7 @@ impl Segments {
     }
 
     /// Those that hold log, by their start.
-    pub fn of_log(&self) -> impl Iterator<Item = Segment> {
+    pub fn of_log(&self) -> impl DoubleEndedIterator<Item = Segment> {
         (self.entries.keys().copied()).filter(|segment| !segment.is_of_images())
     }
 
@@ -171,11 +171,15 @@ impl Store {
         let is_reached = |segment: &Segment| segment.end() <= self.applied().position;
         let segments = self.segments.entries.keys().copied().filter(is_reached);
         let mut old = segments.filter(|it| it.end() <= through || it.is_of_images());
-        old.find(|&it| !self.is_needed(it)).map(|it| it.0)
+        let is_in_map = |it: Segment| it.is_of_images() || self.is_map_read_back(it.end());
+        (old.find(|&it| is_in_map(it) && !self.is_needed(it))).map(|it| it.0)
     }
 
     /// Images in memory count here, since [`Store::delete_segment`] saves them first.
     fn is_needed(&self, segment: Segment) -> bool {
+        if !segment.is_of_images() && self.is_map_lost(segment.end()) {
+            return true;
+        }
         let images = self.pager.unconfirmed.images();
         let needs = |page| {
             // Saving one that is older than a damaged segment's would change nothing.

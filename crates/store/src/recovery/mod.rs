@@ -2,6 +2,8 @@
 //! where the log really ends: what lies beyond the last known commit is left for the caller to
 //! commit or cut.
 
+mod roll;
+
 use std::sync::Arc;
 
 use candor_disk::{BLOCK_BYTES, FileKind};
@@ -33,6 +35,8 @@ pub type Opening = Step<Result<Store, StoreError>>;
 pub(crate) struct Recovered {
     pub root: Root,
     pub image: MapImage,
+    /// Where the map stood before segments brought it forward.
+    pub map_on_disk: Position,
     pub scan: Scan,
     pub page_file_bytes: u64,
     /// The highest position that anything on this disk says was committed.
@@ -71,20 +75,42 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     let findings_before = findings.len();
     let image = load_map(io, config, &mut root, &mut findings).await;
     refuse_other_format(&findings)?;
-    let image = match image {
+    let mut image = match image {
         Some(image) => image,
         None if mode == OpenMode::Salvage => MapImage::genesis(),
         None => return Err(findings.swap_remove(findings_before).into()),
     };
-    let needs_snapshot = named.is_none() || findings.len() > findings_before;
+    let mut needs_snapshot = named.is_none() || findings.len() > findings_before;
     let root_epoch = root.checkpoint.last.epoch;
+    let segments = match config.reads_back {
+        true => Segments::load(io, config).await?,
+        false => Segments::default(),
+    };
+    let map_on_disk = image.point.position;
+    let mut scan = scan_from(io, config, &root, &image).await;
+    let kept: Vec<_> = segments.of_log().collect();
+    if kept.iter().any(|it| it.holds(scan.end.position))
+        && !scan.stopped_by.is_read_error()
+        && !Sabotage::NoRollingThroughSegments.is_on()
+    {
+        let mut rolled = image.clone();
+        findings.extend(
+            roll::roll_forward(io, config, &kept, &mut rolled)
+                .await
+                .err(),
+        );
+        let is_sound = rolled.map.digest() == rolled.point.digest;
+        if is_sound && rolled.point.position > scan.end.position {
+            if findings.is_empty() {
+                findings.push(scan.stopped_by);
+            }
+            (image, needs_snapshot) = (rolled, true);
+            root.read_back_from = image.point.position;
+            scan = scan_from(io, config, &root, &image).await;
+        }
+    }
     root.checkpoint = image.point;
     root.marks.retain(|&mark| mark <= image.point.position);
-
-    // A seeded copy's log starts at its checkpoint. Any other must hold the record before it.
-    let expects_last = root.marks.iter().any(|&mark| mark < image.point.position);
-    let timeline = image.map.epochs.timeline(image.point.position);
-    let scan = log::scan(io, config, image.point, timeline, expects_last).await;
     if root_epoch < scan.timeline {
         root.known_commit = Position::START;
     }
@@ -112,13 +138,10 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     } else if known_commit > scan.end.position {
         findings.push(scan.hole(config));
     }
-    let segments = match config.reads_back {
-        true => Segments::load(io, config).await?,
-        false => Segments::default(),
-    };
     Ok(Recovered {
         root,
         image,
+        map_on_disk,
         scan,
         page_file_bytes,
         known_commit,
@@ -128,6 +151,13 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         segments,
         unread,
     })
+}
+
+async fn scan_from(io: &Io, config: &Config, root: &Root, image: &MapImage) -> Scan {
+    // A seeded copy's log starts at its checkpoint. Any other must hold the record before it.
+    let expects_last = root.marks.iter().any(|&mark| mark < image.point.position);
+    let timeline = image.map.epochs.timeline(image.point.position);
+    log::scan(io, config, image.point, timeline, expects_last).await
 }
 
 /// What a newer program wrote is not damage. Working around it would end in overwriting it.

@@ -1,0 +1,91 @@
+//! Disks lose writes of their map or root, and the ring moves on (I9).
+
+use std::panic;
+
+use candor_disk::{Fault, FileKind, Filter, Rule};
+use candor_replica::NodeId;
+use candor_sim::cluster::{Cluster, NODES, Path};
+use candor_store::sabotage::Sabotage;
+
+use crate::damage::*;
+use crate::kept_log::{kill_and_start, lap_promptly};
+use crate::{SECOND, scenario_of};
+
+const MAPS: [FileKind; 2] = [FileKind::MapA, FileKind::MapB];
+
+fn drop_writes(cluster: &mut Cluster, nodes: &[NodeId], kinds: &[FileKind], times: u64) {
+    cluster.set_repair(unscrubbed());
+    stop_clients(cluster);
+    for &node in nodes {
+        for &kind in kinds {
+            (cluster.disk(node)).script(Rule::new(Fault::Drop, cluster.file(kind)).times(times));
+        }
+    }
+    deliver_long(cluster, COLD..COLD + 1);
+    cluster.save(nodes);
+}
+
+/// The script passes, and fails without that defence.
+fn needs(defence: Sabotage, script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
+    (0..2).for_each(|seed| scenario_of(seed, &script));
+    Sabotage::set(Some(defence));
+    let run = panic::catch_unwind(|| scenario_of(0, &script));
+    Sabotage::set(None);
+    assert!(run.is_err(), "{defence:?} went unnoticed");
+}
+
+#[test]
+fn one_lost_write_of_every_map_is_mended_before_its_log_goes() {
+    needs(Sabotage::NoMapReadBack, |cluster, [active, ..]| {
+        drop_writes(cluster, &NODES, &MAPS, 1);
+        lap_promptly(cluster, 2, |_| {});
+        kill_and_start(cluster, &NODES);
+        cluster.read_inbox(active, COLD).unwrap();
+    });
+}
+
+#[test]
+fn disks_that_never_take_their_map_or_root_keep_the_log_and_start_from_it() {
+    for kinds in [&MAPS[..], &[FileKind::Root]] {
+        needs(Sabotage::NoMapReadBack, |cluster, [active, ..]| {
+            drop_writes(cluster, &NODES, kinds, u64::MAX);
+            lap_promptly(cluster, 2, |_| {});
+            cluster.run_for(30 * SECOND);
+            for _ in 0..2 {
+                kill_and_start(cluster, &NODES);
+                cluster.read_inbox(active, COLD).unwrap();
+                cluster.run_for(30 * SECOND);
+            }
+            for node in NODES {
+                cluster.disk(node).clear_script();
+            }
+            let keeps_log = |it: &Cluster, node| it.replica(node).store().has_segments();
+            assert!(cluster.run_until(60 * SECOND, |it| {
+                !NODES.iter().any(|&node| keeps_log(it, node))
+            }));
+        });
+    }
+}
+
+#[test]
+fn maps_that_two_caches_lose_after_the_read_back_come_from_the_log_kept_for_the_third() {
+    let script = |cluster: &mut Cluster, [active, passive, away]: [NodeId; 3]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        cluster.kill(away);
+        for node in [active, passive] {
+            let files = Filter::kinds([FileKind::MapA, FileKind::MapB, FileKind::Root]);
+            cluster.disk(node).start_cache_fault(files);
+        }
+        deliver_long(cluster, COLD..COLD + 1);
+        lap_promptly(cluster, 2, |_| {});
+        assert!(cluster.count(Path::LogKept) > 0);
+        for node in [active, passive] {
+            cluster.kill(node);
+            cluster.disk(node).lose_cache();
+        }
+        kill_and_start(cluster, &NODES);
+        cluster.read_inbox(active, COLD).unwrap();
+    };
+    needs(Sabotage::NoRollingThroughSegments, script);
+}

@@ -1,0 +1,41 @@
+//! Bringing a map forward through the segments, when the disk has lost its later checkpoints and the
+//! ring has moved on. Segments hold only applied log, so every record that continues the chain counts.
+
+use crate::log::Segment;
+use crate::map::MapImage;
+use crate::routine::Io;
+use crate::{Config, Finding, Record};
+
+/// After a read error the image is as far as it got.
+pub(super) async fn roll_forward(
+    io: &Io,
+    config: &Config,
+    segments: &[Segment],
+    image: &mut MapImage,
+) -> Result<(), Finding> {
+    for segment in segments {
+        while segment.holds(image.point.position) {
+            let from = image.point;
+            for record in segment.read_records(io, config, from.position).await? {
+                if !record.follows(&image.point) {
+                    break;
+                }
+                apply(&record, image);
+            }
+            if image.point == from {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The lost checkpoints said which pages they could not write, so each must be read back.
+fn apply(record: &Record, image: &mut MapImage) {
+    image.map.epochs.observe(record.lsn());
+    for change in record.changes() {
+        image.map.set(change.page, record.position());
+        image.unconfirmed.insert(change.page.0);
+    }
+    image.point = record.end();
+}
