@@ -47,11 +47,8 @@ pub(crate) async fn note_commits(host: Host) {
         is_in_doubt |= starts.borrow_and_update().has_changed();
         let mut commits = noted.clone();
         for (&id, copy) in host.0.copies.iter() {
-            let commit = copy.inspect(|database| {
-                let replica = database.replica();
-                let now = host.now().unix_seconds;
-                (replica.serving()).map(|_| NotedCommit::of(replica.store(), now))
-            });
+            let now = host.now().unix_seconds;
+            let commit = copy.inspect(|database| database.replica().commit_to_note(now));
             let is_news = |it: &NotedCommit| noted.get(&id).is_none_or(|last| it.is_beyond(last));
             commits.extend(commit.ok().flatten().filter(is_news).map(|it| (id, it)));
         }

@@ -86,7 +86,13 @@ impl World {
                 return self.with_move_step(scenario, me, change);
             }
         };
+        // It matters only when disks lie together, and would enlarge the other searches.
+        let commit_at_drop = match change {
+            Change::DropAcker(_) if scenario.liars_overlap => copy.committed,
+            _ => record.commit_at_drop,
+        };
         let next = Record {
+            commit_at_drop,
             published: record.epoch,
             active: me,
             ackers,

@@ -80,7 +80,7 @@ impl World {
         self.restart(scenario, me, disk);
     }
 
-    /// What is still owed when disks lie together: the log up to the noted commit position, and
+    /// What is still owed when disks lie together: the log up to the coordinator's commit positions, and
     /// if the third copy answers, as far as the disks hold every entry between them.
     fn excuse(&mut self, scenario: &Scenario) {
         let is_held = |&position: &u8| {
@@ -89,7 +89,8 @@ impl World {
         };
         let held = (0..self.owed.end()).take_while(is_held).count() as u8;
         let found = if scenario.third_answers { held } else { 0 };
-        self.owed = self.owed.until(found.max(self.noted_commit));
+        let known = self.noted_commit.max(self.record.commit_at_drop);
+        self.owed = self.owed.until(found.max(known));
     }
 
     pub fn restore(&mut self, scenario: &Scenario, backup: Record) {

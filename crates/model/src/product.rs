@@ -89,6 +89,12 @@ impl Scenario {
             noted_commit
         };
         let mut assignment = assignment(claim);
+        if !self.has(Mutation::IgnoreCommitAtDrop) {
+            assignment.commit_at_drop = Some(NotedCommit {
+                position: self.position(claim.commit_at_drop),
+                ..NotedCommit::default()
+            });
+        }
         for (node, member) in &mut assignment.members {
             match (heard.get(node), self.mutation) {
                 (Some(its), Some(Mutation::TrustByName | Mutation::TrustRestartedDisk)) => {

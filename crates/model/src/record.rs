@@ -90,6 +90,7 @@ pub struct Record {
     pub published: u8,
     pub active: Node,
     pub ackers: Nodes,
+    pub commit_at_drop: u8,
     pub members: [Member; NODES],
     pub stage: Stage,
     pub doubted: bool,

@@ -111,6 +111,8 @@ pub enum Mutation {
     /// A log ends at its first hole, and what lies beyond says nothing.
     CutAtHole,
     IgnoreNotedCommit,
+    /// A failover passes over a dropped acker, whatever was committed when it was dropped.
+    IgnoreCommitAtDrop,
     /// A passive never cuts a tail that its leader lacks.
     KeepDivergedTail,
     /// The old copy goes before the new one has verified its pages.

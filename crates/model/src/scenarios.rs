@@ -113,6 +113,21 @@ pub const TWO_LIARS_AND_NOTED_COMMITS: Scenario = Scenario {
     ..Scenario::PLAIN
 };
 
+pub const TWO_LIARS_AND_DROPPED_ACKER: Scenario = Scenario {
+    name: "two liars and a dropped acker",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        acker_changes: 1,
+        lies: 2,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    liars_overlap: true,
+    sights: &[LostMailIsFetched],
+    ..Scenario::PLAIN
+};
+
 pub const RESTORE_AND_THREE_RESTARTS: Scenario = Scenario {
     name: "a restore and three restarts",
     budget: Budget {

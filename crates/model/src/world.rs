@@ -50,6 +50,7 @@ impl World {
             ackers,
             stage,
             doubted: false,
+            commit_at_drop: 0,
         };
         let created = Record {
             version: 1,

@@ -273,6 +273,13 @@ fn ignoring_the_noted_commit_loses_mail() {
 }
 
 #[test]
+fn the_commit_position_at_the_drop_of_an_acker_keeps_its_mail_from_two_liars() {
+    assert_holds(TWO_LIARS_AND_DROPPED_ACKER);
+    let scenario = TWO_LIARS_AND_DROPPED_ACKER.mutated(IgnoreCommitAtDrop);
+    assert_breaks(OneHistory, scenario);
+}
+
+#[test]
 fn keeping_a_diverged_tail_leaves_a_copy_out() {
     assert_breaks(
         ServiceResumes,

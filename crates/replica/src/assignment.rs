@@ -4,7 +4,7 @@ use std::fmt;
 use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{FolderId, InstanceId, Member, Move};
+use crate::{FolderId, InstanceId, Member, Move, NotedCommit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
@@ -31,6 +31,10 @@ pub struct Assignment {
     pub active: NodeId,
     /// The passives whose acknowledgements may have counted towards a commit.
     pub ackers: Vec<NodeId>,
+    /// What was committed when an acker was last dropped. A failover no longer waits for that copy,
+    /// unless the others have lost some of this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commit_at_drop: Option<NotedCommit>,
     /// Only the instance named here speaks for an active or an acker. An entry stays when its acker
     /// is dropped, so that the folder is remembered.
     pub members: BTreeMap<NodeId, Member>,
@@ -74,6 +78,7 @@ impl Assignment {
             published_epoch: Epoch(0),
             active: copies[0],
             ackers: copies[1..].to_vec(),
+            commit_at_drop: None,
             members: BTreeMap::new(),
             copies,
             preferred: None,
@@ -101,6 +106,11 @@ impl Assignment {
     /// Whether `instance` is the one that last became the active or an acker for `node`.
     pub fn names(&self, node: NodeId, instance: InstanceId) -> bool {
         (self.members.get(&node)).is_some_and(|member| member.instance == instance)
+    }
+
+    /// The highest commit position that the coordinator knows of, given the nodes' notes.
+    pub(crate) fn known_commit(&self, noted: NotedCommit) -> NotedCommit {
+        noted.max(self.commit_at_drop.unwrap_or_default())
     }
 
     pub(crate) fn enrol(&mut self, node: NodeId, instance: InstanceId, folder: FolderId) {

@@ -21,8 +21,8 @@ use crate::repair::{Cases, Pacer};
 use crate::space::Footprint;
 use crate::standing::Standing;
 use crate::{
-    Action, FolderId, Health, InstanceId, Message, NoRoom, NodeId, Notice, Placement, Room,
-    SpaceGauge, Suspicion,
+    Action, FolderId, Health, InstanceId, Message, NoRoom, NodeId, NotedCommit, Notice, Placement,
+    Room, SpaceGauge, Suspicion,
 };
 
 /// A disk that has sat on a request for this long counts as hung.
@@ -86,6 +86,9 @@ pub(crate) struct Context {
     pub lost_everywhere: RoaringBitmap,
     pub dismissals: Dismissals,
     pub trusted: bool,
+    /// The highest that a published leader has named. It may lie beyond this log, so it stays out of
+    /// the root: after a power cut the disk would be blamed for log that it never had.
+    pub told_commit: NotedCommit,
     pub unwilling_until: Duration,
     /// An operator's order to activate whatever is missing.
     pub force: Option<PendingForce>,
@@ -135,6 +138,7 @@ impl Context {
             up: BTreeSet::new(),
             actions: VecDeque::new(),
             trusted: Sabotage::TrustRestartedDisk.is_on(),
+            told_commit: NotedCommit::default(),
             unwilling_until: Duration::ZERO,
             force: None,
             hides_divergence: false,
@@ -320,6 +324,7 @@ impl Context {
             log_start: store.log_start(),
             committed: store.committed(),
             known_commit: store.known_commit(),
+            told_commit: self.told_commit,
             timeline: store.timeline(),
             placement: self.placement.clone(),
         }

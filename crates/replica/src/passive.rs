@@ -12,7 +12,7 @@ use crate::failover::Canvass;
 use crate::invariant::invariant;
 use crate::message::{Ack, Append, Remedy, Session};
 use crate::succession::Succession;
-use crate::{InstanceId, Message, NodeId, Notice};
+use crate::{InstanceId, Message, NodeId, NotedCommit, Notice};
 
 /// The first claim may rest on an outdated record, or meet a change of the ackers.
 const TAKE_OVER_WITHIN: Duration = Duration::from_secs(2);
@@ -376,6 +376,7 @@ impl Passive {
                 }
                 // Since `resume`, this log is a prefix of the leader's, so its commits hold here.
                 cx.store.commit(stream.commit);
+                stream.remember_commit(cx, self.epoch);
                 if stream.has_all_commits(cx, self.epoch) {
                     cx.store.confirm_log_end();
                 }
@@ -387,6 +388,17 @@ impl Passive {
 }
 
 impl Stream {
+    /// A position means something only in its timeline, and this log may not have reached the leader's.
+    fn remember_commit(&self, cx: &mut Context, epoch: Epoch) {
+        if self.trusted_at.is_some() && !epoch.starts_timeline(cx.store.end().last.epoch) {
+            cx.told_commit = cx.told_commit.max(NotedCommit {
+                timeline: cx.store.timeline(),
+                position: self.commit,
+                unix_seconds: 0,
+            });
+        }
+    }
+
     /// Whether the log in memory has all that was committed before this session.
     fn has_all_commits(&self, cx: &Context, epoch: Epoch) -> bool {
         let end = cx.store.end();

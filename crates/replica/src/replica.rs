@@ -1,5 +1,6 @@
 mod export;
 mod messages;
+mod notes;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

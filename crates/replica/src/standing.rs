@@ -1,7 +1,7 @@
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
-use crate::{FolderId, InstanceId, Placement};
+use crate::{FolderId, InstanceId, NotedCommit, Placement};
 
 /// What a copy says of itself, from memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Standing {
     pub log_start: Position,
     pub committed: Position,
     pub known_commit: Position,
+    /// What a leader said was committed, however little of that had reached this copy.
+    pub told_commit: NotedCommit,
     /// The timeline of its log's end.
     pub timeline: Epoch,
     /// The latest that it knows of.

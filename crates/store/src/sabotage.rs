@@ -55,6 +55,12 @@ pub enum Sabotage {
     NoMapReadBack,
     /// Recovery replays the ring alone.
     NoRollingThroughSegments,
+    /// Passives note no commit positions in the coordinator.
+    OnlyActiveNotes,
+    /// A failover takes no heed of the commit positions that lagging copies were told.
+    ForgetToldCommit,
+    /// The record that drops an acker does not say what was committed.
+    DropAckerWithoutCommit,
     /// Tags are made with a key of zeros, which any sender of mail can use too.
     NoSecret,
     /// Every process of a node passes for the same one, in claims, promises and acknowledgements.

@@ -18,7 +18,7 @@ use super::{Active, Feed};
 use crate::context::Context;
 use crate::invariant::invariant;
 use crate::message::Ack;
-use crate::{Assignment, InstanceId, NodeId, Notice, Proof};
+use crate::{Assignment, InstanceId, NodeId, NotedCommit, Notice, Proof};
 
 #[derive(Default)]
 pub(super) struct Ackers {
@@ -191,6 +191,9 @@ impl Active {
             ..self.assignment.successor()
         };
         next.enrol(cx.me, cx.instance, cx.folder);
+        if removes && next.ackers != *listed && !Sabotage::DropAckerWithoutCommit.is_on() {
+            next.commit_at_drop = Some(NotedCommit::of(&cx.store, 0));
+        }
         // An acker that merely stays keeps its entry: the instance that follows for it now may be
         // another, and still lack what the listed one acknowledged.
         for (&node, feed) in &self.feeds {

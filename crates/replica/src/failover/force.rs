@@ -57,7 +57,7 @@ impl Loss {
         unbroken.values_mut().for_each(|its| its.islands.clear());
         let best = chain::best(&unbroken, known.published_epoch);
         let (kept_epoch, kept) = rank(&best, known.published_epoch);
-        let known_commit = rule::known_commit(&best, noted, heard);
+        let known_commit = rule::known_commit(&best, known.known_commit(noted), heard);
         // A trusted copy holds all that it ever had.
         let with_evidence = heard.iter().filter(|(_, its)| {
             its.has_unread || !its.islands.is_empty() || (!its.trusted && known_commit > kept)

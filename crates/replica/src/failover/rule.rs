@@ -112,6 +112,7 @@ pub fn judge(
 
     let chain = chain::best(heard, assignment.published_epoch);
     let (epoch, end) = end_of(&chain);
+    let noted_commit = assignment.known_commit(noted_commit);
     if epoch < assignment.published_epoch || end < known_commit(&chain, noted_commit, heard) {
         return wait(WaitReason::LostLog, silent);
     }
@@ -135,6 +136,9 @@ pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> 
     let timelines = heard.values().filter(is_on_chain).map(|its| its.timeline);
     let timeline = timelines.max().unwrap_or_default();
     let counts = |of| of >= timeline || Sabotage::CommitsOutliveTimeline.is_on();
+    let told = heard.values().map(|its| its.told_commit);
+    let told = told.filter(|_| !Sabotage::ForgetToldCommit.is_on());
+    let noted = told.fold(noted, NotedCommit::max);
     let noted = match noted.timeline > timeline {
         // The chain lacks that whole timeline, however long it is.
         true => noted.position.max(end_of(chain).1 + 1),

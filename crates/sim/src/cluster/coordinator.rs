@@ -20,6 +20,7 @@ pub(super) struct Coordinator {
     backup: CoordinatorReply,
     is_cut_off: PerNode<bool>,
     room: Room,
+    has_stopped_noting: bool,
 }
 
 /// As in etcd, a full coordinator answers reads, and fails every swap whether it matches or not.
@@ -42,6 +43,7 @@ impl Coordinator {
             state,
             is_cut_off: PerNode::default(),
             room: Room::Plenty,
+            has_stopped_noting: false,
         }
     }
 }
@@ -182,15 +184,24 @@ impl Cluster {
         }
     }
 
+    /// As if all that follows happened between two notes.
+    pub fn stop_noting_commits(&mut self) {
+        self.coordinator.has_stopped_noting = true;
+    }
+
     pub(super) fn note_commits(&mut self) {
+        if self.coordinator.has_stopped_noting {
+            return;
+        }
         for &node in self.machines() {
             if let Some(replica) = self.nodes[node].replica()
+                && let Some(commit) = replica.commit_to_note(0)
                 && self.nodes[node].is_awake()
                 && !self.coordinator.is_cut_off[node]
                 && self.coordinator.room == Room::Plenty
             {
                 let noted = &mut self.coordinator.state.noted_commit;
-                *noted = NotedCommit::of(replica.store(), 0).max(*noted);
+                *noted = commit.max(*noted);
             }
         }
         let delay = millis(&mut self.random, 2_000, 8_000);

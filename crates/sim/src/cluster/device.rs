@@ -220,6 +220,14 @@ impl Cluster {
         device.placement = device.backed_up_placement.clone();
     }
 
+    /// The same, but the present contents become the backup.
+    pub fn exchange_disk_with_backup(&mut self, node: NodeId) {
+        self.kill(node);
+        let present = self.nodes[node].device.disk.inner().clone();
+        self.roll_back_disk(node);
+        self.nodes[node].device.backup = present;
+    }
+
     /// Kills the node, and empties its disk.
     pub fn wipe_disk(&mut self, node: NodeId) {
         self.totals.hit(Path::EmptyDisk);

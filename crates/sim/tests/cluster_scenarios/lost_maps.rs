@@ -1,7 +1,5 @@
 //! Disks lose writes of their map or root, and the ring moves on (I9).
 
-use std::panic;
-
 use candor_disk::{Fault, FileKind, Filter, Rule};
 use candor_replica::NodeId;
 use candor_sim::cluster::{Cluster, NODES, Path};
@@ -9,7 +7,7 @@ use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
 use crate::kept_log::{kill_and_start, lap_promptly};
-use crate::{SECOND, scenario_of};
+use crate::{SECOND, needs};
 
 const MAPS: [FileKind; 2] = [FileKind::MapA, FileKind::MapB];
 
@@ -23,15 +21,6 @@ fn drop_writes(cluster: &mut Cluster, nodes: &[NodeId], kinds: &[FileKind], time
     }
     deliver_long(cluster, COLD..COLD + 1);
     cluster.save(nodes);
-}
-
-/// The script passes, and fails without that defence.
-fn needs(defence: Sabotage, script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
-    (0..2).for_each(|seed| scenario_of(seed, &script));
-    Sabotage::set(Some(defence));
-    let run = panic::catch_unwind(|| scenario_of(0, &script));
-    Sabotage::set(None);
-    assert!(run.is_err(), "{defence:?} went unnoticed");
 }
 
 #[test]

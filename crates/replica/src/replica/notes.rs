@@ -1,0 +1,25 @@
+use candor_store::Position;
+use candor_store::sabotage::Sabotage;
+
+use super::Replica;
+use crate::NotedCommit;
+use crate::roles::Role;
+
+impl Replica {
+    /// What this copy's node should note in the coordinator. A note never goes down, so a copy has
+    /// one only while it serves or streams: any other may hold a fork.
+    pub fn commit_to_note(&self, unix_seconds: u64) -> Option<NotedCommit> {
+        match &self.role {
+            Role::Passive(passive) if passive.session().is_some() => {
+                let told = self.cx.told_commit;
+                (told.position > Position::START && !Sabotage::OnlyActiveNotes.is_on()).then_some(
+                    NotedCommit {
+                        unix_seconds,
+                        ..told
+                    },
+                )
+            }
+            _ => (self.serving()).map(|_| NotedCommit::of(self.store(), unix_seconds)),
+        }
+    }
+}
