@@ -19,6 +19,8 @@ use crate::{
     Config, Damage, Finding, LogPoint, PAGE_BYTES, PageCache, Position, Store, StoreError, envelope,
 };
 
+const MAP_READS: usize = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
     /// The copy must be there.
@@ -43,6 +45,8 @@ pub(crate) struct Recovered {
     pub known_commit: Position,
     /// The map on disk is not the one in memory, so deltas cannot be added to it.
     pub needs_snapshot: bool,
+    /// The map and the log together end before the root's checkpoint.
+    pub is_behind_root: bool,
     pub findings: Vec<Finding>,
     /// Something that could not be read, and was worked around.
     pub read_error: Option<Finding>,
@@ -73,7 +77,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     config.validate()?;
 
     let findings_before = findings.len();
-    let image = load_map(io, config, &mut root, &mut findings).await;
+    let image = load_map_with_care(io, config, &mut root, &mut findings).await;
     refuse_other_format(&findings)?;
     let mut image = match image {
         Some(image) => image,
@@ -109,6 +113,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
             scan = scan_from(io, config, &root, &image).await;
         }
     }
+    let is_behind_root = scan.end.position < root.checkpoint.position;
     root.checkpoint = image.point;
     root.marks.retain(|&mark| mark <= image.point.position);
     if root_epoch < scan.timeline {
@@ -146,6 +151,7 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
         page_file_bytes,
         known_commit,
         needs_snapshot,
+        is_behind_root,
         findings,
         read_error: read_error.or(segments.read_error.clone()),
         segments,
@@ -263,6 +269,31 @@ async fn refusal_of(io: &Io, foreign: Finding) -> StoreError {
         return StoreError::Format { file, found };
     }
     foreign.into()
+}
+
+/// Falling back may give up the copy's whole state, so one read is not enough to go by.
+async fn load_map_with_care(
+    io: &Io,
+    config: &Config,
+    root: &mut Root,
+    findings: &mut Vec<Finding>,
+) -> Option<MapImage> {
+    let (named, before) = (root.clone(), findings.len());
+    let mut best = load_map(io, config, root, findings).await;
+    let reach = |image: &Option<MapImage>| image.as_ref().map(|it| it.point.position);
+    for _ in 1..MAP_READS {
+        // `OpeningRetries` deals with read errors.
+        let is_doubtful = findings[before..].iter().any(|it| !it.is_read_error());
+        if !is_doubtful || reach(&best) == Some(named.checkpoint.position) {
+            break;
+        }
+        let mut again = named.clone();
+        let image = load_map(io, config, &mut again, &mut Vec::new()).await;
+        if reach(&image) > reach(&best) {
+            (best, *root) = (image, again);
+        }
+    }
+    best
 }
 
 /// The map that the root names, or else the newest earlier one, which the log may bring forward.

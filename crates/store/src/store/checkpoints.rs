@@ -53,12 +53,13 @@ pub(super) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(root: Root, needs_snapshot: bool) -> Self {
+    /// A state that `is_behind_root` is not saved until it moves on, as the next start may read more.
+    pub fn new(root: Root, needs_snapshot: bool, is_behind_root: bool) -> Self {
         Self {
             root,
             root_is_amended: needs_snapshot,
             stage: Stage::Idle,
-            requested: needs_snapshot,
+            requested: needs_snapshot && !is_behind_root,
             needs_snapshot,
             is_writing_snapshot: false,
             saving_seed: false,
@@ -145,8 +146,10 @@ impl Store {
             return;
         }
         let unsaved = self.unsaved_bytes();
-        let is_due =
-            unsaved >= self.config.window_bytes() / 2 || (unsaved > 0 && self.is_draining());
+        let is_awaited = self.checkpoints.needs_snapshot && self.read_back_end().is_some();
+        let is_due = unsaved >= self.config.window_bytes() / 2
+            || (unsaved > 0 && self.is_draining())
+            || is_awaited;
         let checkpoints = &mut self.checkpoints;
         if matches!(checkpoints.stage, Stage::Idle) && (checkpoints.requested || is_due) {
             checkpoints.requested = false;

@@ -138,7 +138,11 @@ impl Store {
             cache,
             out: Outbox::default(),
             waiting: Waiting::default(),
-            checkpoints: Checkpoints::new(recovered.root, recovered.needs_snapshot),
+            checkpoints: Checkpoints::new(
+                recovered.root,
+                recovered.needs_snapshot,
+                recovered.is_behind_root,
+            ),
             leader: None,
             time: None,
             check: None,

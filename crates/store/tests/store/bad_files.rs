@@ -2,9 +2,9 @@
 
 use std::fmt::Display;
 
-use candor_disk::{DatabaseId, FileKind};
+use candor_disk::{DatabaseId, FileKind, Outcome, Request};
 use candor_store::{Damage, Epoch, Finding, LogError, OpenMode, PageCache, PageId, Position};
-use candor_store::{Store, StoreError};
+use candor_store::{Step, Store, StoreError};
 
 use crate::harness::{CACHE_BYTES, Node, config, fault, file, finding, new_disk};
 use crate::tampering::{BLOCK, ODD_ROOT};
@@ -307,4 +307,43 @@ fn an_absent_copy_is_not_created_unasked() {
     let error = opening.finish(&*disk).err();
     assert_eq!(error, Some(StoreError::Absent(DatabaseId(1))));
     assert_eq!(disk.total().writes, 0);
+}
+
+/// Restarts a copy whose older map has no log any more, while that many reads of the map are wrong.
+fn restart_with_misread_map(mut misreads: usize) -> (Node, Position) {
+    let mut node = Node::leader();
+    node.lap_the_ring(20);
+    node.save();
+    let end = node.end().position;
+    let mut opening = Store::open(config(1), node.cache.clone(), OpenMode::Salvage);
+    while let Step::Io(request, routine) = opening {
+        let is_map = matches!(request, Request::Read { file, .. } if file.kind == FileKind::MapA);
+        let mut result = request.run(&*node.disk);
+        if let (Ok(Outcome::Read { pieces, .. }), true, 1..) = (&mut result, is_map, misreads) {
+            pieces[0][50] ^= 1;
+            misreads -= 1;
+        }
+        opening = routine.resume(result);
+    }
+    node.store = opening.finish(&*node.disk).unwrap();
+    node.events.clear();
+    node.settle();
+    assert_ne!(node.findings(), []);
+    (node, end)
+}
+
+#[test]
+fn a_misread_map_is_read_again() {
+    let (mut node, end) = restart_with_misread_map(1);
+    assert_eq!(node.end().position, end);
+    node.assert_sound();
+}
+
+#[test]
+fn a_misread_map_is_still_there_at_the_next_start() {
+    let (mut node, end) = restart_with_misread_map(usize::MAX);
+    assert!(node.end().position < end);
+    node.restart();
+    assert_eq!(node.end().position, end);
+    node.assert_sound();
 }
