@@ -91,3 +91,4 @@ These four mends were made by the one who checked. A third person has since chec
 | A change that may have been made is now `InDoubt`, not `Unavailable`. Two tests of quarantine (`a_batch_that_loses_a_page_of_its_spool…`, `a_long_change_that_loses_its_receipt…`) and three of the router expect that. The simulator's history and the outside checker no longer allow a change that was refused outright to take effect | Stricter. Not yet checked by another |
 | Deleting an account no longer waits for a long change or a quarantine. `nobody_sees_half_a_change…` and `only_the_owner_of_a_lost_page…` list a change of quota in its place. In `a_long_change_happens_once_and_leaks_nothing…`, a change whose account was deleted under it gets `NoSuchAccount` | The promise has changed. The checks for leaks and for the next owner's mail are the same, and now meet a deletion half way through a change. Not yet checked by another |
 | Runs of `moving` may have several lying disks, and one finished move in ten rots a page on the three copies. Every move must end, and the last checks always run. The new copy need not have read a page for which an old one has reported no source, and old files may stay while all three copies call a page unrepairable. A dismissed node is given the hint that its watch would give | More faults, and no run is excused any longer. The two exceptions follow from moving without a lost page, which before ended the run unchecked. The draws of each seed differ. Not yet checked by another |
+| The single fault `FullCoordinator`: if the role was returning to the preferred copy anyway, and that claim took the one write that was left, the coordinator gets room again (`cluster` seed 94, once map read-backs had shifted it). Mail must then flow as before. And only copies that serve or stream note commits, as in the product | Any other claim still fails the run. A claim that cannot be published waits just the same with a dead coordinator. Not yet checked by another |
