@@ -12,5 +12,7 @@ the folder is replaced or its account deleted after a forced activation
 (`cut_over::a_folder_that_gave_out_uids_is_never_filled_afresh_under_the_same_validity`). Only keeping UIDNEXT would not do: the source
 gives the same UIDs to its late mail. Spending every value at a deletion would make each trial cost all users a download.
 
+**A miss.** The first fix forgot a folder that is deleted after a forced activation (`a_validity_from_before_a_forced_activation_does_not_come_back`).
+
 **Cost.** Apps fetch such a folder again. A trailing field in the folder's record, and changed calls. Deleting an account reads its
 folders' records. Older data stays readable, but what an earlier build deleted is not remembered.

@@ -21,6 +21,10 @@ pub(super) struct Past {
     /// The source may have been cleared since.
     pub is_cut_over: bool,
     pub spent: Spent,
+    /// That of the first transfer.
+    pub timeline: Option<Epoch>,
+    /// A folder that a transfer filled has given up its name.
+    has_parted: bool,
     /// The only restore whose messages are taken.
     pub restorer: Option<TransferId>,
 }
@@ -55,7 +59,7 @@ impl Spent {
             return Ok(());
         };
         let mut read = || {
-            let spent = Past::read(pages, tree)?.spent;
+            let spent = Past::read(pages, tree)?.spent_in(timeline);
             self.is_all |= spent.is_all;
             spent.listed.into_iter().for_each(|it| self.insert(it));
             for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
@@ -77,6 +81,12 @@ impl Spent {
 }
 
 impl Past {
+    /// A forced activation may have given up UIDs, of which a folder that is gone can't tell.
+    pub fn spent_in(mut self, timeline: Epoch) -> Spent {
+        self.spent.is_all |= self.has_parted && self.timeline != Some(timeline);
+        self.spent
+    }
+
     pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {
         Ok(records::get(pages, tree, keys::PAST_TRANSFERS)?.unwrap_or_default())
     }
@@ -105,8 +115,13 @@ pub(super) fn note_parting(
     tree: Tree,
     folder: &FolderState,
 ) -> Result<()> {
-    match folder.origin.filter(|_| folder.has_given_uids()) {
-        Some(it) => Past::edit(pages, tree, |past| past.spent.insert(it.source_validity())),
-        None => Ok(()),
-    }
+    let Some(origin) = folder.origin else {
+        return Ok(());
+    };
+    Past::edit(pages, tree, |past| {
+        past.has_parted = true;
+        if folder.has_given_uids() {
+            past.spent.insert(origin.source_validity());
+        }
+    })
 }

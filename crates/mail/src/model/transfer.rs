@@ -152,6 +152,9 @@ impl Transfer<'_, '_> {
             }
             _ => return Err(Stop::invalid("the folder has other mail, or has changed")),
         };
+        Past::edit(pages, tree, |it| {
+            _ = it.timeline.get_or_insert(self.timeline)
+        })?;
         // Sessions have seen none of its UIDs, so it is filled afresh.
         if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown)? {
             let last = &mut self.mailbox.header.last_folder;
@@ -180,7 +183,7 @@ impl Transfer<'_, '_> {
     }
 
     fn is_spent(&self, pages: &mut dyn ReadPages, validity: UidValidity) -> Result<bool> {
-        let own = Past::read(pages, self.mailbox.tree()?)?.spent;
+        let own = Past::read(pages, self.mailbox.tree()?)?.spent_in(self.timeline);
         Ok(own.contains(validity) || former::spent(pages, self.address)?.contains(validity))
     }
 

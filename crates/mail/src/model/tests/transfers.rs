@@ -244,6 +244,28 @@ fn a_forced_activation_raises_kept_validities_but_not_those_brought_later() {
 }
 
 #[test]
+fn a_validity_from_before_a_forced_activation_does_not_come_back() {
+    for is_deleted in [false, true] {
+        let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+        let folder = lone.begin(FIRST, "Work", KEPT).unwrap();
+        lone.step(FIRST, finish(folder, 5, 1)).unwrap();
+        lone.lead_in(Epoch(inbox.0 + Epoch::TIMELINE_GAP));
+        let discard = Step::Discard {
+            folder,
+            seen: FIRST,
+            is_diverged: false,
+        };
+        match is_deleted {
+            true => lone.must(ANN, delete_folder("Work")),
+            false => lone.step(SECOND, discard).unwrap(),
+        };
+        let folder = lone.begin(SECOND, "Work", KEPT).unwrap();
+        lone.step(SECOND, finish(folder, 5, 1)).unwrap();
+        assert_ne!(lone.validity("Work"), KEPT);
+    }
+}
+
+#[test]
 fn special_uses_can_be_set_later() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let (name, uses) = ("Gesendet".to_owned(), Uses::SENT);
