@@ -37,7 +37,8 @@ etcd does not link to a peer that has rebooted. One that is not admitted may sti
 that link when it is admitted. We rejected comparing etcd's cluster id: cloned machines share it, and a restore may change it.
 `node moved --config` also used to ask any node that the file listed, so a clone's config moved the original.
 A process is admitted only once it has the list of its peers' records. With that list a second late, a restarted node took a
-clone's copies for its ackers, and was about to have the originals set aside.
+clone's copies for its ackers, and was about to have the originals set aside. A node without a peer's record passes calls and log only to
+the process that answers at that peer's configured address: [the bug](bugs/node-without-etcd-handed-mail-to-a-clone.md).
 
 **The layout** is stored in the folder and the coordinator only once a commit has proved it. Storing it at the first start
 let one wrong config shut out the right one.

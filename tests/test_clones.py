@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 import socket
 import threading
 import time
@@ -12,6 +13,7 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address, candor
 from harness.etcd import Etcd
+from harness.lmtp import LmtpError
 from harness.system import claim_ports, wait_until
 from test_identity import LISTENERS, stop, twin_of
 
@@ -101,6 +103,37 @@ class OwnCoordinator(ClusterCase):
             node.resume()
         wait_until(lambda: not any(3 in linked(clone) for clone in clones), "the clones to be shut out")
         self.assert_copies_identical()
+
+    def test_node_that_restarts_without_etcd_passes_mail_to_its_peers_and_none_to_a_clone(self):
+        *originals, third = self.cluster.nodes
+        clones = self.clone(originals, third.entry["admin"])
+        third.kill()
+        records = lambda: [json.loads(it) for key, it in self.etcd.contents().items() if "/databases/" in key]
+        is_left_out = lambda it: third.id not in (it["active"], *it["ackers"])
+        wait_until(lambda: all(is_left_out(it["assignment"]) for it in records()), "failovers")
+        # With the files of before those failovers, the clone would wait for the third node.
+        for node in originals:
+            node.pause()
+        for node, clone in zip(originals, clones):
+            shutil.rmtree(clone.data)
+            node.copy_disk(clone.data)
+        self.own_etcd.restore(self.etcd.back_up())
+        for clone in clones:
+            self.move(clone)
+            clone.start()
+        wait_until(lambda: {it["state"] for it in clones[0].status()["databases"]} == {"online"}, "the clone")
+        self.etcd.kill()
+        third.start()
+        wait_until(lambda: all(3 in linked(clone) for clone in clones), "the clones to link")
+        with self.assertRaisesRegex(LmtpError, "^4"):
+            third.lmtp().deliver(self.users[0], mail.message("for the cluster"))
+        for clone in clones:
+            clone.kill()
+        for node in originals:
+            node.resume()
+        wait_until(lambda: {it["state"] for it in third.status()["databases"]} == {"online"}, "its peers")
+        third.lmtp().deliver(self.users[0], mail.message("for the cluster"))
+        self.assertEqual(len(originals[0].imap(self.users[0]).bodies()), 1)
 
     def test_move_with_the_config_of_a_clone_goes_to_its_own_coordinator(self):
         (clone,) = self.clone(self.cluster.nodes[:1])

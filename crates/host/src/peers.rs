@@ -71,7 +71,11 @@ impl Drop for Asked<'_> {
 
 impl Host {
     pub(crate) fn send(&self, to: NodeId, frame: Frame) -> bool {
-        self.0.links.send_parts(to, frame.lane(), frame.encode())
+        let (links, lane) = (&self.0.links, frame.lane());
+        match frame.is_harmless() {
+            true => links.send_parts(to, lane, frame.encode()),
+            false => links.send_if_verified(to, lane, frame.encode()),
+        }
     }
 
     /// A query goes with the word of this node's copy, if that is a passive one.
@@ -208,8 +212,18 @@ impl LinkHandler for Host {
 
     fn frames(&self, node: NodeId, _: Lane, frames: &mut Vec<Bytes>) {
         let mut batches = BTreeMap::<DatabaseId, Vec<Work>>::new();
+        let is_verified = self.0.links.is_verified(node);
         for frame in frames.drain(..) {
             let sorted = match Frame::decode(&frame) {
+                Ok(Frame::Ask(id, question)) if !is_verified => {
+                    let response = match question {
+                        Question::Report => Response::Report(self.own_report()),
+                        _ => Response::Nothing,
+                    };
+                    self.respond(Asker::Peer(node, id), response);
+                    None
+                }
+                Ok(frame) if !is_verified && !frame.is_harmless() => None,
                 Ok(Frame::Replica(database, message)) => {
                     Some((database, Work::Input(Input::Message(node, message))))
                 }

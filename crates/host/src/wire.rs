@@ -82,6 +82,14 @@ impl Frame {
         }
     }
 
+    /// Whether it may come from a peer that could be a clone's, or go to one.
+    pub fn is_harmless(&self) -> bool {
+        matches!(
+            self,
+            Self::Respond(..) | Self::ResponsesLost | Self::Word(..) | Self::Health(_)
+        )
+    }
+
     fn for_each_load(&mut self, mut visit: impl FnMut(usize, &mut Bytes)) {
         match self {
             Self::Replica(_, message) => {

@@ -87,6 +87,11 @@ impl Roster {
             })
     }
 
+    /// Like `allows`, but not for want of a record.
+    pub(crate) fn vouches_for(&self, node: NodeId, shown: Credential) -> bool {
+        self.recorded(node).is_some() && self.allows(node, shown)
+    }
+
     /// Ends once `allows` no longer holds. But a process that has been named outlasts an older
     /// record: the coordinator was restored, and the process is about to put its own back.
     pub(crate) async fn await_replacement(&self, node: NodeId, shown: Credential) {

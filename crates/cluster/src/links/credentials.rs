@@ -5,6 +5,8 @@
 //! each end -> generation | address | port key | the port key that it has on record for the other
 //! ```
 
+use std::sync::atomic::Ordering;
+
 use candor_replica::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -64,6 +66,25 @@ impl Peer {
             return Err(HandshakeError::NotAdmitted(self.node));
         }
         Ok(terms)
+    }
+
+    /// Whether the linked process is the recorded one, or the one that answers at the node's address.
+    pub(super) fn is_verified(&self) -> bool {
+        if self.is_verified.load(Ordering::SeqCst) {
+            return true;
+        }
+        let linked = self.linked.lock();
+        let is_verified = linked.is_some_and(|(run, shown)| {
+            *self.dialled.lock() == Some(run) || self.roster.vouches_for(self.node, shown)
+        });
+        self.is_verified.store(is_verified, Ordering::SeqCst);
+        is_verified
+    }
+
+    pub(super) fn note_link(&self, process: Option<(RunId, Credential)>) {
+        let mut linked = self.linked.lock();
+        *linked = process;
+        self.is_verified.store(false, Ordering::SeqCst);
     }
 
     /// Ends, with the reason, once a link on these terms must.
@@ -144,6 +165,8 @@ mod tests {
             queues: Default::default(),
             sockets: Default::default(),
             linked: Default::default(),
+            dialled: Default::default(),
+            is_verified: Default::default(),
             roster: Roster::default(),
         });
         caller.roster.set_own(credential(place));

@@ -19,6 +19,7 @@ mod wire;
 
 use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -89,6 +90,10 @@ struct Peer {
     sockets: Mutex<Weak<Vec<OwnedFd>>>,
     /// The process at the other end of the current link.
     linked: Mutex<Option<(RunId, Credential)>>,
+    /// The process that last answered at `address`.
+    dialled: Mutex<Option<RunId>>,
+    /// Of the current link. It changes only while `linked` is locked.
+    is_verified: AtomicBool,
     roster: Roster,
 }
 
@@ -100,6 +105,8 @@ impl Peer {
             queues: RwLock::default(),
             sockets: Mutex::default(),
             linked: Mutex::default(),
+            dialled: Mutex::default(),
+            is_verified: false.into(),
             roster: roster.clone(),
         })
     }
@@ -175,6 +182,22 @@ impl Links {
                 .as_ref()
                 .is_some_and(|queues| queues[lane as usize].push(frame))
         })
+    }
+
+    /// Like [`Self::send_parts`], but also drops the frame unless [`Self::is_verified`].
+    pub fn send_if_verified(&self, to: NodeId, lane: Lane, frame: Parts) -> bool {
+        self.peers.read().get(&to).is_some_and(|peer| {
+            // While this is held, no other link can take the place of the verified one.
+            let queues = peer.queues.read();
+            (queues.as_ref())
+                .is_some_and(|queues| peer.is_verified() && queues[lane as usize].push(frame))
+        })
+    }
+
+    /// Whether the linked process is known to be that node. A clone's can get a link too, while
+    /// this node has no record of the peer.
+    pub fn is_verified(&self, node: NodeId) -> bool {
+        (self.peers.read().get(&node)).is_some_and(|peer| peer.is_verified())
     }
 
     /// `None` while the link is down. The counts stay zero if the kernel does not tell them.

@@ -2,8 +2,9 @@
 //!
 //! The node with the lower id dials all three lanes under one attempt number. The other node only
 //! *knocks*, once in each run: a handshake that tells the dialler that its old link is dead, and
-//! that now is the time to dial.
+//! that now is the time to dial. It knocks again to verify a caller of which it has no record.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -129,6 +130,7 @@ impl PeerTask {
             let (stream, node) = (self.peer.address.connect().await?, self.peer.node);
             let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
             let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
+            *self.peer.dialled.lock() = Some(run);
             let terms = self.peer.agree_on_terms(wire.stream(), run).await?;
             trial::dial(wire.stream()).await?;
             Ok((run, terms, wire))
@@ -146,6 +148,15 @@ impl PeerTask {
             sleep(retry).await;
             retry = (retry * 2).min(SLOWEST_RETRY);
         }
+    }
+
+    /// Finds out whether the caller is the process that answers at the node's address.
+    async fn call_back(&self) -> Infallible {
+        while !self.peer.is_verified() {
+            _ = self.dial(KNOCK).await;
+            sleep(SLOWEST_RETRY).await;
+        }
+        std::future::pending().await
     }
 
     fn report(&self, failures: &mut FailureLog, error: &HandshakeError) {
@@ -174,7 +185,7 @@ impl PeerTask {
         self.is_carrying.store(true, Ordering::Relaxed);
         let [log, calls, bulk] = Lane::ALL.map(|_| frame_queue());
         *self.peer.queues.write() = Some([log.0, calls.0, bulk.0]);
-        *self.peer.linked.lock() = Some((streams.run, streams.terms.credential));
+        (self.peer).note_link(Some((streams.run, streams.terms.credential)));
         let watched = [Lane::Log, Lane::Calls].map(|lane| streams.lanes[lane as usize].socket());
         let sockets = Arc::new(watched.into_iter().flatten().collect());
         *self.peer.sockets.lock() = Arc::downgrade(&sockets);
@@ -201,11 +212,12 @@ impl PeerTask {
             },
             replacement = replaced => ("the peer has started anew".to_owned(), Some(replacement)),
             reason = self.peer.await_lapse(streams.terms) => (reason.to_owned(), None),
+            never = self.call_back() => match never {},
         };
 
         let queues = self.peer.queues.write().take();
         drop((queues, sockets));
-        *self.peer.linked.lock() = None;
+        self.peer.note_link(None);
         // This waits for readers that are inside the handler, so no frame follows `down`.
         tasks.shutdown().await;
         tracing::warn!("the link to node {node} is down: {reason}");
