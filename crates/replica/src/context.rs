@@ -25,8 +25,6 @@ use crate::{
     Room, SpaceGauge, Suspicion,
 };
 
-/// A disk that has sat on a request for this long counts as hung.
-const DISK_PATIENCE: Duration = Duration::from_secs(2);
 /// How many committed epochs a standing lists. A copy that is further behind cannot be a candidate.
 const EPOCHS_LISTED: usize = 64;
 const MAX_LOG_READS: usize = 16;
@@ -95,6 +93,8 @@ pub(crate) struct Context {
     /// It has dropped the tail of a diverged log from memory, so its standing no longer shows that.
     pub hides_divergence: bool,
     pub io_started: BTreeMap<IoId, Duration>,
+    /// The slowest request that has ended since this copy last claimed an epoch.
+    pub slowest_since_claim: Duration,
     pub log_reads: BTreeMap<ReadId, (Reader, Position)>,
     /// Of reads of the log whose failure would be taken to mean that the records are gone.
     pub log_read_errors: ReadErrorTimer,
@@ -143,6 +143,7 @@ impl Context {
             force: None,
             hides_divergence: false,
             io_started: BTreeMap::new(),
+            slowest_since_claim: Duration::ZERO,
             log_reads: BTreeMap::new(),
             log_read_errors: ReadErrorTimer::default(),
             next_id: 0,
@@ -263,12 +264,6 @@ impl Context {
         self.store.pending().len() > self.cases.len() as u64
     }
 
-    pub fn disk_works(&self) -> bool {
-        let oldest = self.io_started.values().next();
-        self.store.refused_write().is_none()
-            && oldest.is_none_or(|&started| self.since(started) < DISK_PATIENCE)
-    }
-
     /// Whether the other copies may count on this one for every page, if it is caught up (I9).
     pub fn is_sound(&self) -> bool {
         self.store.is_complete() && self.disk_works()
@@ -315,6 +310,8 @@ impl Context {
             version: self.highest_version.max(store.end().mark),
             trusted: self.trusted,
             disk_works: self.disk_works(),
+            disk_lags: self.disk_lags(),
+            disk_wait: self.disk_wait(),
             disk_lies: self.disk_lies,
             has_unread: store.unread().is_some(),
             willing: self.now >= self.unwilling_until && !store.is_seeding(),

@@ -118,9 +118,11 @@ pub enum Notice {
     #[error("its disk takes writes again")]
     DiskWorksAgain,
     #[error(
-        "its disk is bad or full, or it cannot reach the coordinator; asking node {0} to take over"
+        "its disk is bad, slow or full, or it cannot reach the coordinator; asking node {0} to take over"
     )]
     HandingOver(NodeId),
+    #[error("this node is stopping; asking node {0} to take over")]
+    HandingOverToStop(NodeId),
     #[error("taking over from node {0}: {1}")]
     TakingOverFromSuspect(NodeId, Evidence),
     #[error("taking over from node {0}, since this copy is the preferred one")]

@@ -10,6 +10,7 @@ mod bridge;
 mod chores;
 mod context;
 mod coordinator;
+mod disk_waits;
 mod dismissed;
 mod failover;
 mod health;

@@ -186,6 +186,7 @@ pub struct Ack {
     /// The passive has caught up in this session, and so is trusted.
     pub(crate) caught_up: bool,
     pub(crate) disk_works: bool,
+    pub(crate) disk_wait: crate::disk_waits::DiskWait,
     pub(crate) disk_lies: bool,
     pub(crate) room: crate::Room,
     pub(crate) is_sound: bool,

@@ -181,6 +181,7 @@ impl Passive {
                 probe: 0,
                 caught_up: false,
                 disk_works: true,
+                disk_wait: Default::default(),
                 disk_lies: false,
                 room: cx.room(),
                 is_sound: false,
@@ -412,6 +413,7 @@ impl Stream {
     fn acknowledge(&mut self, cx: &mut Context, leader: NodeId) {
         self.ack.durable = cx.store.durable();
         self.ack.disk_works = cx.disk_works();
+        self.ack.disk_wait = cx.disk_wait();
         self.ack.disk_lies = cx.disk_lies;
         self.ack.room = cx.room();
         self.ack.is_sound = cx.is_sound();

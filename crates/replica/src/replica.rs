@@ -57,11 +57,8 @@ impl Replica {
         }
         match input {
             Input::Io(id, result) => {
-                cx.io_started.remove(&id);
+                cx.io_ended(id);
                 self.repair.hedges.io_ended(cx, id);
-                if let Some((_, write)) = cx.log_write.take_if(|(of, _)| *of == id) {
-                    write.end(now);
-                }
                 cx.store.complete(id, result);
             }
             Input::Chore(id, chore) => self.chores.start(cx, id, chore),

@@ -1,6 +1,7 @@
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
+use crate::disk_waits::DiskWait;
 use crate::{FolderId, InstanceId, NotedCommit, Placement};
 
 /// What a copy says of itself, from memory.
@@ -14,6 +15,8 @@ pub struct Standing {
     /// It holds everything that this instance ever acknowledged (I7).
     pub trusted: bool,
     pub disk_works: bool,
+    pub disk_lags: bool,
+    pub disk_wait: DiskWait,
     pub disk_lies: bool,
     /// Its disk may hold committed records that it could not read at start.
     pub has_unread: bool,

@@ -25,7 +25,7 @@ pub(crate) struct Succession {
 impl Role {
     pub fn step_down(&mut self, cx: &mut Context) {
         if let Self::Active(active) = self {
-            active.seek_successor(cx, |ack| ack.disk_works);
+            active.step_down(cx);
         }
     }
 }

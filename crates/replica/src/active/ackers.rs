@@ -327,6 +327,7 @@ mod tests {
             probe: 0,
             caught_up: true,
             disk_works: true,
+            disk_wait: Default::default(),
             disk_lies: false,
             room: Ok(0),
             is_sound: true,

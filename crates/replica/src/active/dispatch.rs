@@ -155,6 +155,7 @@ mod tests {
             probe,
             caught_up: true,
             disk_works: true,
+            disk_wait: Default::default(),
             disk_lies: false,
             room: Ok(0),
             is_sound: true,

@@ -8,6 +8,7 @@ mod lag;
 mod moving;
 mod room;
 mod soundness;
+mod successor;
 mod waiting;
 
 use std::collections::BTreeMap;
@@ -27,13 +28,11 @@ use moving::Mover;
 use crate::context::Context;
 use crate::failover::outranks;
 use crate::invariant::invariant;
-use crate::message::{Ack, Witness};
+use crate::message::Witness;
 use crate::space::is_ample;
 use crate::standing::common_end;
-use crate::{Assignment, Message, NodeId, Notice, PassiveStatus, Proof};
+use crate::{Assignment, Message, NodeId, PassiveStatus, Proof};
 
-/// An unpublished active whose passives make no progress for this long lets another copy try.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// The first ackers become trusted a round trip after publishing. They are not dropped meanwhile.
 const SETTLING_IN: Duration = Duration::from_secs(1);
 const HAND_OVER_EVERY: Duration = Duration::from_secs(2);
@@ -230,7 +229,7 @@ impl Active {
         let is_cramped = self.should_yield_for_room(cx);
         self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(cx.now));
         let is_stuck = is_stranded || !cx.disk_works();
-        if is_stuck || self.is_out_of_room(cx) {
+        if is_stuck || cx.disk_lags() || self.is_out_of_room(cx) {
             self.refresh_acks(cx);
         }
         if is_stuck {
@@ -244,6 +243,13 @@ impl Active {
                 ack.disk_works && !ack.disk_lies && (is_ample(ack.room) || !needs_room)
             });
         }
+        if cx.disk_lags() {
+            self.seek_quicker_disk(cx);
+        }
+        self.is_published() || !self.is_activation_stuck(cx)
+    }
+
+    fn is_activation_stuck(&self, cx: &Context) -> bool {
         let progressed = self
             .feeds
             .values()
@@ -251,7 +257,9 @@ impl Active {
         let progressed = progressed
             .map(|feed| feed.progressed)
             .fold(self.began, Duration::max);
-        self.is_published() || cx.since(progressed) < GIVE_UP_AFTER
+        let acks = self.copy_feeds().filter_map(|(_, feed)| feed.ack);
+        let waits = acks.filter(|ack| ack.disk_works).map(|ack| ack.disk_wait);
+        cx.since(progressed) >= cx.activation_timeout(waits)
     }
 
     /// I6: synced here, and on a passive that counts.
@@ -316,30 +324,6 @@ impl Active {
         self.alarm = (self.dispatch.deadline(progress, cx.now)).filter(|_| holds_back);
         let everywhere = self.news(cx).everywhere;
         cx.store.keep_in_memory_from(everywhere);
-    }
-
-    pub fn seek_successor(&mut self, cx: &mut Context, will_do: impl Fn(Ack) -> bool) {
-        if let Some(node) = self.next_successor(cx, will_do) {
-            cx.notice(Notice::HandingOver(node));
-            self.hand_over(cx, node, false);
-        }
-    }
-
-    /// The passives take turns, since one of them may be unable to reach the coordinator.
-    fn next_successor(&self, cx: &Context, will_do: impl Fn(Ack) -> bool) -> Option<NodeId> {
-        if self
-            .handed_over
-            .is_some_and(|(_, at)| cx.since(at) < HAND_OVER_EVERY)
-        {
-            return None;
-        }
-        let is_fit = |feed: &Feed| feed.keeps_up(cx) && feed.ack.is_some_and(&will_do);
-        let shunned = self.shunned_successor(cx);
-        let fit =
-            (self.copy_feeds()).filter(|&(&node, feed)| is_fit(feed) && Some(node) != shunned);
-        let last = self.handed_over.map(|(node, _)| node);
-        fit.map(|(&node, _)| node)
-            .min_by_key(|&node| (Some(node) == last, cx.suspects(node), Some(node) < last))
     }
 
     /// Call it while mail waits for a passive to report better health. A passive reports each change

@@ -16,7 +16,6 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const GRACE: Duration = Duration::from_secs(2);
 /// How long a well copy gets to answer, when only sick ones have.
 const WELL_COPY_TIMEOUT: Duration = Duration::from_millis(500);
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) struct Candidate {
     pub claim: Assignment,
@@ -116,7 +115,8 @@ impl Candidate {
         if cx.store.end() != end {
             self.progressed = cx.now;
         }
-        if cx.since(self.progressed) > GIVE_UP_AFTER {
+        let others = (self.heard.iter()).filter(|&(&node, its)| node != cx.me && its.disk_works);
+        if cx.since(self.progressed) > cx.activation_timeout(others.map(|(_, it)| it.disk_wait)) {
             return Outcome::GaveUp("the other copies did not answer");
         }
         // Silence is never taken to mean that a record is gone: only the source can say that.
@@ -155,7 +155,10 @@ impl Candidate {
         let answers: Vec<_> = peers.map(|node| self.heard.get(&node)).collect();
         cx.since(self.began) < WELL_COPY_TIMEOUT
             && answers.iter().any(Option::is_none)
-            && !answers.iter().flatten().any(|its| its.disk_works)
+            && !answers
+                .iter()
+                .flatten()
+                .any(|its| its.disk_works && !its.disk_lags)
     }
 
     /// Takes the next step towards holding the best log.

@@ -214,6 +214,7 @@ fn rank(cx: &Context, known: &Assignment, heard: &Heard, chain: &[Run]) -> Optio
         let is_near = end >= best.log_start && best.log_end().1 - end <= NEAR_BYTES;
         let preference = known.copies.iter().position(|&copy| copy == node)?;
         Some((
+            !standing.disk_lags,
             is_near,
             // It may be the bare mount point of a disk that is about to come back.
             (known.members.get(&node)).is_none_or(|member| member.folder == standing.folder),

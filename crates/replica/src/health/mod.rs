@@ -2,6 +2,7 @@
 //! suspicion only ever leads to an ordinary switchover.
 //!
 //! - `gauges` measures this node's own disk and processor.
+//! - `pace` remembers how long its requests take.
 //! - `judge` pings a few *partners*, compares them, and may vote against one.
 //! - `votes` hears every node's vote. Two against a node make it a *suspect*.
 //! - `returns` paces the way back to this node of the databases that prefer it.
@@ -10,6 +11,7 @@ mod gauges;
 mod history;
 mod judge;
 mod losses;
+mod pace;
 mod returns;
 #[cfg(test)]
 mod tests;
@@ -28,6 +30,7 @@ use crate::NodeId;
 use gauges::{Gauges, Vitals};
 use judge::Judge;
 pub use losses::PacketCounts;
+use pace::{Pace, PaceGauge};
 use returns::Returns;
 use votes::{Vote, Votes};
 
@@ -114,6 +117,7 @@ struct State {
     me: Option<NodeId>,
     nodes: Vec<NodeId>,
     gauges: Gauges,
+    pace: PaceGauge,
     judge: Judge,
     votes: Votes,
     returns: Returns,
@@ -228,6 +232,14 @@ impl Health {
 
     pub(crate) fn note_work(&self, now: Duration) {
         self.0.lock().gauges.worked_at = Some(now);
+    }
+
+    pub(crate) fn note_request(&self, took: Duration, now: Duration) {
+        self.0.lock().pace.note_request(took, now);
+    }
+
+    pub(crate) fn pace(&self, now: Duration) -> Pace {
+        self.0.lock().pace.read(now)
     }
 
     pub(crate) fn note_bad_page(&self) {

@@ -118,6 +118,39 @@ fn nothing_moves_when_all_are_slow() {
     }
 }
 
+fn delay_each_io(cluster: &mut Cluster, node: NodeId, delay_ms: u32) {
+    cluster.slow_disk(node, Duration::from_millis(delay_ms.into()));
+}
+
+#[test]
+fn disks_that_all_take_seconds_pass_nothing_round_and_one_that_then_hangs_is_left() {
+    scenario(|cluster, nodes| {
+        for delay_ms in [300, 700, 1_200] {
+            (nodes.into_iter()).for_each(|node| delay_each_io(cluster, node, delay_ms));
+            cluster.run_for(5 * SECOND);
+        }
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.count(Path::HandedOverBadDisk), 0);
+        let active = cluster.active().unwrap();
+        nodes.into_iter().for_each(|node| cluster.free_disk(node));
+        cluster.run_for(5 * SECOND);
+        cluster.hang_disk(active);
+        assert_delivers_within(cluster, active, 3 * SECOND);
+    });
+}
+
+#[test]
+fn a_failover_ends_although_both_other_disks_are_slow() {
+    for delay_ms in [800, 1_600] {
+        scenario(|cluster, [active, passives @ ..]| {
+            (passives.into_iter()).for_each(|node| delay_each_io(cluster, node, delay_ms));
+            cluster.kill(active);
+            let has_moved = |it: &Cluster| it.active().is_some_and(|node| node != active);
+            assert!(cluster.run_until(45 * SECOND, has_moved));
+        });
+    }
+}
+
 /// Only the active reads pages, so only its disk is at the cap, whichever that is.
 #[test]
 fn a_database_that_overloads_any_disk_is_not_passed_round() {

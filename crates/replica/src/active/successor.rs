@@ -1,0 +1,60 @@
+//! Which passive an active asks to take over.
+
+use super::{Active, Feed, HAND_OVER_EVERY};
+use crate::context::Context;
+use crate::message::Ack;
+use crate::{NodeId, Notice};
+
+impl Active {
+    pub(super) fn seek_successor(&mut self, cx: &mut Context, will_do: impl Fn(Ack) -> bool) {
+        if let Some(node) = self.next_successor(cx, will_do) {
+            cx.notice(Notice::HandingOver(node));
+            self.hand_over(cx, node, false);
+        }
+    }
+
+    /// The passives take turns, since one of them may be unable to reach the coordinator.
+    pub(super) fn next_successor(
+        &self,
+        cx: &Context,
+        will_do: impl Fn(Ack) -> bool,
+    ) -> Option<NodeId> {
+        if self
+            .handed_over
+            .is_some_and(|(_, at)| cx.since(at) < HAND_OVER_EVERY)
+        {
+            return None;
+        }
+        let is_fit = |feed: &Feed| feed.keeps_up(cx) && feed.ack.is_some_and(&will_do);
+        let shunned = self.shunned_successor(cx);
+        let fit =
+            (self.copy_feeds()).filter(|&(&node, feed)| is_fit(feed) && Some(node) != shunned);
+        let last = self.handed_over.map(|(node, _)| node);
+        let best = fit.min_by_key(|&(&node, feed)| {
+            let is_slow = feed.ack.is_some_and(|ack| ack.disk_wait.is_long());
+            (
+                Some(node) == last,
+                is_slow,
+                cx.suspects(node),
+                Some(node) < last,
+            )
+        });
+        best.map(|(&node, _)| node)
+    }
+
+    /// Among equally slow disks, a move only adds to their queues.
+    pub(super) fn seek_quicker_disk(&mut self, cx: &mut Context) {
+        let will_do = |ack: Ack| ack.disk_works && cx.disk_is_far_slower_than(ack.disk_wait);
+        if let Some(node) = self.next_successor(cx, will_do) {
+            cx.notice(Notice::HandingOver(node));
+            self.hand_over(cx, node, false);
+        }
+    }
+
+    pub fn step_down(&mut self, cx: &mut Context) {
+        if let Some(node) = self.next_successor(cx, |ack| ack.disk_works) {
+            cx.notice(Notice::HandingOverToStop(node));
+            self.hand_over(cx, node, false);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! How slow this node's disk has lately been, over all its copies. It tells a busy disk from a hung one.
+
+use std::time::Duration;
+
+/// A figure is remembered for one to two of these, and so across many epochs.
+const PERIOD: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pace {
+    /// The longest that a request took, with its time in the node's queues.
+    pub slowest: Duration,
+    /// The longest that a request waited while no other ended.
+    pub longest_pause: Duration,
+    /// When any request last ended.
+    pub moved_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct PaceGauge {
+    period: u64,
+    current: Pace,
+    previous: Pace,
+}
+
+impl PaceGauge {
+    pub fn note_request(&mut self, took: Duration, now: Duration) {
+        self.turn(now);
+        let pace = &mut self.current;
+        let pause = took.min(now.saturating_sub(pace.moved_at));
+        *pace = Pace {
+            slowest: pace.slowest.max(took),
+            longest_pause: pace.longest_pause.max(pause),
+            moved_at: pace.moved_at.max(now),
+        };
+    }
+
+    pub fn read(&mut self, now: Duration) -> Pace {
+        self.turn(now);
+        Pace {
+            slowest: self.current.slowest.max(self.previous.slowest),
+            longest_pause: self.current.longest_pause.max(self.previous.longest_pause),
+            moved_at: self.current.moved_at,
+        }
+    }
+
+    fn turn(&mut self, now: Duration) {
+        let period = now.as_secs() / PERIOD.as_secs();
+        if period > self.period {
+            let fresh = Pace {
+                moved_at: self.current.moved_at,
+                ..Pace::default()
+            };
+            let ended = std::mem::replace(&mut self.current, fresh);
+            let is_next = period == self.period + 1;
+            (self.period, self.previous) = (period, if is_next { ended } else { fresh });
+        }
+    }
+}
