@@ -30,6 +30,9 @@ pub struct Orders {
 pub struct PlannerLease {
     pub holder: NodeId,
     pub renewals: u64,
+    /// How many nodes the holder reaches, itself included.
+    #[serde(default)]
+    pub reach: usize,
 }
 
 impl Record for Orders {
@@ -72,6 +75,7 @@ impl Coordinator {
     pub async fn claim_planner_lease(
         &self,
         me: NodeId,
+        reach: usize,
         may: impl FnOnce(Option<PlannerLease>) -> bool,
     ) -> Result<Option<PlannerLease>, CoordinatorError> {
         let key = self.keys().planner();
@@ -81,6 +85,7 @@ impl Coordinator {
         }
         let new = PlannerLease {
             holder: me,
+            reach,
             renewals: stored.map_or(0, |it| it.renewals.wrapping_add(1)),
         };
         Ok(self.transact_record(key, Some((bytes, new))).await?.0)

@@ -108,11 +108,21 @@ impl Duty {
         let (me, term) = (self.overseer.0.host.me(), self.round() * LEASE_ROUNDS);
         let last = self.lease;
         let has_lapsed = |lease| last.is_some_and(|(it, at)| it == lease && at.elapsed() >= term);
+        let host = &self.overseer.0.host;
+        let reach = host.nodes().iter().filter(|&&it| host.is_up(it)).count();
+        // To a node that is cut off all others are down. It sees work, and can order none of it.
+        if reach < 2 {
+            return Ok(false);
+        }
+        let is_cut_off = |lease: PlannerLease| !host.is_up(lease.holder) && lease.reach < reach;
         let may = |lease: Option<PlannerLease>| {
-            has_lapsed(lease) || lease.map_or(self.rank() == Some(0), |it| it.holder == me)
+            has_lapsed(lease)
+                || lease.map_or(self.rank() == Some(0), |it| {
+                    it.holder == me || is_cut_off(it)
+                })
         };
         let coordinator = &self.overseer.0.coordinator;
-        let lease = coordinator.claim_planner_lease(me, may).await?;
+        let lease = coordinator.claim_planner_lease(me, reach, may).await?;
         if last.is_none_or(|(it, _)| it != lease) {
             self.lease = Some((lease, Instant::now()));
         }
