@@ -1,8 +1,10 @@
 """The planner and `safe-to-stop`, when nodes reach etcd but not each other, or the other way round."""
 
+import os
 import re
 from pathlib import Path
 
+from harness import small_disks
 from harness.case import ClusterCase
 from harness.fleet import Fleet
 from harness.network_cluster import NetworkCluster
@@ -39,3 +41,41 @@ class Planner(CutFleet):
 
     def test_one_on_the_smaller_side_of_a_partition_is_replaced(self):
         self.lose_the_planner_and([5])
+
+
+class Stopping(CutFleet):
+    def assert_unsafe(self, node, reason):
+        verdict = node.admin("GET", f"/v1/nodes/{node.id}/safe-to-stop")
+        self.assertFalse(verdict["safe"])
+        self.assertRegex("\n".join(verdict["reasons"]), reason)
+
+    def await_safe(self, node):
+        wait_until(lambda: node.admin("GET", f"/v1/nodes/{node.id}/safe-to-stop")["safe"], "a yes")
+
+    def test_the_other_two_must_answer_and_reach_each_other_and_etcd(self):
+        first, second, third = self.start_network(databases=1)
+        network = self.cluster.network
+        for sides, reason in [
+            (([second], [third]), "node 2 would need node 3"),
+            (([second, third], [self.cluster.etcd]), "could fail over to node 2"),
+        ]:
+            self.await_safe(first)
+            network.partition(*sides)
+            self.assert_unsafe(first, reason)
+            network.heal()
+        self.await_safe(first)
+        third.pause()
+        self.assert_unsafe(first, "node 3 would be needed, and does not answer")
+        third.resume()
+
+    def test_the_other_two_must_have_room(self):
+        cluster = self.new_cluster(databases=1, users=1, cache_mib=4)
+        small_disks.mount(self, cluster, [1024] * 3)
+        cluster.start()
+        first, _, cramped = cluster.nodes
+        self.await_safe(first)
+        # The disk still takes writes, but what is left is kept in reserve.
+        filler = small_disks.fill(cramped)
+        os.truncate(filler, filler.stat().st_size - (20 << 20))
+        wait_until(lambda: not first.status()["nodes"][2]["disk"]["spare_bytes"], "no room")
+        self.assert_unsafe(first, "node 3 would be needed, and has no room")

@@ -18,6 +18,7 @@ mod moving;
 mod peers;
 mod placements;
 mod push;
+mod reach;
 mod relays;
 mod router;
 mod set_aside;
@@ -32,6 +33,7 @@ pub use host::{CopyReport, Host, HostSettings, IdentifyFolder, NodeReport};
 pub use incidents::{IncidentExtract, IncidentRecord, MAX_INCIDENTS, RefusedSource};
 pub use keeper::Keeper;
 pub use push::Lookout;
+pub use reach::Reach;
 pub use router::Caller;
 #[cfg(feature = "fuzzing")]
 pub use wire::recode_frame;

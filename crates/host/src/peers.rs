@@ -168,6 +168,8 @@ impl Host {
             Question::Keeper(message) => self.respond(asker, self.keeper_response(&message)),
             Question::Archive(ask) => self.answer_about_archive(ask, asker),
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
+            Question::Reach(nodes) => self.answer_about_reach(nodes, asker),
+            Question::Echo => self.respond(asker, Response::Echo),
             Question::Incidents { limit } => {
                 let host = self.clone();
                 self.0.recorder.read(limit, move |extract| {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive;
 use crate::push::{Interest, Word};
-use crate::{IncidentExtract, NodeReport};
+use crate::{IncidentExtract, NodeReport, Reach};
 
 /// Copying less than this is cheaper than keeping it apart.
 const MIN_LOAD_BYTES: usize = 4 << 10;
@@ -55,6 +55,9 @@ pub(crate) enum Question {
     History(DatabaseId),
     Archive(archive::Ask),
     Keeper(Vec<u8>),
+    /// With the nodes to try.
+    Reach(Vec<NodeId>),
+    Echo,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub(crate) enum Response {
     /// The copy is closed, or the response was too much for the link just now.
     Nothing,
     Keeper(Vec<u8>),
+    Reach(Reach),
+    Echo,
 }
 
 impl Frame {

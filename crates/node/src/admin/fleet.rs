@@ -167,7 +167,10 @@ async fn safe_to_stop(State(admin): Shared, Path(id): Path<u32>) -> Answer<StopV
     let fleet = admin.overseer.observe(Orders::default()).await.fleet;
     let risks = stop_risks(&fleet, node);
     let mut reasons: Vec<_> = risks.iter().map(ToString::to_string).collect();
-    let problem = match admin.coordinator.orders().await {
+    let obstacles = admin.overseer.obstacles_without(node, &fleet);
+    let (obstacles, orders) = tokio::join!(obstacles, admin.coordinator.orders());
+    reasons.extend(obstacles);
+    let problem = match orders {
         Ok(_) => admin.coordinator.write_problem(),
         Err(error) => Some(error.to_string()),
     };

@@ -3,6 +3,7 @@
 mod duty;
 mod members;
 mod observe;
+mod stopping;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
