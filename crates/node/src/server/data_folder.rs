@@ -15,6 +15,7 @@ use crate::files::FolderLock;
 use crate::process::random_bytes;
 
 const OWNER_FILE: &str = "owner";
+const NEXT_OWNER_FILE: &str = "owner.new";
 /// Written once a copy here has a commit. Until then a wrong config may still be corrected.
 const LAYOUT_FILE: &str = "layout";
 /// Absent until a node is added or removed.
@@ -153,30 +154,43 @@ impl DataFolder {
     /// next start must find that id.
     pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
         if matches!(path.join(OWNER_FILE).try_exists(), Ok(false)) {
-            Self::write_owner(path, node, layout, folder);
+            Self::write_owner(path, OWNER_FILE, node, layout, folder);
         }
     }
 
-    /// Reads the owner file from the disk, and writes it again if it is there but damaged.
+    /// Reads the owner file from the disk, and writes it again if it is damaged, unreadable or gone.
     /// Otherwise the next start would take a full folder for a new one.
     pub fn scrub_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
-        let Ok(file) = File::open(path.join(OWNER_FILE)) else {
-            return;
+        let owner = path.join(OWNER_FILE);
+        if let Ok(file) = File::open(&owner) {
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        let written = match read_checked(&owner) {
+            Ok(Some(_)) => return,
+            // A folder that has been emptied is new indeed.
+            Ok(None) if !owner.exists() && !has_copies(path) => return,
+            Ok(None) => OWNER_FILE,
+            // It may be intact, so it stays until its successor is known to be.
+            Err(_) => NEXT_OWNER_FILE,
         };
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-        if matches!(read_checked(&path.join(OWNER_FILE)), Ok(None)) {
-            tracing::warn!(folder = %path.display(), "the owner file is damaged, and is written again");
-            Self::write_owner(path, node, layout, folder);
+        tracing::warn!(folder = %path.display(), "the owner file is damaged, and is written again");
+        Self::write_owner(path, written, node, layout, folder);
+        let next = path.join(NEXT_OWNER_FILE);
+        if written == NEXT_OWNER_FILE && matches!(read_checked(&next), Ok(Some(_))) {
+            let moved = std::fs::rename(next, owner).and_then(|()| File::open(path)?.sync_all());
+            if let Err(error) = moved {
+                tracing::warn!(%error, folder = %path.display(), "cannot replace the owner file");
+            }
         }
     }
 
-    fn write_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+    fn write_owner(path: &Path, name: &str, node: NodeId, layout: &Layout, folder: FolderId) {
         let owner = Owner {
             cluster_id: layout.cluster_id,
             node,
             folder,
         };
-        if let Err(error) = write_checked(path, OWNER_FILE, &owner.to_text()) {
+        if let Err(error) = write_checked(path, name, &owner.to_text()) {
             tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
         }
     }
@@ -195,6 +209,11 @@ impl DataFolder {
     pub fn remember(&self, layout: &Layout) -> io::Result<()> {
         write_checked(&self.path, LAYOUT_FILE, &describe(layout))
     }
+}
+
+fn has_copies(path: &Path) -> bool {
+    let mut entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    entries.any(|it| it.path().join("log").exists())
 }
 
 /// This is stored and compared, so its wording is part of the format.
@@ -365,6 +384,26 @@ mod tests {
         let refusal = DataFolder::claim(folder.path(), NodeId(4), &other);
         assert!(matches!(refusal, Err(FolderError::RestoredForAnother(_))));
         DataFolder::claim(folder.path(), ME, &restored).unwrap();
+    }
+
+    #[test]
+    fn the_scrub_mends_an_owner_file_that_is_gone_or_unreadable_unless_the_folder_is_empty() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, owner) = (folder.path(), folder.path().join(OWNER_FILE));
+        let id = claim(path).unwrap().id;
+        let scrubbed = || {
+            DataFolder::scrub_owner(path, ME, &layout(), id);
+            DataFolder::read_id(path, ME, &layout()).unwrap()
+        };
+        fs::remove_file(&owner).unwrap();
+        assert_eq!(scrubbed(), None);
+        fs::create_dir(path.join("db0")).unwrap();
+        fs::write(path.join("db0/log"), "").unwrap();
+        assert_eq!(scrubbed(), Some(id));
+        // A link to itself gives an error at every read.
+        fs::remove_file(&owner).unwrap();
+        std::os::unix::fs::symlink(&owner, &owner).unwrap();
+        assert_eq!(scrubbed(), Some(id));
     }
 
     #[test]
