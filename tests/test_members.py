@@ -75,6 +75,22 @@ class Replacement(Fleet, FaultCase):
         self.check_history()
 
 
+class Moved(Fleet, ClusterCase):
+    add, node_ids = Replacement.add, Replacement.node_ids
+
+    def test_an_added_node_gets_its_links_again_after_it_has_moved(self):
+        first = self.start(databases=1, users=1).nodes[0]
+        added = self.add("rack4")
+        wait_until(lambda: self.node_ids(first) == [1, 2, 3, 4], "a link to the new node")
+        added.kill()
+        wait_until(lambda: self.node_ids(first) == [1, 2, 3], "the link to end")
+        config, address = self.cluster.dir / "node4/config.toml", f"127.0.0.1:{claim_ports()}"
+        config.write_text(config.read_text().replace(added.entry["peer"], address))
+        self.succeed("node moved", 4, "--to", address)
+        added.start()
+        wait_until(lambda: self.node_ids(first) == [1, 2, 3, 4], "a link to the new address")
+
+
 class Dev(Fleet, ClusterCase):
     def test_dev_resumes_with_the_nodes_that_it_has_now(self):
         first = self.start(nodes=4, databases=4).nodes[0]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use candor_replica::NodeId;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::NodeRecord;
@@ -49,6 +50,7 @@ struct Shared {
     own: watch::Sender<Credential>,
     /// As last seen, and not the highest seen: a wiped coordinator counts from 1 again.
     recorded: watch::Sender<BTreeMap<NodeId, Credential>>,
+    addresses: Mutex<BTreeMap<NodeId, SocketAddr>>,
     is_listed: AtomicBool,
     removed: watch::Sender<BTreeSet<NodeId>>,
 }
@@ -69,6 +71,10 @@ impl Roster {
 
     fn recorded(&self, node: NodeId) -> Option<Credential> {
         self.0.recorded.borrow().get(&node).copied()
+    }
+
+    pub(crate) fn address_of(&self, node: NodeId) -> Option<SocketAddr> {
+        self.0.addresses.lock().get(&node).copied()
     }
 
     /// Zero if no process is recorded.
@@ -141,6 +147,7 @@ impl Roster {
     pub fn note(&self, node: NodeId, record: &NodeRecord) {
         let port_key = record.process.as_ref().map_or(0, |it| it.port_key);
         let credential = Credential::new(record.generation, Some(record.address), port_key);
+        self.0.addresses.lock().insert(node, record.address);
         self.0.recorded.send_modify(|recorded| {
             recorded.insert(node, credential);
         });

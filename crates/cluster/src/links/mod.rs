@@ -138,7 +138,7 @@ impl Links {
     /// links; they last as long as it does.
     pub fn start(&self, listener: TcpListener, handler: Arc<dyn LinkHandler>) {
         for peer in self.peers.read().values() {
-            self.start_task(peer.clone(), handler.clone());
+            self.start_task(peer.clone(), handler.clone(), false);
         }
         let (identity, tls) = (self.identity.clone(), self.tls.clone());
         tokio::spawn(accept::serve(listener, identity, tls, self.inboxes.clone()));
@@ -150,11 +150,11 @@ impl Links {
         if node != self.identity.node && !peers.contains_key(&node) {
             let peer = Peer::new(node, address, &self.roster);
             peers.insert(node, peer.clone());
-            self.start_task(peer, handler);
+            self.start_task(peer, handler, true);
         }
     }
 
-    fn start_task(&self, peer: Arc<Peer>, handler: Arc<dyn LinkHandler>) {
+    fn start_task(&self, peer: Arc<Peer>, handler: Arc<dyn LinkHandler>, was_added: bool) {
         let (inbox, arrivals) = mpsc::channel(WAITING_CONNECTIONS);
         (self.inboxes.write()).insert(peer.node, (peer.clone(), inbox));
         let task = PeerTask {
@@ -162,6 +162,7 @@ impl Links {
             tls: self.tls.clone(),
             peer,
             handler,
+            was_added,
             is_carrying: false.into(),
         };
         tokio::spawn(task.run(arrivals));

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -45,6 +46,8 @@ pub struct PeerTask {
     pub tls: Option<PeerTls>,
     pub peer: Arc<Peer>,
     pub handler: Arc<dyn LinkHandler>,
+    /// The config does not list the peer.
+    pub was_added: bool,
     /// From `up` until after `down`.
     pub is_carrying: AtomicBool,
 }
@@ -127,7 +130,7 @@ impl PeerTask {
 
     async fn dial(&self, purpose: Purpose) -> Result<(RunId, Terms, Wire), HandshakeError> {
         in_time(async {
-            let (stream, node) = (self.peer.address.connect().await?, self.peer.node);
+            let (stream, node) = (self.connect(purpose).await?, self.peer.node);
             let mut wire = Wire::dial(stream, self.tls.as_ref(), node).await?;
             let run = handshake::dial(&mut wire.stream(), &self.identity, node, purpose).await?;
             *self.peer.dialled.lock() = Some(run);
@@ -136,6 +139,17 @@ impl PeerTask {
             Ok((run, terms, wire))
         })
         .await
+    }
+
+    /// No config corrects the address of an added node that has moved. So every other attempt goes
+    /// to where it is registered.
+    async fn connect(&self, purpose: Purpose) -> io::Result<TcpStream> {
+        match self.peer.roster.address_of(self.peer.node) {
+            Some(address) if self.was_added && purpose.attempt % 2 == 1 => {
+                TcpStream::connect(address).await
+            }
+            _ => self.peer.address.connect().await,
+        }
     }
 
     async fn knock(&self) {
