@@ -93,7 +93,7 @@ pub(crate) struct Context {
     /// It has dropped the tail of a diverged log from memory, so its standing no longer shows that.
     pub hides_divergence: bool,
     pub io_started: BTreeMap<IoId, Duration>,
-    /// The slowest request that has ended since this copy last claimed an epoch.
+    /// The slowest request that has ended since this copy began trying to activate.
     pub slowest_since_claim: Duration,
     pub log_reads: BTreeMap<ReadId, (Reader, Position)>,
     /// Of reads of the log whose failure would be taken to mean that the records are gone.

@@ -54,6 +54,13 @@ impl Context {
         }
     }
 
+    /// A try that follows a failed one keeps what that has learnt of the disk.
+    pub fn note_claim(&mut self) {
+        if self.unwilling_until.is_zero() || self.since(self.unwilling_until) >= HUNG_AFTER {
+            self.slowest_since_claim = Duration::ZERO;
+        }
+    }
+
     fn oldest_request(&self) -> Duration {
         (self.io_started.values().next()).map_or(Duration::ZERO, |&started| self.since(started))
     }

@@ -137,7 +137,7 @@ impl Role {
                 cx.highest_version = cx.highest_version.max(claim.version);
                 cx.promise(claim.epoch, cx.me, claim.claimant);
                 cx.notice(Notice::Claimed(claim.epoch));
-                cx.slowest_since_claim = Duration::ZERO;
+                cx.note_claim();
                 let candidate = Self::Candidate(Candidate::new(cx, claim));
                 self.change(cx, candidate, "it claimed a later one");
             }

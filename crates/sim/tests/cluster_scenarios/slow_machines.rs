@@ -125,11 +125,11 @@ fn delay_each_io(cluster: &mut Cluster, node: NodeId, delay_ms: u32) {
 #[test]
 fn disks_that_all_take_seconds_pass_nothing_round_and_one_that_then_hangs_is_left() {
     scenario(|cluster, nodes| {
-        for delay_ms in [300, 700, 1_200] {
+        for delay_ms in [300, 700, 1_400, 2_500] {
             (nodes.into_iter()).for_each(|node| delay_each_io(cluster, node, delay_ms));
             cluster.run_for(5 * SECOND);
         }
-        cluster.run_for(30 * SECOND);
+        cluster.run_for(20 * SECOND);
         assert_eq!(cluster.count(Path::HandedOverBadDisk), 0);
         let active = cluster.active().unwrap();
         nodes.into_iter().for_each(|node| cluster.free_disk(node));
@@ -141,7 +141,7 @@ fn disks_that_all_take_seconds_pass_nothing_round_and_one_that_then_hangs_is_lef
 
 #[test]
 fn a_failover_ends_although_both_other_disks_are_slow() {
-    for delay_ms in [800, 1_600] {
+    for delay_ms in [1_600, 3_500] {
         scenario(|cluster, [active, passives @ ..]| {
             (passives.into_iter()).for_each(|node| delay_each_io(cluster, node, delay_ms));
             cluster.kill(active);
