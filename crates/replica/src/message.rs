@@ -32,6 +32,10 @@ pub enum Message {
     /// The sender's copy has stopped, or has not started yet. Its node repeats this for as long as
     /// that is so: see [`crate::Replica::is_absent`].
     Closed,
+    /// The preferred copy asks the active for a [`Self::TakeOver`].
+    AskToLead {
+        epoch: Epoch,
+    },
     /// The active asks the receiver to replace it.
     TakeOver {
         epoch: Epoch,

@@ -2,6 +2,7 @@
 //!
 //! The passive decides, since a slow active would be slow to ask. It then activates as in any
 //! switchover, which needs nothing from the old active while two trusted passives answer.
+//! A return can wait, so there the active first tries whether the coordinator takes writes.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use crate::context::Context;
 use crate::passive::Passive;
 use crate::roles::Role;
 use crate::space::is_ample;
-use crate::{Assignment, NodeId, Notice};
+use crate::{Assignment, Message, NodeId, Notice};
 
 /// How long a better placed passive is left to take over from a suspect.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(400);
@@ -58,9 +59,12 @@ impl Passive {
             (None, _) if self.may_take_back(cx, known) => Notice::TakingBack(self.leader),
             _ => return,
         };
-        cx.notice(reason);
         self.succession.tried_at = Some(cx.now);
-        self.begin_taking_over(cx, false);
+        match reason {
+            Notice::TakingBack(_) => cx.send(self.leader, Message::AskToLead { epoch: self.epoch }),
+            _ => self.begin_taking_over(cx, false),
+        }
+        cx.notice(reason);
     }
 
     fn is_fit_to_lead(&self, cx: &Context, known: &Assignment) -> bool {

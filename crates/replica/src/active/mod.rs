@@ -60,6 +60,8 @@ pub(crate) struct Active {
     sound_copies: u32,
     /// The last passive that was asked to take over, and when.
     handed_over: Option<(NodeId, Duration)>,
+    /// A passive that has asked to lead, and when.
+    asker: Option<(NodeId, Duration)>,
     /// Since when no passive that counts has been there.
     alone_since: Option<Duration>,
     acks_refreshed_at: Duration,
@@ -88,6 +90,7 @@ impl Active {
             tell_commit: false,
             sound_copies: 0,
             handed_over: None,
+            asker: None,
             alone_since: None,
             acks_refreshed_at: cx.now,
             cramped_since: None,
@@ -175,6 +178,9 @@ impl Active {
                 }
             }
             Message::Ack(ack) if ack.probe <= self.dispatch.probe() => feed.acknowledged(cx, ack),
+            Message::AskToLead { epoch } if epoch == self.assignment.epoch => {
+                self.asker = Some((from, cx.now));
+            }
             Message::SeedTaken { session, index } => feed.seed_taken(cx, session, Some(index)),
             Message::Lost { session } if feed.session() == Some(session) => feed.restart(),
             Message::Leaderless(_) | Message::Closed => feed.restart(),
@@ -220,6 +226,7 @@ impl Active {
         self.remedy_divergences(cx);
         self.ship(cx);
         self.revise(cx);
+        self.answer_asker(cx);
         // With a passive that keeps up, staying alone means that the coordinator is out of reach
         // from here. It may not be from there.
         let is_alone = self.waiting(cx).is_some() && cx.coordinator.proposal().is_some();

@@ -51,6 +51,24 @@ impl Active {
         }
     }
 
+    /// A claim deposes this copy, and only a second write lets its successor serve. So a trial write
+    /// goes first: if that fills the coordinator or gets stuck, this copy goes on.
+    pub(super) fn answer_asker(&mut self, cx: &mut Context) {
+        self.asker
+            .take_if(|(_, at)| cx.since(*at) >= HAND_OVER_EVERY);
+        if let Some((node, _)) = self.asker
+            && self.is_published()
+            && cx.coordinator.proposal().is_none()
+            && !self.is_in_doubt(cx)
+        {
+            if !cx.coordinator.is_writable(cx.now) {
+                return cx.coordinator.propose(self.assignment.successor());
+            }
+            self.asker = None;
+            self.hand_over(cx, node, false);
+        }
+    }
+
     pub fn step_down(&mut self, cx: &mut Context) {
         if let Some(node) = self.next_successor(cx, |ack| ack.disk_works) {
             cx.notice(Notice::HandingOverToStop(node));

@@ -18,3 +18,20 @@ fn a_passive_that_was_away_counts_again_while_the_coordinator_is_full() {
         assert_delivers_within(cluster, active, SECOND);
     });
 }
+
+#[test]
+fn the_preferred_copy_leaves_a_working_active_alone_while_the_coordinator_fills() {
+    scenario(|cluster, [preferred, other, _]| {
+        cluster.set_load(false);
+        cluster.kill(preferred);
+        cluster.deliver(other).expect("mail is saved");
+        cluster.start(preferred);
+        cluster.run_for(30 * SECOND);
+        cluster.fill_coordinator();
+        cluster.run_for(40 * SECOND);
+        assert_delivers_within(cluster, other, SECOND);
+
+        cluster.reconnect_coordinator();
+        assert!(cluster.run_until(120 * SECOND, |it| it.active() == Some(preferred)));
+    });
+}
