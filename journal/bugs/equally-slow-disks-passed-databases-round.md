@@ -7,9 +7,9 @@ whose requests happened to be younger, and each activation added writes to the s
 
 **Fix.** `replica::disk_waits`. Each node remembers, for 30 to 60 s and so across epochs, its slowest request and its longest pause. Beyond 2 s a disk is hung only
 if a request is four times as old as that, or nothing has ended for twice that pause. A disk that merely lags gives an active up only to a node that is four times quicker.
-So a disk that hangs beside a quick one is left after 2 s, as before (`slow_machines::disks_that_all_take_seconds_...`).
+Pauses are forgotten after 3 s of quick requests. So a disk that hangs beside a quick one is left after 2 s, as before (`slow_machines::disks_that_all_take_seconds_...`).
 
-**Cost.** Acknowledgements and standings carry the wait, so the link protocol changes. For a minute after a stall, a second one shows in the status
-later, at most after 30 s. If all three disks were slow and one then hangs, it is left once that stands out, which can be later than 2 s.
+**Cost.** Acknowledgements and standings carry the wait, so the link protocol changes. For a minute after a stall, a single hung file shows in the status
+later, at most after 30 s, and if all three disks were slow it is left later too. So is a disk that hangs while all three pause for over a second at a time.
 
 **Also.** A handover on SIGTERM logged that the disk was bad or full. It now says that the node is stopping (`test_fleet.Stopping`).

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// A figure is remembered for one to two of these, and so across many epochs.
 const PERIOD: Duration = Duration::from_secs(30);
+const QUICK: Duration = Duration::from_millis(500);
+/// A disk that is quick again this long after its last pause is not excused another.
+const PAUSES_END_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
@@ -20,6 +23,7 @@ pub(super) struct PaceGauge {
     period: u64,
     current: Pace,
     previous: Pace,
+    paused_at: Duration,
 }
 
 impl PaceGauge {
@@ -32,6 +36,11 @@ impl PaceGauge {
             longest_pause: pace.longest_pause.max(pause),
             moved_at: pace.moved_at.max(now),
         };
+        if pause >= QUICK {
+            self.paused_at = now;
+        } else if took < QUICK && now >= self.paused_at + PAUSES_END_AFTER {
+            (self.current.longest_pause, self.previous.longest_pause) = Default::default();
+        }
     }
 
     pub fn read(&mut self, now: Duration) -> Pace {
