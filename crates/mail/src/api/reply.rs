@@ -7,7 +7,7 @@ use super::*;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     pub answer: Answer,
-    /// Present if the request had a watch.
+    /// Present if the request had a watch, unless a change was made and that folder is closed.
     pub news: Option<News>,
     /// When the reply was given. It is the default until then.
     pub committed: CommitPoint,

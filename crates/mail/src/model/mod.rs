@@ -41,6 +41,7 @@ mod records;
 mod removal;
 mod renaming;
 pub(crate) mod renewal;
+mod replies;
 mod scripts;
 mod sendings;
 mod stop;
@@ -56,7 +57,7 @@ mod validity;
 use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
-use crate::{Address, Answer, Call, Change, News, Query, Refusal, Reply, Request, UidSet};
+use crate::{Address, Answer, Call, Change, Query, Refusal, Reply, Request, UidSet};
 use bulk::{Advance, Plan};
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 use long_change::Task;
@@ -66,6 +67,7 @@ pub use meter::Stride;
 pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
 pub(crate) use recent::{Claims, Saving};
+use replies::{repeat, reply};
 use stop::Result;
 pub(crate) use stop::Stop;
 pub(crate) use time::Time;
@@ -196,7 +198,9 @@ pub(crate) fn change(
 ) -> Result<Option<Reply>> {
     directory::check_timeline(&call.request, now.timeline)?;
     let answer = match receipts::find(pages, call.id)? {
-        Some(Receipt::Answered(answer)) => answer,
+        Some(Receipt::Answered(answer)) => {
+            return repeat(pages, &call.request, now.timeline, answer).map(Some);
+        }
         Some(Receipt::Refused(refusal)) => return Err(refusal.into()),
         Some(Receipt::Begun) => {
             Mailbox::open(pages, &call.request.account)?;
@@ -399,24 +403,4 @@ fn apply(
         }
     }
     Ok(Some(Answer::Done))
-}
-
-/// Adds the news. `opened` saves looking the mailbox up again.
-fn reply(
-    pages: &mut dyn ReadPages,
-    request: &Request,
-    opened: Option<Mailbox>,
-    timeline: Epoch,
-    mut answer: Answer,
-) -> Result<Reply> {
-    validity::update(pages, &request.account, timeline, &mut answer)?;
-    let Some(watch) = request.watch else {
-        return Ok(Reply::new(answer, None));
-    };
-    let mailbox = opened.map_or_else(|| Mailbox::open(pages, &request.account), Ok);
-    let news = match mailbox.and_then(|mailbox| mailbox.changes(pages, watch)) {
-        Err(Stop::Refused(Refusal::NoSuchAccount | Refusal::NoSuchFolder)) => News::FolderGone,
-        changes => News::Changes(changes?),
-    };
-    Ok(Reply::new(answer, Some(news)))
 }

@@ -278,3 +278,16 @@ fn special_uses_can_be_set_later() {
     lone.must(ANN, set_uses);
     assert_eq!(lone.names(ANN)[0].uses, uses);
 }
+
+#[test]
+fn a_long_change_is_confirmed_though_the_watched_folder_is_closed() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, create_folder("Notes"));
+    let watch = lone.open(ANN, INBOX).watch;
+    lone.begin(FIRST, INBOX, KEPT).unwrap();
+    let batch = lone.spool(ANN, "Notes", &[message(1), message(2)]);
+    let mut call = lone.new_call(ANN, Operation::Change(batch));
+    call.request.watch = Some(watch);
+    assert_eq!(lone.call(&call).unwrap().news, None);
+    assert_eq!(lone.open(ANN, "Notes").folder.messages, 2);
+}
