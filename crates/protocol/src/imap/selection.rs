@@ -92,7 +92,8 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
     /// The UIDs to put in a change. They include those of messages that the session has not
     /// heard of yet, if `target` names them by UID.
     pub async fn uids_to_change(&mut self, target: &Target) -> Result<UidSet, Failure> {
-        if !self.view.is_in_range(target) {
+        let is_beyond = target.is_by_sequence() && target.set.highest_spelled() > self.view.count();
+        if is_beyond || !self.view.is_in_range(target) {
             return Err(OUT_OF_RANGE);
         }
         if target.is_by_sequence() {
@@ -101,7 +102,7 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
         // A change can't be made on a guess and put right afterwards, as a read can.
         if target.set.has_star() || target.set.highest_named() > self.view.horizon() {
             self.refresh().await?;
-            return Ok(self.view.resolve(target));
+            return Ok(self.view.resolve_for_change(target));
         }
         Ok(self.view.resolve(target) | self.view.lookahead_for(&target.set))
     }

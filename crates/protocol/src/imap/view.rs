@@ -158,9 +158,21 @@ impl View {
 
     /// The known messages that `target` names. Only sequence numbers can name expunged ones.
     pub fn resolve(&self, target: &Target) -> UidSet {
+        self.resolve_with_star(target, self.star(target.numbering))
+    }
+
+    /// For a change, `*` is the last message that the client knows of, even if that has gone.
+    /// Otherwise `n:*` would reach one below `n`, which the client can't have meant.
+    pub fn resolve_for_change(&self, target: &Target) -> UidSet {
+        match target.numbering {
+            Numbering::Sequence => self.resolve(target),
+            Numbering::Uid => self.resolve_with_star(target, self.numbered.max().unwrap_or(0)),
+        }
+    }
+
+    fn resolve_with_star(&self, target: &Target, star: u32) -> UidSet {
         let mut uids = UidSet::new();
-        let ranges = target.set.within(1, self.star(target.numbering));
-        for range in ranges {
+        for range in target.set.within(1, star) {
             let (first, last) = range.into_inner();
             let uid_of = |number: u32| match target.numbering {
                 Numbering::Sequence => self.uid_of(number),

@@ -229,3 +229,27 @@ async fn the_session_ends_with_its_folder_but_first_confirms_a_saved_change() {
     writer.check("CREATE Kept", &["a OK"]).await;
     assert!(writer.responses().await.starts_with("* BYE"));
 }
+
+#[tokio::test]
+async fn a_star_in_a_change_reaches_no_message_that_the_client_did_not_name() {
+    for command in [
+        r"UID STORE 3:* FLAGS \Seen",
+        "UID MOVE 3:* INBOX",
+        "UID COPY * INBOX",
+    ] {
+        let (world, mut client) = World::with_messages(3).await;
+        client.check(r"STORE 4:* FLAGS \Seen", &["a BAD"]).await;
+        let mut other = world.selected().await;
+        other.run(r"STORE 3 FLAGS \Deleted").await;
+        other.run("EXPUNGE").await;
+        client.check(command, &["* 3 EXPUNGE", "a OK Done"]).await;
+        client
+            .check("UID SEARCH UNSEEN", &["* SEARCH 1 2", "a OK"])
+            .await;
+        // The client has been told now, so the range includes the last message, as RFC 9051 says.
+        client.run(r"UID STORE 3:* FLAGS \Seen").await;
+        client
+            .check("UID SEARCH UNSEEN", &["* SEARCH 1", "a OK"])
+            .await;
+    }
+}

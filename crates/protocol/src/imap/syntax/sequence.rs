@@ -37,6 +37,8 @@ pub struct SequenceSet {
     /// The least `n` of all `n:*`. A lone `*` counts as the highest `n`, since both name just the
     /// last message.
     open_from: Option<u32>,
+    /// The greatest `n` of all `n:*`, or zero.
+    highest_open: u32,
     /// It holds `$`, the result that a search has saved (RFC 5182). Only the view knows that.
     has_saved: bool,
 }
@@ -45,6 +47,7 @@ impl SequenceSet {
     pub(super) const ALL: Self = Self {
         closed: Vec::new(),
         open_from: Some(1),
+        highest_open: 1,
         has_saved: false,
     };
 
@@ -79,6 +82,7 @@ impl SequenceSet {
         if let (Some(first), Some(second)) = (first, second) {
             self.closed.push(first.min(second)..=first.max(second));
         } else {
+            self.highest_open = self.highest_open.max(first.or(second).unwrap_or(0));
             let from = first.or(second).unwrap_or(u32::MAX);
             self.open_from = Some(self.open_from.map_or(from, |other| other.min(from)));
         }
@@ -96,6 +100,11 @@ impl SequenceSet {
     /// The highest number apart from ranges with a star, or zero.
     pub fn highest_named(&self) -> u32 {
         self.closed.last().map_or(0, |range| *range.end())
+    }
+
+    /// The highest number that is spelled out, or zero.
+    pub fn highest_spelled(&self) -> u32 {
+        self.highest_named().max(self.highest_open)
     }
 
     /// The set's ranges, as far as they lie within `first..=last`, with `last` for the star.
