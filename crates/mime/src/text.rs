@@ -42,7 +42,10 @@ pub fn parse_date(value: &[u8]) -> Option<Date> {
     // The parser counts on the end of the line to close the last number.
     let line = [value, b" \n"].concat();
     let parsed = MessageStream::new(&line).parse_date();
-    let date = parsed.as_datetime().filter(|date| date.is_valid())?;
+    let mut date = *parsed.as_datetime()?;
+    // A leap second belongs to the day that it ends.
+    date.second -= u8::from(date.second == 60);
+    let date = date.is_valid().then_some(date)?;
     let minutes = i16::from(date.tz_hour) * 60 + i16::from(date.tz_minute);
     Some(Date {
         unix_seconds: date.to_timestamp(),
