@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Database, MAX_CALLS};
+use super::{Database, Load, MAX_CALLS};
 use crate::Refusal;
 
 impl Database {
@@ -24,11 +24,9 @@ impl Database {
             self.jobs.is_empty() && self.changing.is_empty() && !self.late_changes.has_holds();
         check(self.epoch.is_some() || is_idle, "only an active has calls");
 
-        let change_bytes = jobs().map(|job| job.change_bytes).sum();
-        check(
-            self.change_bytes == change_bytes,
-            "changes' bytes are counted",
-        );
+        let mut load = Load::default();
+        jobs().for_each(|job| load.add(job.call.request.account.key(), job.change_bytes));
+        check(self.load == load, "calls and their bytes are counted");
         let reply_bytes = jobs().map(|job| job.reply_bytes).sum();
         check(
             self.reply_bytes == reply_bytes,

@@ -6,6 +6,7 @@ mod invariants;
 mod job;
 mod late_changes;
 mod leeway;
+mod load;
 mod long_waits;
 mod shares;
 mod sizes;
@@ -26,15 +27,13 @@ use crate::{AccountKey, Call, CommitPoint, Operation, Owner, Refusal, Reply};
 use job::Job;
 use late_changes::LateChanges;
 use leeway::Leeway;
+use load::{Load, MAX_CALLS};
 pub use shares::NodeShares;
 use shares::Shares;
 use sizes::change_bytes;
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
 
-const MAX_CALLS: usize = 8192;
-/// Changes beyond this are told to try again.
-const MAX_CHANGE_BYTES: usize = 256 << 20;
 /// Queries wait while this much has been read and awaits its proof.
 const MAX_REPLY_BYTES: usize = 32 << 20;
 /// A call that gets no further for this long is sent back. Only its sender can tell whether the
@@ -77,7 +76,7 @@ pub struct Database {
     leeway: Leeway,
     shares: Shares,
     jobs: BTreeMap<JobId, Job>,
-    change_bytes: usize,
+    load: Load,
     reply_bytes: usize,
     ready: VecDeque<JobId>,
     awaiting_memory: BTreeSet<JobId>,
@@ -107,7 +106,7 @@ impl Database {
             leeway: Leeway::default(),
             shares: Shares::default(),
             jobs: BTreeMap::new(),
-            change_bytes: 0,
+            load: Load::default(),
             reply_bytes: 0,
             ready: VecDeque::new(),
             awaiting_memory: BTreeSet::new(),
@@ -181,7 +180,7 @@ impl Database {
         if self.reattach(ticket, &call) {
             return;
         }
-        if self.jobs.len() >= MAX_CALLS || self.change_bytes >= MAX_CHANGE_BYTES {
+        if !self.load.has_room_for(&call.request) {
             return self
                 .outputs
                 .push_back(Output::Reply(ticket, Err(Refusal::Unavailable)));
@@ -197,7 +196,7 @@ impl Database {
         };
         let id = self.replica.new_job();
         let job = Job::new(ticket, call, proof, bytes, now.monotonic);
-        self.change_bytes += bytes;
+        self.load.add(job.call.request.account.key(), bytes);
         self.jobs.insert(id, job);
         self.ready.push_back(id);
     }
@@ -302,7 +301,7 @@ impl Database {
                 _ => {}
             }
             self.late_changes.note_answer(&job.call, &result);
-            self.change_bytes -= job.change_bytes;
+            (self.load).remove(job.call.request.account.key(), job.change_bytes);
             self.reply_bytes -= job.reply_bytes;
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);

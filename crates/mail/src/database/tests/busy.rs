@@ -63,3 +63,20 @@ fn a_deletion_displaces_the_hold_of_another_change() {
     trio.change(ANN, Change::DeleteAccount).unwrap();
     assert_eq!(trio.now, asked);
 }
+
+#[test]
+fn a_flood_for_one_account_leaves_room_for_its_neighbour_and_its_operator() {
+    for (count, bytes) in [(9000, 10), (300, PIECE_BYTES)] {
+        let mut trio = Trio::new();
+        trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+        let flood = Operation::Change(append(message(bytes)));
+        let mut calls = Vec::from_iter((0..count).map(|_| trio.new_call(ANN, flood.clone())));
+        let neighbour = trio.new_call(BOB, Operation::Query(Query::Usage));
+        let suspension = Operation::Change(Change::EditAccess(AccessEdit::Suspend));
+        calls.extend([neighbour, trio.new_call(ANN, suspension)]);
+        trio.submit_together(&Vec::from_iter(&calls));
+        for call in &calls[count..] {
+            assert!(matches!(trio.take_answer(call), Some(Ok(_))));
+        }
+    }
+}
