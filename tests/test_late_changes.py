@@ -95,6 +95,19 @@ class LateChanges(ClusterCase):
         time.sleep(3 * SETTLE_SECONDS)
         self.assertEqual(self.flags(), [[], []])
 
+    def test_a_request_that_was_sent_behind_a_slow_one_is_not_run(self):
+        headers = f"HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {self.sender.token}\r\n\r\n"
+        others = self.cluster.others(self.sender)
+        for node in others:
+            node.pause()
+        with connect(self.sender.entry["admin"], 30) as admin:
+            admin.sendall(f"GET /v1/users/{USER} {headers}DELETE /v1/users/{USER} {headers}".encode())
+            self.assertTrue(admin.recv(1))
+            for node in others:
+                node.resume()
+            self.assertNotIn(b"HTTP/", admin.makefile("rb").read())
+        self.assertEqual(self.flags(), [[]])
+
     def test_deletes_that_wait_behind_a_long_change_when_their_node_dies(self):
         folders = [f"Work{number}" for number in range(4)]
         busy = self.bystander.imap(USER)
@@ -198,3 +211,25 @@ class BehindAPartition(ClusterCase):
         owner.ok("NOOP")
         flags = [set(items["FLAGS"]) - {"\\Recent"} for items in owner.ok("FETCH 1:2 FLAGS").fetched()]
         self.assertEqual(flags, [{"Saved"}, {"Awaited"}])
+
+    def test_an_account_is_not_deleted_for_an_operator_who_left_unseen(self):
+        self.cluster = NetworkCluster(self.folder, databases=1, users=1)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.start()
+        network, active = self.cluster.network, self.cluster.node(self.cluster.databases()[0]["active"])
+        sender, _ = self.cluster.others(active)
+        owner = active.imap(USER)
+
+        cut = network.partition([sender], self.cluster.others(sender))
+        with connect(sender.entry["admin"], 10) as admin:
+            admin.sendall(f"DELETE /v1/users/{USER} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {sender.token}\r\n\r\n".encode())
+            time.sleep(SETTLE_SECONDS)
+            network.router.run(f"ip link set {sender.host.cable} down")
+            time.sleep(4)
+            admin.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        owner.ok("APPEND INBOX", mail.message("saved"))
+        network.router.run(f"ip link set {sender.host.cable} up")
+        cut.heal()
+        self.cluster.wait_healthy()
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertEqual(owner.status("INBOX")["MESSAGES"], 1)

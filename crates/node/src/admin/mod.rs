@@ -3,6 +3,7 @@
 pub mod access;
 pub mod archive;
 pub mod chores;
+mod connection;
 pub mod doubt;
 mod error;
 pub mod faults;
@@ -25,7 +26,6 @@ pub mod user_restore;
 pub mod users;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::AUTHORIZATION;
@@ -36,19 +36,15 @@ use axum::{Json, Router};
 use candor_cluster::Coordinator;
 use candor_disk::DatabaseId;
 use candor_host::Host;
-use candor_protocol::Transport;
 use candor_protocol::lmtp::Shutdown;
 use candor_replica::NodeId;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 
 use crate::fleet::Overseer;
 use crate::login::Passwords;
 use crate::server::{Certificates, Connections, HostService};
+pub use connection::serve;
 use error::ApiError;
 use status::{ClusterStatus, NodeStatus, Survey};
-
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Admin {
     pub service: HostService,
@@ -155,14 +151,6 @@ impl Admin {
             archive: None,
         }
     }
-}
-
-pub async fn serve(stream: impl Transport, router: Router) -> hyper::Result<()> {
-    hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
-        .await
 }
 
 async fn authorize(

@@ -28,6 +28,7 @@ const ADMIN_SESSIONS: usize = 256;
 const ADMIN_CONNECTIONS: u64 = ADMIN_SESSIONS as u64 + 128;
 /// Postfix has one for each `smtpd` process.
 const SASL_CONNECTIONS: u64 = 1024;
+const FILES_PER_ADMIN_CONNECTION: u64 = 2;
 const FILES_PER_PEER: u64 = 8;
 const SPARE_FILES: u64 = 64;
 
@@ -141,7 +142,8 @@ impl Doors {
         tokio::spawn(self.admin.serve(move |stream, peer| {
             let (entrance, router) = (entrance.clone(), router.clone());
             crowd.admit(peer.ip(), async move {
-                admin::serve(entrance.admit(stream).await?, router)
+                let socket = socket2::SockRef::from(&stream).try_clone().ok()?;
+                admin::serve(entrance.admit(stream).await?, socket, router)
                     .await
                     .ok()
             })
@@ -248,7 +250,7 @@ fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
     let files = (copies.count() * FileKind::ALL.len()) as u64;
     let kept = files
         + config.cluster.members.len() as u64 * FILES_PER_PEER
-        + ADMIN_CONNECTIONS
+        + ADMIN_CONNECTIONS * FILES_PER_ADMIN_CONNECTION
         + SPARE_FILES;
     let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
     let kept = kept + config.listen.sieve.map_or(0, |_| sieve::CONNECTIONS);

@@ -67,7 +67,7 @@ pub struct Connection<T> {
     unread: Option<Literal>,
     /// The command that is being refused may go on for this long, even beyond the usual limit.
     pub excused_bytes: u64,
-    /// When the latest command was read. Whatever it has waited for since, its client has too.
+    /// When the latest command arrived, at the earliest. Whatever it has waited for since, its client has too.
     command_began: Instant,
     has_been_probed: bool,
     is_broken: bool,
@@ -136,7 +136,7 @@ impl<T: Transport> Connection<T> {
                 }
                 is_cut_short = true;
             }
-            (self.unread, self.command_began) = (line.literal, Instant::now());
+            (self.unread, self.command_began) = (line.literal, self.input.heard_at);
             let text = self.input.take_command(&line);
             return Ok(Frame { text, is_cut_short });
         }
@@ -311,8 +311,11 @@ impl<T: Transport> Caller for Connection<T> {
         if !self.stream.has_hung_up() && self.command_began.elapsed() < PROBE_AFTER_WAIT {
             return true;
         }
+        let asked = Instant::now();
         let probe = Box::pin(within(PROBE_TIMEOUT, self.probe()));
         if probe.await.is_ok() {
+            // Or each further command of a long pipeline would need a probe.
+            self.input.heard_at = asked;
             return true;
         }
         // Half of the line may have gone, so nothing can follow it.

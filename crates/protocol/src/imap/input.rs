@@ -1,7 +1,11 @@
 //! Cuts the client's bytes into commands.
 
+use std::future::poll_fn;
+use std::pin::pin;
+
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::task::coop::has_budget_remaining;
 use tokio::time::Instant;
 
 use super::outcome::Failure;
@@ -13,13 +17,27 @@ const IDLE_BYTES: usize = 1024;
 const MAX_READ_BYTES: usize = 64 * 1024;
 
 /// What has been read of the current command, and whatever the client sent behind it.
-#[derive(Default)]
 pub struct Input {
     buffer: BytesMut,
     /// How much of the buffer is known to belong to the current command.
     accepted: usize,
     has_grown: bool,
     alarm: Alarm,
+    /// When the client was last known to be there. Bytes that are read without a wait do not show
+    /// that, since they may have lain in the kernel for long.
+    pub heard_at: Instant,
+}
+
+impl Default for Input {
+    fn default() -> Self {
+        Self {
+            buffer: BytesMut::new(),
+            accepted: 0,
+            has_grown: false,
+            alarm: Alarm::default(),
+            heard_at: Instant::now(),
+        }
+    }
 }
 
 /// The latest line of a command.
@@ -117,11 +135,19 @@ impl Input {
         self.has_grown |= expected > IDLE_BYTES;
         self.buffer
             .reserve(expected.clamp(IDLE_BYTES, MAX_READ_BYTES));
-        match self
-            .alarm
-            .until(deadline, stream.read_buf(&mut self.buffer))
-            .await
-        {
+        let mut read = pin!(stream.read_buf(&mut self.buffer));
+        let mut has_waited = false;
+        let read = poll_fn(|context| {
+            let poll = read.as_mut().poll(context);
+            // A task that has had its turn is made to wait even for bytes that are there.
+            has_waited |= poll.is_pending() && has_budget_remaining();
+            poll
+        });
+        let result = self.alarm.until(deadline, read).await;
+        if has_waited {
+            self.heard_at = Instant::now();
+        }
+        match result {
             Some(Ok(1..)) => Ok(()),
             Some(_) => Err(Failure::Broken),
             None => Err(Failure::Bye("Idle for too long")),

@@ -240,3 +240,22 @@ async fn a_client_hears_from_the_server_while_a_long_change_is_made() {
         assert_eq!(text.matches("* OK Still working").count(), 2, "{text}");
     }
 }
+
+/// Whether the session has read the second command with the first, or finds it waiting afterwards.
+#[tokio::test(start_paused = true)]
+async fn a_command_that_waited_behind_another_asks_whether_its_client_is_still_there() {
+    for gap in [None, Some(Duration::from_millis(100))] {
+        let (mut world, _) = World::with_messages(1).await;
+        world.delay = Duration::from_millis(1100);
+        let mut client = world.selected().await;
+        assert!(!client.run("EXPUNGE").await.contains("Still working"));
+        client.send("a NOOP\r\na NOOP\r\n").await;
+        if let Some(gap) = gap {
+            tokio::time::sleep(gap).await;
+        }
+        client.send("a EXPUNGE\r\n").await;
+        client.responses().await;
+        client.responses().await;
+        assert!(client.responses().await.starts_with("* OK Still working"));
+    }
+}
