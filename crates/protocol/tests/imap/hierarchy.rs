@@ -109,3 +109,17 @@ async fn there_is_one_namespace_and_status_knows_sizes() {
     let status = format!("* STATUS INBOX (SIZE {} DELETED 1)", 2 * message(1).len());
     (client.check("STATUS INBOX (SIZE DELETED)", &[&status, "a OK"])).await;
 }
+
+// Known issue, expected to fail: RFC 9051 (2.3.1.1) wants a name's UIDVALIDITY to rise, not just differ.
+#[tokio::test]
+#[should_panic(expected = "the name's UIDVALIDITY fell")]
+async fn a_rename_onto_a_name_that_was_used_raises_its_uid_validity() {
+    let mut client = World::new().logged_in().await;
+    client.run("CREATE older").await;
+    client.run("CREATE name").await;
+    let before: u32 = client.uid_validity("name").await.parse().unwrap();
+    client.run("DELETE name").await;
+    client.run("RENAME older name").await;
+    let after: u32 = client.uid_validity("name").await.parse().unwrap();
+    assert!(after > before, "the name's UIDVALIDITY fell");
+}
