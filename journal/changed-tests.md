@@ -92,3 +92,4 @@ These four mends were made by the one who checked. A third person has since chec
 | Deleting an account no longer waits for a long change or a quarantine. `nobody_sees_half_a_change…` and `only_the_owner_of_a_lost_page…` list a change of quota in its place. In `a_long_change_happens_once_and_leaks_nothing…`, a change whose account was deleted under it gets `NoSuchAccount` | The promise has changed. The checks for leaks and for the next owner's mail are the same, and now meet a deletion half way through a change. Not yet checked by another |
 | Runs of `moving` may have several lying disks, and one finished move in ten rots a page on the three copies. Every move must end, and the last checks always run. The new copy need not have read a page for which an old one has reported no source, and old files may stay while all three copies call a page unrepairable. A dismissed node is given the hint that its watch would give | More faults, and no run is excused any longer. The two exceptions follow from moving without a lost page, which before ended the run unchecked. The draws of each seed differ. Not yet checked by another |
 | The single fault `FullCoordinator`: if the role was returning to the preferred copy anyway, and that claim took the one write that was left, the coordinator gets room again (`cluster` seed 94, once map read-backs had shifted it). Mail must then flow as before. And only copies that serve or stream note commits, as in the product | Any other claim still fails the run. A claim that cannot be published waits just the same with a dead coordinator. Not yet checked by another |
+| `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | Not yet checked by another |

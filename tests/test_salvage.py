@@ -28,7 +28,9 @@ class Salvage(ClusterCase):
             Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
         for node in self.cluster.nodes:
             node.fault("drop-page-cache")
-        self.assertNotEqual(session.run(r"STORE 1:* +FLAGS.SILENT (\Seen)").status, "OK")
+        # It is half made, so neither OK nor NO would be true.
+        with self.assertRaises(ConnectionError):
+            session.run(r"STORE 1:* +FLAGS.SILENT (\Seen)")
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)
