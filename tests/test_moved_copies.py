@@ -88,6 +88,18 @@ class MovedCopies(Moves, ClusterCase):
         self.await_removal(old)
         self.assertEqual(len(list(old.data.glob("set-aside/db0-*/log"))), 1)
 
+    def test_a_copy_that_has_moved_on_is_removed_though_its_placement_was_lost(self):
+        self.start_with_mail(nodes=5)
+        old, (between, last) = self.passives()[0], self.strangers()
+        self.begin(old, between)
+        self.await_move(old, between)
+        between.kill()
+        (between.data / "placements/db0").unlink()
+        self.begin(between, last)
+        self.await_move(between, last)
+        between.start()
+        self.await_removal(between)
+
     def test_a_record_that_names_other_nodes_deletes_nothing(self):
         copies, others = self.start_with_mail(nodes=6), [node.id for node in self.strangers()]
         ((key, value),) = [it for it in self.etcd.contents().items() if "/databases/" in it[0]]

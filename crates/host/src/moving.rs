@@ -150,7 +150,7 @@ impl Host {
             self.save_placement(database, &record.placement()).await?;
         }
         // Files that are left run as a copy without a voice, until a record dismisses them.
-        Ok((is_wanted || (is_known && has_files)).then_some(saved))
+        Ok((is_wanted || has_files).then_some(saved))
     }
 
     /// Saves each later placement than `saved`, until a record dismisses the copy and its active agrees.

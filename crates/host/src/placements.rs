@@ -7,12 +7,15 @@
 //!
 //! A database that never moved has neither. Every call here blocks.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use candor_disk::DatabaseId;
 use candor_replica::Placement;
+use candor_store::ReadErrorTimer;
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 
@@ -22,6 +25,8 @@ pub(crate) struct Placements {
     data_folder: PathBuf,
     /// A save whose caller has stopped waiting must not overwrite a later one.
     saving: Mutex<()>,
+    read_errors: Mutex<BTreeMap<DatabaseId, ReadErrorTimer>>,
+    started: Instant,
 }
 
 impl Placements {
@@ -29,15 +34,17 @@ impl Placements {
         Self {
             data_folder: data_folder.to_owned(),
             saving: Mutex::default(),
+            read_errors: Mutex::default(),
+            started: Instant::now(),
         }
     }
 
+    /// Those with a placement or a copy, since the disk may have lost the one or the other.
     pub fn list(&self) -> io::Result<Vec<DatabaseId>> {
         let mut databases = Vec::new();
-        for entry in unless_absent(fs::read_dir(self.folder()))?
-            .into_iter()
-            .flatten()
-        {
+        let placements = unless_absent(fs::read_dir(self.folder()))?;
+        let copies = unless_absent(fs::read_dir(&self.data_folder))?;
+        for entry in placements.into_iter().chain(copies).flatten() {
             let name = entry?.file_name();
             let number = name
                 .to_str()
@@ -48,7 +55,22 @@ impl Placements {
     }
 
     /// `None` if the file is missing or garbled, which is one more way for a disk to lie.
+    /// So is a read error, once it has lasted.
     pub fn load(&self, database: DatabaseId) -> io::Result<Option<Placement>> {
+        self.load_at(database, self.started.elapsed())
+    }
+
+    fn load_at(&self, database: DatabaseId, now: Duration) -> io::Result<Option<Placement>> {
+        let (read, mut errors) = (self.read(database), self.read_errors.lock());
+        if read.is_ok() {
+            errors.remove(&database);
+        } else if errors.entry(database).or_default().has_lasted(now) {
+            return Ok(None);
+        }
+        read
+    }
+
+    fn read(&self, database: DatabaseId) -> io::Result<Option<Placement>> {
         let path = self.folder().join(name(database));
         let Some(file) = unless_absent(File::open(path))? else {
             return Ok(None);
@@ -151,5 +173,15 @@ mod tests {
         for database in [database, DatabaseId(8)] {
             assert_eq!(placements.load(database).unwrap(), None);
         }
+    }
+
+    #[test]
+    fn a_read_error_counts_as_a_lost_file_only_once_it_has_lasted() {
+        let folder = tempfile::tempdir().unwrap();
+        let placements = Placements::new(folder.path());
+        fs::create_dir_all(placements.folder().join("db7")).unwrap();
+        let load = |second| placements.load_at(DatabaseId(7), Duration::from_secs(second));
+        assert!((0..20).all(|second| load(second).is_err()));
+        assert_eq!(load(20).unwrap(), None);
     }
 }
