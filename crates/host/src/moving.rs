@@ -191,6 +191,11 @@ impl Host {
                     must_retry = true;
                 }
             }
+            // With three nodes no copy can move.
+            if self.nodes().len() > saved.copies.len() {
+                let database = copy.id;
+                _ = (self.on_placements(move |files| files.keep_spare(database))).await;
+            }
             match must_retry {
                 true => _ = timeout(RETRY_DELAY, copy.reassigned.notified()).await,
                 false => copy.reassigned.notified().await,

@@ -3,9 +3,10 @@
 //! | path | holds |
 //! |---|---|
 //! | `placements/db<N>` | The latest placement. It outlives the copy, so that a restored coordinator cannot bring that back empty |
+//! | `placements/spare-db<N>` | A block for the next placement, in case the disk is full by then |
 //! | `removed-db<N>` | A copy that is being deleted. It gets there by one rename |
 //!
-//! A database that never moved has neither. Every call here blocks.
+//! A database that never moved has at most the spare. Every call here blocks.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -89,13 +90,29 @@ impl Placements {
             return Ok(());
         }
         fs::create_dir_all(&folder)?;
-        let draft = folder.join("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(encode(database, placement).as_bytes())?;
-        file.sync_all()?;
+        let (mut draft, text) = (folder.join("draft"), encode(database, placement));
+        if let Err(error) = File::create(&draft).and_then(|file| overwrite(file, &text)) {
+            draft = self.spare(database);
+            let spare = File::options().write(true).open(&draft);
+            overwrite(spare.map_err(|_| error)?, &text)?;
+        }
         fs::rename(draft, folder.join(name(database)))?;
         File::open(folder)?.sync_all()?;
         File::open(&self.data_folder)?.sync_all()
+    }
+
+    /// Does nothing if it is there.
+    pub fn keep_spare(&self, database: DatabaseId) -> io::Result<()> {
+        let (_saving, spare) = (self.saving.lock(), self.spare(database));
+        if fs::metadata(&spare).is_ok_and(|it| it.len() > 0) {
+            return Ok(());
+        }
+        fs::create_dir_all(self.folder())?;
+        fs::write(spare, [b' '; MAX_FILE_BYTES as usize])
+    }
+
+    fn spare(&self, database: DatabaseId) -> PathBuf {
+        self.folder().join(format!("spare-{}", name(database)))
     }
 
     pub fn has_copy(&self, database: DatabaseId) -> io::Result<bool> {
@@ -131,6 +148,12 @@ impl Placements {
 
 fn name(database: DatabaseId) -> String {
     format!("db{database}")
+}
+
+fn overwrite(mut file: File, text: &str) -> io::Result<()> {
+    file.write_all(text.as_bytes())?;
+    file.set_len(text.len() as u64)?;
+    file.sync_all()
 }
 
 fn encode(database: DatabaseId, placement: &Placement) -> String {

@@ -40,6 +40,8 @@ pub enum Health {
     /// It runs, but its disk keeps lying or does not work.
     BadDisk(Duration),
     Down(Duration),
+    /// It runs, but could not start a copy of late. It keeps its own, and gets no more.
+    Stalled,
 }
 
 #[derive(Clone, Debug)]

@@ -3,6 +3,7 @@
 mod duty;
 mod members;
 mod observe;
+mod stalls;
 mod stopping;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ struct Shared {
     membership: watch::Sender<Membership>,
     down_since: Mutex<BTreeMap<NodeId, Instant>>,
     bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
+    stalls: Mutex<stalls::Stalls>,
 }
 
 impl Overseer {
@@ -47,6 +49,7 @@ impl Overseer {
             membership: watch::Sender::new(membership),
             down_since: Mutex::default(),
             bad_disk_since: Mutex::default(),
+            stalls: Mutex::default(),
         }));
         tokio::spawn(duty::run(overseer.clone()));
         overseer

@@ -47,12 +47,16 @@ impl Overseer {
         let lasted = |since: &Mutex<BTreeMap<_, Instant>>| Some(since.lock().get(&node)?.elapsed());
         let down = lasted(&self.0.down_since).map(Health::Down);
         let bad_disk = || lasted(&self.0.bad_disk_since).map(Health::BadDisk);
-        down.or_else(bad_disk).unwrap_or(Health::Well)
+        let stalled = || (self.0.stalls.lock().shuns(node)).then_some(Health::Stalled);
+        down.or_else(bad_disk)
+            .or_else(stalled)
+            .unwrap_or(Health::Well)
     }
 
     fn conclude(&self, survey: &Survey, orders: &Orders) -> Observation {
         let host = &self.0.host;
         self.note_links();
+        let mut stalled = (self.0.stalls.lock()).note(host, survey, self.rebuild_after());
         let mut racks = BTreeMap::new();
         let mut describe_node = |&id: &NodeId| {
             let report = survey.report(id);
@@ -87,7 +91,9 @@ impl Overseer {
             is_rebalancing: orders.rebalancing,
             is_evening_actives: orders.evening_actives,
         };
-        let plan = candor_planner::plan(&fleet, &self.policy());
+        let mut plan = candor_planner::plan(&fleet, &self.policy());
+        stalled.retain(|id| !plan.cancel.contains(id));
+        plan.cancel.extend(stalled);
         Observation { fleet, plan, moves }
     }
 

@@ -1,0 +1,29 @@
+"""A rebuild gets past a disk that takes no writes."""
+
+from harness import small_disks
+from harness.case import ClusterCase
+from harness.system import wait_until
+from test_moves import Moves
+
+
+class StuckRebuilds(Moves, ClusterCase):
+    def start_on_small_disks(self, nodes):
+        cluster = self.new_cluster(nodes=nodes, databases=1, users=1, cache_mib=4, rebuild_after=2)
+        small_disks.mount(self, cluster, [400] * nodes)
+        cluster.start()
+        cluster.wait_healthy()
+
+    def assert_rebuilds(self):
+        dead = self.passives()[1]
+        dead.kill()
+        wait_until(lambda: dead.id not in self.holders(), "the rebuild", seconds=120)
+
+    def test_another_target_is_chosen_if_the_first_cannot_start_its_copy(self):
+        self.start_on_small_disks(5)
+        small_disks.run("mount", "-o", "remount,ro", self.strangers()[0].data)
+        self.assert_rebuilds()
+
+    def test_the_copy_that_stays_saves_the_placement_on_a_full_disk(self):
+        self.start_on_small_disks(4)
+        small_disks.fill(self.passives()[0])
+        self.assert_rebuilds()
