@@ -5,11 +5,10 @@ from a clock that was behind, pruning deleted the earlier timeline.
 
 **Cause.** A timeline without a set of that time was passed over. Pruning believed the set's name.
 
-**Fix.** A new timeline's log is uploaded from its start. The earlier one is used only for a time that it has itself, or that is
-known to lie before that start; otherwise the restore refuses, and names the last time that it can give. An earlier timeline goes
-only when the set is old by the archive's clock too.
+**Fix.** A new timeline's log is uploaded from its opening, or from where the old one's archived log ends, if that is earlier. A
+restore replays it over the old timeline's set and log. If they do not join, it refuses, and names the last time that it can give.
+An earlier timeline goes only when the set is old by the archive's clock too.
 
-**Tests.** `a_timeline_that_was_given_up_stands_in_for_no_later_time`,
-`a_first_set_from_a_clock_that_was_behind_prunes_no_timeline`.
+**Tests.** In `tests/times.rs`: `the_time_between_a_forcing_and_the_next_page_set_is_restored`, and the three after it.
 
-**Cost.** That stretch is refused, not restored: the new log is not replayed over the old timeline's pages.
+**Cost.** None, but two forcings with no page set in between are refused, not joined.

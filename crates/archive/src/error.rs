@@ -34,7 +34,9 @@ pub enum Obstacle {
     Damaged(#[from] Damaged),
     #[error("a clock was wrong: the log's times go from {0} back to {1}")]
     Clock(UnixMs, UnixMs),
-    #[error("the database was forced on, and the first page set after that had not ended by then")]
+    #[error(
+        "the database was forced on, and the archive has neither a page set from then nor all the log"
+    )]
     Forced,
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct Timeline {
     pub identity: Identity,
     pub epoch: Epoch,
     pub prefix: String,
+    /// For a reader that goes on in the next timeline's log, from that position.
+    pub sequel: Option<(Position, Box<Timeline>)>,
 }
 
 impl Timeline {
@@ -34,6 +36,7 @@ impl Timeline {
             database,
             identity,
             epoch,
+            sequel: None,
         }
     }
 
@@ -146,14 +149,18 @@ impl Timeline {
 
     /// The last segment that changes a page.
     pub async fn last_change(&self) -> Result<Option<SegmentName>> {
+        self.last_segment(SegmentName::has_changes).await
+    }
+
+    pub async fn last_segment(
+        &self,
+        counts: fn(&SegmentName) -> bool,
+    ) -> Result<Option<SegmentName>> {
         let listing = self.bucket().list(&format!("{}/log", self.prefix)).await?;
         let shards = BTreeSet::from_iter(listing.folders.iter().filter_map(|it| it.parse().ok()));
         for shard in shards.into_iter().rev() {
             let segments = self.shard(shard).await?.into_iter();
-            if let Some(last) = segments
-                .filter(SegmentName::has_changes)
-                .max_by_key(|it| it.end)
-            {
+            if let Some(last) = segments.filter(counts).max_by_key(|it| it.end) {
                 return Ok(Some(last));
             }
         }

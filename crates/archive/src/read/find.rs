@@ -165,10 +165,14 @@ impl Timeline {
     }
 
     async fn record(&self, position: Position) -> Result<Option<Record>> {
-        let listed = self.recent_shard(shard_of(position)).await?;
+        let log = match &self.sequel {
+            Some((start, sequel)) if position >= *start => sequel,
+            _ => self,
+        };
+        let listed = log.recent_shard(shard_of(position)).await?;
         let holders = Vec::from_iter(listed.iter().copied().filter(|it| it.holds(position)));
         for name in holders {
-            if let Some(record) = self.usable(self.record_in(name, position).await)? {
+            if let Some(record) = log.usable(log.record_in(name, position).await)? {
                 return Ok(Some(record));
             }
         }

@@ -1,4 +1,7 @@
 //! A *restore point*: a page set, and the log from its start to some record boundary.
+//!
+//! After a forcing, a new timeline has log long before it has a page set. Until then, the set and
+//! the first part of the log come from the timeline before. The hash chain proves the joint.
 
 use candor_disk::DatabaseId;
 use candor_store::{Identity, LogPoint, Position, Record};
@@ -24,6 +27,8 @@ pub(super) struct Point {
     /// A log that ends before this lacks what a later timeline has of that time.
     succeeded_at: Position,
     doubt: Option<Obstacle>,
+    /// The segments of [`Timeline::sequel`].
+    sequel: Vec<SegmentName>,
 }
 
 /// How far a replay got.
@@ -40,6 +45,7 @@ pub(super) struct Reached {
 enum Stop {
     AtTime,
     AtEnd,
+    AtSequel,
     /// Another segment may hold the same log.
     Unreadable(SegmentName, Damaged),
     Blocked(Obstacle),
@@ -56,6 +62,8 @@ impl History {
         attempt: impl Fn(Point) -> F,
     ) -> Result<T> {
         let (mut earliest, mut first_damage, mut succeeded_at) = (None, None, Position(0));
+        // A timeline that had begun by then and yet has no set of that time, and its `succeeded_at`.
+        let (mut begun, mut after_sequel) = (None::<Timeline>, Position(0));
         let epochs = self.timelines(database).await?.into_iter();
         let timelines =
             Vec::from_iter(epochs.map(|it| Timeline::new(self, database, identity, it)));
@@ -63,15 +71,31 @@ impl History {
             let mut sets = timeline.sets().await?;
             sets.retain(|set| set.kind != SetKind::Partial);
             earliest = sets.iter().map(|set| set.time).chain(earliest).min();
-            let uploaded = sets.iter().map(|set| set.through).max().unwrap_or_default();
+            let mut uploaded = sets.iter().map(|set| set.through).max().unwrap_or_default();
             sets.retain(|set| set.time <= at);
-            let mut doubt = None;
+            let (mut timeline, mut doubt, mut sequel) = (timeline.clone(), None, Vec::new());
+            if let Some(next) = begun.take()
+                && timeline.last_change().await?.is_none_or(|it| it.time <= at)
+                && let log = next.segments_from(Position(0)).await?
+                && let Some(start) = log.first().map(|it| it.start)
+                && sets.iter().any(|set| set.through <= start)
+            {
+                sets.retain(|set| set.through <= start);
+                let proved = next
+                    .sets()
+                    .await?
+                    .into_iter()
+                    .filter(|it| it.kind != SetKind::Partial);
+                uploaded = proved.map(|set| set.through).max().unwrap_or_default();
+                doubt = doubt_about(&log, at).filter(|_| at != UnixMs::LATEST);
+                (timeline.sequel, sequel) = (Some((start, Box::new(next))), log);
+            }
             if at != UnixMs::LATEST && !sets.is_empty() {
                 let log = timeline.segments_from(Position(0)).await?;
                 // A set's own time may be from a clock that was behind.
                 let limit = timeline.first_change_after(&log, at).await?;
                 sets.retain(|set| set.through <= limit);
-                doubt = doubt_about(&log, at);
+                doubt = doubt.or(doubt_about(&log, at));
                 if let Some(before) = timelines.get(number + 1)
                     && let Some(last) = before.last_change().await?
                     && is_clearly_after(last.time, at)
@@ -92,7 +116,12 @@ impl History {
                     segments,
                     at,
                     uploaded,
-                    succeeded_at,
+                    succeeded_at: if sequel.is_empty() {
+                        succeeded_at
+                    } else {
+                        after_sequel
+                    },
+                    sequel: sequel.clone(),
                     doubt: doubt.clone(),
                 };
                 match damage(attempt(point).await)? {
@@ -105,7 +134,9 @@ impl History {
                 return Err(damaged.into());
             }
             if number + 1 < timelines.len() && succeeded_at != ENDLESS {
+                after_sequel = succeeded_at;
                 succeeded_at = timeline.start_if_after(at).await?.unwrap_or(ENDLESS);
+                begun = (succeeded_at == ENDLESS).then_some(timeline);
             }
         }
         Err(ArchiveError::NoRestorePoint { database, earliest })
@@ -154,13 +185,19 @@ impl Point {
             point: manifest.from,
             time: self.set.time,
             obstacle: None,
-            has_later_changes: self.segments.iter().any(|it| it.time > self.at),
+            has_later_changes: (self.segments.iter().chain(&self.sequel))
+                .any(|it| it.time > self.at),
         };
         let (mut listed, mut unreadable) = (self.segments.clone(), Vec::new());
+        let mut log = &self.timeline;
         let obstacle = loop {
             let chain = Chain::new(&listed, reached.point.position);
-            match self.follow(&chain, &mut reached, &mut take).await? {
+            match self.follow(log, &chain, &mut reached, &mut take).await? {
                 Stop::AtTime => break None,
+                Stop::AtSequel => {
+                    log = &log.sequel.as_ref().expect("it has been reached").1;
+                    (listed, unreadable) = (self.sequel.clone(), Vec::new());
+                }
                 Stop::Blocked(obstacle) => break Some(obstacle),
                 Stop::Unreadable(name, damaged) => {
                     listed.retain(|it| *it != name);
@@ -168,7 +205,9 @@ impl Point {
                 }
                 Stop::AtEnd => {
                     let needed = unreadable.into_iter().find(|(it, _)| it.end > chain.end);
-                    break needed.map(|(_, it)| it.into()).or_else(|| self.gap(&chain));
+                    break needed
+                        .map(|(_, it)| it.into())
+                        .or_else(|| self.gap(log, &chain));
                 }
             }
         };
@@ -182,24 +221,33 @@ impl Point {
     }
 
     /// What is known to be missing after the chain.
-    fn gap(&self, chain: &Chain) -> Option<Obstacle> {
-        let unlisted = (self.uploaded > chain.end).then_some(self.uploaded);
+    fn gap(&self, log: &Timeline, chain: &Chain) -> Option<Obstacle> {
+        let end = log
+            .sequel
+            .as_ref()
+            .map_or(self.uploaded, |(start, _)| *start);
+        let unlisted = (end > chain.end).then_some(end);
         match chain.resumes_at.or(unlisted) {
-            Some(to) => Some(self.timeline.missing_log(chain.end, to).into()),
+            Some(to) => Some(log.missing_log(chain.end, to).into()),
             None => (self.succeeded_at > chain.end).then_some(Obstacle::Forced),
         }
     }
 
     async fn follow(
         &self,
+        log: &Timeline,
         chain: &Chain,
         reached: &mut Reached,
         take: &mut impl FnMut(&Record) -> Result<()>,
     ) -> Result<Stop> {
+        let joint = log.sequel.as_ref().map_or(ENDLESS, |(start, _)| *start);
+        if reached.point.position == joint {
+            return Ok(Stop::AtSequel);
+        }
         let is_last = |name: &SegmentName| name.time > self.at && name.end >= self.set.through;
         let count = chain.segments.iter().position(is_last).map(|at| at + 1);
         let names = &chain.segments[..count.unwrap_or(chain.segments.len())];
-        let read = async |name: SegmentName| (name, self.timeline.segment(name).await);
+        let read = async |name: SegmentName| (name, log.segment(name).await);
         let reads = Vec::from_iter(names.iter().copied().map(read));
         let mut reads = stream::iter(reads).buffered(SEGMENTS_IN_FLIGHT);
         while let Some((name, segment)) = reads.next().await {
@@ -218,12 +266,18 @@ impl Point {
                         false => Stop::AtTime,
                     });
                 }
+                if record.end().position > joint {
+                    return Ok(Stop::Blocked(Obstacle::Forced));
+                }
                 if !record.follows(&reached.point) {
-                    let object = self.timeline.segment_object(name);
+                    let object = log.segment_object(name);
                     return Ok(Stop::Blocked(Flaw::Inconsistent.of(&object).into()));
                 }
                 take(record)?;
                 (reached.point, reached.time) = (record.end(), reached.time.max(time));
+                if reached.point.position == joint {
+                    return Ok(Stop::AtSequel);
+                }
             }
         }
         Ok(count.map_or(Stop::AtEnd, |_| Stop::AtTime))

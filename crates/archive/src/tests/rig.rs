@@ -113,6 +113,14 @@ impl Lone {
         });
     }
 
+    pub fn append(&self, record: Record) {
+        self.run(|store| {
+            store.follow();
+            store.append(record.clone()).unwrap();
+            Ok(())
+        });
+    }
+
     fn roll(&self) -> u64 {
         let mut dice = self.dice.lock();
         *dice = dice

@@ -7,7 +7,7 @@ use candor_store::{Epoch, PageId};
 
 use super::rig::*;
 use crate::format::SetName;
-use crate::{ArchiveError, Obstacle, UnixMs, agreed_time};
+use crate::{ArchiveError, LiveCopy, Obstacle, UnixMs, agreed_time};
 
 const HOUR_SECONDS: i64 = 3600;
 
@@ -114,21 +114,69 @@ async fn a_set_from_a_clock_that_was_behind_hides_no_earlier_time_and_prunes_non
     rig.assert_restores(then, &old).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_timeline_that_was_given_up_stands_in_for_no_later_time() {
-    let rig = begun().await;
-    let (before, old) = (moment().await, rig.copy.contents());
-    // It holds the first page set up, while the log goes on.
+/// Forced on, with changes since, and a first page set that is held up.
+async fn force(rig: &mut Rig) {
     rig.copy.withheld.lock().push(PageId(7));
     rig.copy.lead(Epoch(Epoch::TIMELINE_GAP + 1));
     rig.copy.edit(0..7, 3);
+    rig.start();
     tokio::time::sleep(Duration::from_secs(1)).await;
-    let during = moment().await;
-    assert_eq!(obstacle(&rig, UnixMs::LATEST).await, Obstacle::Forced);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_between_a_forcing_and_the_next_page_set_is_restored() {
+    let mut rig = begun().await;
+    rig.stop();
+    rig.copy.edit(0..7, 3);
+    let (before, old) = (moment().await, rig.copy.contents());
+    force(&mut rig).await;
+    let (during, new) = (moment().await, rig.copy.contents());
+    rig.assert_restores(UnixMs::LATEST, &new).await;
     rig.copy.withheld.lock().clear();
+    rig.copy.edit(0..7, 3);
     rig.flush().await;
-    assert_eq!(obstacle(&rig, during).await, Obstacle::Forced);
-    rig.assert_restores(before, &old).await;
+    for (at, contents) in [(before, old), (during, new)] {
+        rig.assert_restores(at, &contents).await;
+        let snapshot = rig.reader().snapshot(DATABASE, IDENTITY, at).await.unwrap();
+        let pages = Vec::from_iter(contents.keys().copied());
+        for (page, image) in snapshot.read(&pages).await.unwrap() {
+            assert!(image.unwrap().payload() == &*contents[&page]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_that_a_forcing_gave_up_are_restored_only_for_their_own_time() {
+    let mut lost = begun().await;
+    lost.copy.fill(20..30);
+    lost.flush().await;
+    lost.stop();
+    // It has the same log, but for the last change.
+    let mut survivor = Rig::beside(lost.objects.clone(), description(1, 1));
+    survivor.stop();
+    let start = survivor.copy.store.lock().end().position;
+    let mut records = lost.copy.read_log(Epoch(0), start, 1).await;
+    survivor.copy.append(records.remove(0));
+    let before = moment().await;
+    force(&mut survivor).await;
+    (survivor.assert_restores(UnixMs::LATEST, &survivor.copy.contents())).await;
+    survivor
+        .assert_restores(before, &lost.copy.contents())
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeline_that_was_given_up_stands_in_for_no_later_time() {
+    let mut rig = begun().await;
+    force(&mut rig).await;
+    rig.stop();
+    let timeline = rig.timeline();
+    rig.replace(&format!("{}/clock", timeline.prefix), Some("".into()))
+        .await;
+    for name in timeline.segments_from(Default::default()).await.unwrap() {
+        rig.replace(&timeline.segment_object(name), None).await;
+    }
+    assert_eq!(obstacle(&rig, UnixMs::LATEST).await, Obstacle::Forced);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity, LogPoint, Lsn, Position, Record, Store};
+use candor_store::{Epoch, Identity, LogPoint, Lsn, Position, Store};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -78,17 +78,6 @@ impl State {
         let holed = "no copy could supply some pages, so the archive lacks them too";
         let problem = self.problems.iter().flatten().next().cloned();
         problem.or_else(|| lacks_pages.then(|| holed.to_owned()))
-    }
-}
-
-/// Where an empty archive's log starts. After a forcing or a restore that is the timeline's start,
-/// if the ring still has it, which tells a reader that nothing came in between.
-fn first_to_upload(store: &Store) -> Position {
-    let (timeline, oldest) = (store.applied_timeline(), store.log_start());
-    let mut openings = store.applied_epochs().into_iter();
-    match openings.find(|it| it.epoch == timeline) {
-        Some(it) if it.position + Record::EMPTY_BYTES >= oldest => it.position.max(oldest),
-        _ => store.applied().position,
     }
 }
 
@@ -286,7 +275,10 @@ impl<C: LiveCopy> Archiver<C> {
                 None => segments.retain(|segment| *segment != last),
             }
         }
-        let start = self.inspect(timeline, first_to_upload)?;
+        let start = match end {
+            Some(end) => end.position,
+            None => self.first_to_upload(timeline).await?,
+        };
         let mut progress = Progress::new(&sets, &segments, start);
         // A restore takes the newest set, and one that is holed leans on the whole one before.
         let whole = sets.iter().rfind(|set| set.kind == SetKind::Whole);

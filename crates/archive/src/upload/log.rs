@@ -73,6 +73,35 @@ impl<C: LiveCopy> Archiver<C> {
         }
     }
 
+    /// Where a timeline's archived log is to start: if the ring allows, at its opening, or earlier
+    /// where that of the timeline before ends. Then the two join, and no page set is waited for.
+    pub(super) async fn first_to_upload(&self, timeline: &Timeline) -> Result<Position> {
+        let mut earlier = self.history.timelines(self.database).await?.into_iter();
+        let mut joint = None;
+        if let Some(before) = earlier
+            .find(|&it| it < timeline.epoch)
+            .map(|it| self.timeline(it))
+        {
+            if let Some(last) = before.last_segment(|_| true).await? {
+                joint = before.usable(before.trailer(last).await)?.map(|it| it.end);
+            } else if let Some(set) = before.sets().await?.pop() {
+                joint = before.usable(before.manifest(set).await)?.map(|it| it.from);
+            }
+        }
+        self.inspect(timeline, |store| {
+            let (oldest, mut openings) = (store.log_start(), store.applied_epochs().into_iter());
+            let joint = joint.filter(|it| store.has_applied(it.last) && it.position >= oldest);
+            match (joint, openings.find(|it| it.epoch == timeline.epoch)) {
+                (Some(joint), Some(opening)) => joint.position.min(opening.position),
+                // A restored copy has the opening only in its map.
+                (_, Some(it)) if it.position + Record::EMPTY_BYTES >= oldest => {
+                    it.position.max(oldest)
+                }
+                _ => store.applied().position,
+            }
+        })
+    }
+
     /// Where a clone's log ends looks just like a hole, until the ring is walked from its start.
     async fn is_inside_a_record(&self, of: &Timeline, mut next: Position, at: Position) -> bool {
         let start = next;
