@@ -317,3 +317,14 @@ async fn a_flush_fails_once_a_clone_has_opened_a_later_timeline() {
         Err(ArchiveError::Diverged(_))
     ));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_uploader_is_stuck_only_while_it_keeps_failing() {
+    let mut rig = Rig::new();
+    *rig.copy.began_elsewhere.lock() = Some(UnixMs(1));
+    tokio::time::sleep(Duration::from_millis(5200)).await;
+    assert!(rig.archiver.is_stuck());
+    rig.stop();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(!rig.archiver.is_stuck());
+}

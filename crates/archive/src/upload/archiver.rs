@@ -52,6 +52,8 @@ pub(super) struct State {
     pub last_change: UnixMs,
     /// Set while the log waits for the archive to answer.
     waiting_since: Option<Instant>,
+    /// When it last got an answer, good or bad.
+    pub answered_at: Option<Instant>,
     /// Set while there is a session.
     pub progress: Option<Progress>,
     /// The archive has less than the session believes, so a new one must start.
@@ -191,7 +193,8 @@ impl<C: LiveCopy> Archiver<C> {
     pub(super) async fn watched<T>(&self, step: impl Future<Output = T>) -> T {
         self.state.lock().waiting_since = Some(Instant::now());
         let outcome = step.await;
-        self.state.lock().waiting_since = None;
+        let mut state = self.state.lock();
+        (state.waiting_since, state.answered_at) = (None, Some(Instant::now()));
         outcome
     }
 
@@ -201,7 +204,10 @@ impl<C: LiveCopy> Archiver<C> {
         let hangs = state
             .waiting_since
             .is_some_and(|it| it.elapsed() > STUCK_AFTER);
-        hangs || state.problems[Task::Log as usize].is_some()
+        // A problem stays on record while there is no log to try again with.
+        let is_retrying = state.waiting_since.is_some()
+            || (state.answered_at).is_some_and(|it| it.elapsed() < RETRY_AFTER * 3 / 2);
+        hangs || (is_retrying && state.problems[Task::Log as usize].is_some())
     }
 
     /// A mount point without its share looks just like a new archive, except to the other nodes.

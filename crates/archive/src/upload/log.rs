@@ -50,6 +50,8 @@ impl<C: LiveCopy> Archiver<C> {
                     self.note(Task::Log, &Ok(()));
                 }
                 Err(error @ ArchiveError::LogUnreadable(..)) => {
+                    // The archive was not asked.
+                    self.state.lock().answered_at = None;
                     let waited = unreadable_since.get_or_insert(began).elapsed();
                     if from >= log_start && waited < LOG_READ_TIMEOUT {
                         sleep(LOOK_EVERY).await;

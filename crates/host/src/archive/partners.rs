@@ -104,7 +104,7 @@ impl Host {
 
 pub(super) async fn follow_partners(host: Host) {
     let archive = host.0.archive.get().expect("it has just been set");
-    let started = Instant::now();
+    let (started, mut could_before) = (Instant::now(), false);
     loop {
         let ask = async |node| {
             let asked_at = Instant::now();
@@ -128,8 +128,10 @@ pub(super) async fn follow_partners(host: Host) {
             (partners.standings, partners.readings) = (standings, readings);
         }
         let probe = || tokio::time::timeout(PROBE_TIMEOUT, archive.history.began());
-        let may_stand_in = is_any_stuck && matches!(probe().await, Ok(Ok(Some(_))));
-        archive.partners.write().may_stand_in = may_stand_in;
+        let could = is_any_stuck && matches!(probe().await, Ok(Ok(Some(_))));
+        // Twice in a row, since an archive that has just come back finds every uploader stuck.
+        archive.partners.write().may_stand_in = could && could_before;
+        could_before = could;
         tokio::time::sleep(if is_early {
             ASK_AT_FIRST_EVERY
         } else {
