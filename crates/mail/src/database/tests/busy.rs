@@ -1,5 +1,7 @@
 //! What a busy account can't do to its operator and its neighbours.
 
+use std::time::Duration;
+
 use candor_replica::TICK;
 
 use crate::model::tests::support::*;
@@ -29,6 +31,8 @@ fn with_a_long_change() -> (Trio, Call) {
 #[test]
 fn a_change_of_access_waits_for_no_share_and_no_long_change() {
     let (mut trio, long) = with_a_long_change();
+    let crowd = [(); 40].map(|()| trio.new_call(ANN, Operation::Query(Query::Usage)));
+    trio.submit_together(&crowd.each_ref());
     let asked = trio.now;
     trio.change(ANN, Change::EditAccess(AccessEdit::Suspend))
         .unwrap();
@@ -79,4 +83,24 @@ fn a_flood_for_one_account_leaves_room_for_its_neighbour_and_its_operator() {
             assert!(matches!(trio.take_answer(call), Some(Ok(_))));
         }
     }
+}
+
+#[test]
+fn a_change_that_waits_too_long_behind_another_is_given_up_for_good() {
+    let (mut trio, long) = with_a_long_change();
+    let waiter = trio.new_call(ANN, Operation::Change(append(message(10))));
+    let answer = trio.call_and_freeze(waiter, Duration::from_millis(9500));
+    assert_eq!(answer, Err(Refusal::NotBegun));
+    assert_eq!(trio.take_answer(&long), Some(Err(Refusal::Advancing)));
+    let usage = trio.ask(ANN, Query::Usage);
+    assert!(
+        matches!(
+            usage,
+            Ok(Answer::Usage {
+                messages: 32_768,
+                ..
+            })
+        ),
+        "{usage:?}"
+    );
 }
