@@ -49,16 +49,18 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a restore and an acker change (c) | 1.1 M |
 | a restore and a late swap (c) | 1.3 M |
 | a restore and a liar in turn (i) | 673,000 |
+| a noticed restore and a liar at once (i) | 1.2 M |
 | lost frames and a restart | 153,000 |
 | a full coordinator and a liar (c) | 226,000 |
 | twins and a failover (c, i) | 382,000 |
 | two new folders, and one return (c, i) | 788,000 |
 | a move and a liar (c) | 329,000 |
 | a move, mail and a liar (c) | 468,000 |
-| a move and a restore (c) | 3.2 M |
+| a move and a restore (c) | 14.6 M |
 | a move, mail and a restore (c) | 2.8 M |
 | a cancelled move and a restore (c) | 1.1 M |
 | a move or a cancel with two copies absent, mail and a liar (c) | 801,000 |
+| a move or a cancel with two copies absent, and a noticed restore (c) | 1.1 M |
 
 `cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine). The four moves
 were searched later, and took 13 minutes on four cores:
@@ -105,8 +107,9 @@ They stand apart from the one above, restate the product's rules, and take about
 Call a disk *harmed* from its lie until its copy has caught up, and the coordinator from its restore
 until the database is healthy. Everything above holds while one of those four is harmed at a time.
 
-- **A restore and a liar at once.** The liar forgets the failover that the coordinator forgot. A deposed
-  active can then use it as its acker: reads are stale and saved mail is lost, unnoticed. A test holds this.
+- **A restore that nobody notices, and a liar at once.** The liar forgets the failover that the coordinator forgot. A deposed
+  active can then use it as its acker: reads are stale and saved mail is lost. So it is with a move that ends with two copies
+  absent. Both are survived if the restore is noticed (`a-restored-coordinator.md`), and tests hold each outcome.
 - **Two or three liars at once.** The log survives as far as the disks hold every record between them,
   if all three answer; the third gets two seconds. Otherwise only what was noted in the coordinator before
   the claim is safe from silent loss. The database may then wait for an operator.

@@ -25,15 +25,15 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
    the active's history lacks its last epoch or its commits (`replica/src/history.rs`), or it cannot be opened.
    Before either, two of the three must have read every page right since it asked them. Until then it supplies pages.
 7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
-   and D, never for C. A node runs a copy by the later of the record and its own file, so the first three stay empty.
+   and D, and for C only if A or B has restarted. A node runs a copy by the later of the record and its own file, so the first three stay empty.
 
 **Only the active is left.** If both others are absent for 5 s, steps 4 and 5 go on without them. The active is trusted and holds
 every commit, and the swap shows that nobody has replaced it, so nothing is lost. Mail waits until D is verified.
 Move the dead copies in either order. A forced activation gives up closing, and leaves D out, unless D has the best log.
 
-**Not survived.** A move that ended with two copies absent, together with a restore from before its end: those two and the
-coordinator have then all forgotten it. A test holds this. To those two it looks like an active that died while the coordinator
-was away, after which they must fail over, so they cannot be made to wait. If a restore undoes a finish and the move is then cancelled, C may be
+**With a restore.** The swap shows that only if the coordinator has not gone back. And two copies that were absent for a whole move
+take a restored coordinator's record for the latest. Both rest on the restore being noticed, after which the active needs an acker's
+word and a failover needs every copy: `a-restored-coordinator.md`. If a restore undoes a finish and the move is then cancelled, C may be
 gone already. It is seeded again, and until then there are two whole copies.
 
 ## Choices
@@ -61,5 +61,5 @@ It found four faults:
 
 - Two passives whose disks lied handed the database back to C, which handed over again: 2,111 epochs, and no finish. A working active now shuns C for a while.
 - D verified before a new active had told it what was committed, and so checked older pages than it should have. It waits for that.
-- After a restore, a recalled placement waited for D, which runs no copy until a record names it. After 3 s the placement is now claimed, even if nobody can activate yet.
+- After a restore, a recalled placement waited for D, which runs no copy until a record names it. After 3 s the placement is now claimed, even if nobody can activate yet. A copy that hears no other claims it after 10 s.
 - A node had saved a placement that a restore then undid for good, and so would never join again. A joining copy now runs on any record.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import address, candor
 from harness.disk import BLOCK_BYTES, File, Pages, holding
 from harness.lmtp import LmtpError
 from harness.system import wait_until
@@ -257,7 +257,8 @@ class LostLog(ForcingCase):
 
 
 class BrokenPromise(ForcingCase):
-    def test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced(self):
+    def forget_mail(self, back_up, restore):
+        """Two disks and etcd go back, with all nodes down. Returns the mail from before, and since."""
         a, b, c = self.a, self.b, self.c
         expected = self.deliver(a, "kept")
         self.cluster.checkpoint()
@@ -266,7 +267,7 @@ class BrokenPromise(ForcingCase):
         is_dropped = lambda: f'"ackers":[{b.id}]' in "".join(self.etcd.contents().values())
         wait_until(is_dropped, "the dead node to be dropped from the ackers")
         self.cluster.checkpoint()
-        backup = self.etcd.back_up()
+        backup = back_up()
         old = {node: node.copy_disk(self.folder / f"old-disk/{node.id}") for node in (a, b)}
         c.start()
         self.cluster.wait_healthy()
@@ -274,10 +275,33 @@ class BrokenPromise(ForcingCase):
         self.cluster.checkpoint()
         for node in self.cluster.nodes:
             node.kill()
-        self.etcd.restore(backup)
+        restore(backup)
         for node in (a, b):
             node.replace_disk(old[node])
             node.start()
+        return expected, forgotten
+
+    def assert_waits_for_the_third_copy(self, expected, forgotten):
+        is_doubted = lambda: "restored from a backup" in (self.database().get("reason") or "")
+        wait_until(is_doubted, self.cluster.summary)
+        self.c.start()
+        self.wait_for("online")
+        self.assert_inbox(self.a, expected + forgotten)
+
+    def test_a_restored_snapshot_is_noticed_by_nodes_that_remember_nothing(self):
+        self.assert_waits_for_the_third_copy(*self.forget_mail(self.etcd.back_up, self.etcd.restore))
+
+    def test_an_operator_can_say_that_the_files_of_etcd_went_back(self):
+        def restore(backup):
+            self.etcd.put_files_back(backup)
+            done = candor("coordinator", "restored", "--config", self.a.entry["config"])
+            self.assertEqual(done.returncode, 0, done.stderr)
+
+        self.assert_waits_for_the_third_copy(*self.forget_mail(self.etcd.copy_files, restore))
+
+    def test_a_copy_with_mail_that_two_disks_and_etcd_forgot_is_kept_and_replaced(self):
+        a, c = self.a, self.c
+        expected, forgotten = self.forget_mail(self.etcd.copy_files, self.etcd.put_files_back)
         self.wait_for("online")
         expected += self.deliver(a, "new", 1)
 

@@ -100,6 +100,22 @@ class MovedCopies(Moves, ClusterCase):
         between.start()
         self.await_removal(between)
 
+    def test_no_node_is_removed_while_a_wiped_etcd_may_have_forgotten_its_copy(self):
+        self.start_with_mail(nodes=6)
+        old, (new, *spares) = self.passives()[0], self.strangers()
+        self.begin(old, new)
+        self.await_move(old, new)
+        self.await_removal(old)
+        for node in self.cluster.nodes:
+            node.kill()
+        self.etcd.wipe()
+        for node in (old, *spares):
+            node.start()
+        wait_until(lambda: self.cluster.command("node drain", new.id).returncode == 0, "the drain")
+        removal = self.cluster.command("node remove", new.id)
+        self.assertEqual(removal.returncode, 1)
+        self.assertIn("may have a copy of database 0", removal.stderr)
+
     def test_a_record_that_names_other_nodes_deletes_nothing(self):
         copies, others = self.start_with_mail(nodes=6), [node.id for node in self.strangers()]
         ((key, value),) = [it for it in self.etcd.contents().items() if "/databases/" in it[0]]

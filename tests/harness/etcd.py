@@ -103,6 +103,20 @@ class Etcd:
         self.ask("snapshot", "save", backup)
         return backup
 
+    def copy_files(self):
+        """A backup that keeps the raft log, as a snapshot of its machine would."""
+        self.backups += 1
+        self.kill()
+        backup = shutil.copytree(self.data, self.folder / f"etcd-files-{self.backups}")
+        self.start()
+        return backup
+
+    def put_files_back(self, backup):
+        self.kill()
+        shutil.rmtree(self.data)
+        shutil.copytree(backup, self.data)
+        self.start()
+
     def wipe(self):
         """Starts again with nothing."""
         self.kill()

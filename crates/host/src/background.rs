@@ -37,6 +37,12 @@ pub(crate) async fn recheck_coordinator(host: Host) {
     }
 }
 
+/// A process that is not admitted must write nothing.
+pub(crate) async fn look_for_restores(host: Host) {
+    host.0.roster.await_admission().await;
+    host.0.coordinator.keep_looking_for_restores().await;
+}
+
 /// With these notes, even three disks that roll back together are noticed, but for the last seconds.
 pub(crate) async fn note_commits(host: Host) {
     let mut noted = BTreeMap::new();

@@ -189,6 +189,7 @@ impl Host {
         tokio::spawn(moving::find_moved_copies(host.clone()));
         tokio::spawn(host.0.coordinator.clone().keep_up());
         tokio::spawn(background::recheck_coordinator(host.clone()));
+        tokio::spawn(background::look_for_restores(host.clone()));
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(health::watch(host.clone()));

@@ -229,6 +229,22 @@ const DEEP: &[Scenario] = &[
         sights: &[EpochGivenOutTwice],
         ..Scenario::PLAIN
     },
+    Scenario {
+        name: "a move, a noticed restore and a liar at once",
+        budget: Budget {
+            claims: 1,
+            lies: 1,
+            restores: 1,
+            ..Budget::NONE
+        },
+        is_coarse: true,
+        moves_a_copy: true,
+        liars_overlap: true,
+        notices_restores: true,
+        tells_instances_apart: true,
+        sights: &[DoubtedClaimOpens],
+        ..Scenario::PLAIN
+    },
 ];
 
 fn main() -> ExitCode {

@@ -44,7 +44,9 @@ impl World {
     /// The record after `change`, if the active may propose that now.
     pub fn revised(&self, scenario: &Scenario, me: Node, change: Change) -> Option<Record> {
         let copy = &self[me];
-        let active = copy.active().filter(|_| copy.proposal.is_none())?;
+        let active = copy
+            .active()
+            .filter(|it| copy.proposal.is_none() && !it.is_in_doubt)?;
         let (record, ack) = (active.record, |node: Node| active.feeds[node.index()].ack);
         if record.is_published() == (change == Change::Publish) {
             return None;
@@ -142,6 +144,7 @@ impl World {
             return;
         };
         let last = std::mem::replace(&mut active.record, record);
+        active.is_in_doubt = false;
         active.is_reopening &= record.stage == Stage::Closing;
         for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
             let is_same = record.names(node, last.members[node.index()].identity);
@@ -157,7 +160,7 @@ impl World {
     pub fn mark_ackers(&mut self, me: Node) {
         let copy = &mut self[me];
         let (marked_at, proposed) = (copy.log().end() + 1, copy.proposal.map(|it| it.new.stage));
-        let Some(active) = copy.active_mut() else {
+        let Some(active) = copy.active_mut().filter(|it| !it.is_in_doubt) else {
             return;
         };
         let (record, mut needs_mark) = (active.record, false);

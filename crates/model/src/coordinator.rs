@@ -83,9 +83,28 @@ impl World {
             return copy.change_role(Role::Idle);
         }
         // A working active puts its own record back.
-        copy.proposal.get_or_insert(Swap {
-            expected: current,
-            new: ours.successor(),
-        });
+        if self.may_put_back(scenario, me, ours) {
+            self[me].proposal.get_or_insert(Swap {
+                expected: current,
+                new: ours.successor(),
+            });
+        } else if let Some(active) = self[me].active_mut() {
+            active.is_in_doubt = true;
+        }
+    }
+
+    /// The product always asks for this proof. The other searches hold even without it.
+    fn may_put_back(&self, scenario: &Scenario, me: Node, ours: Record) -> bool {
+        let echoes = |node| self.is_in_session(me, node);
+        // Not `counted`, since the search forgets acknowledgements that can commit no more.
+        let counts = |node: Node| {
+            let feed = self[me].active().map(|it| it.feeds[node.index()]);
+            ours.names(node, self[node].identity)
+                && feed.is_some_and(|it| it.mark.is_some() && !it.awaits_new_copies)
+        };
+        !scenario.notices_restores
+            || scenario.has(Mutation::PutBackWithoutProof)
+            || ours.ackers.iter().any(|node| counts(node) && echoes(node))
+            || ours.stage.peers().without(me).iter().all(echoes)
     }
 }

@@ -77,6 +77,8 @@ pub struct Active {
     pub read: Option<Read>,
     /// It has proposed to give up the closing move.
     pub is_reopening: bool,
+    /// It has seen another record than its own, and lacks the proof to put that back.
+    pub is_in_doubt: bool,
 }
 
 /// A client's read that waits for its proof.

@@ -124,6 +124,7 @@ impl World {
             feeds: Default::default(),
             read: None,
             is_reopening: false,
+            is_in_doubt: false,
         });
     }
 }

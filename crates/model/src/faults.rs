@@ -94,7 +94,11 @@ impl World {
     }
 
     pub fn restore(&mut self, scenario: &Scenario, backup: Record) {
-        self.replace_record(backup);
+        let is_noticed = scenario.notices_restores && !scenario.has(Mutation::BelieveRestore);
+        self.replace_record(Record {
+            doubted: backup.doubted || is_noticed,
+            ..backup
+        });
         (self.noted_commit, self.is_coordinator_harmed) = (0, true);
         if !scenario.swaps_outlive_restores {
             self.held

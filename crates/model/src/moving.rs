@@ -4,7 +4,7 @@
 
 use crate::ackers::Change;
 use crate::copy::Replica;
-use crate::record::{Node, Nodes, Record};
+use crate::record::{Identity, Node, Nodes, Record};
 use crate::steps::Step;
 use crate::world::World;
 use crate::{Mutation, Scenario};
@@ -145,7 +145,10 @@ impl World {
     /// A copy reads a record without it, saves that, and deletes its files.
     pub fn retire(&mut self, scenario: &Scenario, me: Node) {
         self[me] = Replica {
-            identity: self[me].identity,
+            identity: Identity {
+                instance: self.next_instance(scenario, me),
+                ..self[me].identity
+            },
             saved: self.record.stage,
             ..Replica::default()
         };

@@ -23,6 +23,7 @@ pub enum Promise {
     /// While the coordinator takes no writes, the active saves mail with any one of its ackers.
     MailNeedsNoWrites,
     /// An active that has lost both passives finishes a move, and saves mail again.
+    /// Not promised after a restore: then it cannot know that it has not been replaced.
     ActiveRebuilds,
 }
 
@@ -62,7 +63,9 @@ impl Promise {
             Self::ActiveRebuilds => Property::always(
                 "the active rebuilds",
                 |Search { scenario, .. }, world: &World| {
-                    !scenario.moves_with_two_absent || world.rebuilds_from_its_active(scenario)
+                    !scenario.moves_with_two_absent
+                        || world.left.restores < scenario.budget.restores
+                        || world.rebuilds_from_its_active(scenario)
                 },
             ),
             Self::ServiceResumes => Property::always(

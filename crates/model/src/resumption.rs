@@ -58,6 +58,9 @@ impl World {
         let mut calm = Calm::new(self, scenario, Nodes::from_iter([me, JOINING]));
         calm.ask(me);
         for change in [Change::CloseMove, Change::FinishMove] {
+            for node in [me, JOINING] {
+                calm.world[node].saved = calm.world[node].saved.max(calm.world.record.stage);
+            }
             calm.feed(me);
             calm.world[JOINING].has_pages |= calm.world[JOINING].trusted;
             if let Some(new) = calm.world.revised(scenario, me, change) {

@@ -72,6 +72,8 @@ pub struct Scenario {
     /// A restart makes a new instance, which counts only after a swap, as in the product. Without
     /// this it counts at once. That allows more, and takes about a tenth of the states.
     pub tells_instances_apart: bool,
+    /// A restore is noticed, as one of etcd is, and its record is doubted. It takes a budget of one.
+    pub notices_restores: bool,
     /// A swap that was sent before a restore may be applied after it.
     pub swaps_outlive_restores: bool,
     /// While service resumes, frames are lost, and the copy that stays away has closed, not died.
@@ -104,6 +106,10 @@ pub enum Mutation {
     ForgetUnansweredSwap,
     /// Nobody compares the coordinator's record with what the copies have seen.
     IgnoreRollback,
+    /// A restore that could be noticed is not.
+    BelieveRestore,
+    /// An active puts its record back without the word of an acker that counts, or of every copy.
+    PutBackWithoutProof,
     /// An unpublished epoch with only its opening record outranks older ones.
     RankEmptyEpochs,
     /// An active that is not published yet cuts logs that are better than its own.
@@ -154,6 +160,7 @@ impl Scenario {
         saves_one_by_one: false,
         moves_with_two_absent: false,
         tells_instances_apart: false,
+        notices_restores: false,
         swaps_outlive_restores: false,
         loses_frames: false,
         coordinator_fills: false,

@@ -231,7 +231,7 @@ pub const MOVE_AND_RESTORE: Scenario = Scenario {
     name: "a move and a restore",
     budget: Budget {
         claims: 1,
-        acker_changes: 1,
+        acker_changes: 2,
         restores: 1,
         ..Budget::NONE
     },
@@ -268,6 +268,20 @@ pub const REBUILD_MAIL_AND_LIAR: Scenario = Scenario {
     moves_with_two_absent: true,
     sights: &[MovedCopyServes, KeptCopyServes, MailOutlivesItsActive],
     ..MOVE_MAIL_AND_LIAR
+};
+
+pub const REBUILD_AND_RESTORE: Scenario = Scenario {
+    name: "a move or a cancel with two copies absent, and a noticed restore",
+    moves_with_two_absent: true,
+    notices_restores: true,
+    ..CANCEL_AND_RESTORE
+};
+
+pub const RESTORE_AND_LIAR_AT_ONCE: Scenario = Scenario {
+    name: "a noticed restore and a liar at once",
+    liars_overlap: true,
+    notices_restores: true,
+    ..RESTORE_AND_LIAR_IN_TURN
 };
 
 pub const TWINS_AND_FAILOVER: Scenario = Scenario {

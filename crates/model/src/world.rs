@@ -119,6 +119,7 @@ impl World {
             feeds,
             read: None,
             is_reopening: false,
+            is_in_doubt: false,
         });
         world[JOINING] = Replica::default();
         world

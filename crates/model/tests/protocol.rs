@@ -338,28 +338,32 @@ fn finishing_a_move_after_a_failed_cancel_loses_commits() {
     assert_breaks(OneHistory, CANCEL_AND_RESTORE.mutated(FinishAfterReopening));
 }
 
-/// A limit of the design. Two copies that never heard of the move meet a coordinator that forgot it.
 #[test]
-fn a_restore_is_not_survived_by_a_move_that_ended_with_two_copies_absent() {
-    assert_breaks(
-        OneHistory,
-        Scenario {
-            moves_with_two_absent: true,
-            ..CANCEL_AND_RESTORE
-        },
-    );
+fn promises_hold_through_a_restore_and_a_move_with_two_copies_absent() {
+    assert_holds(REBUILD_AND_RESTORE);
 }
 
-/// A limit of the design. The liar forgets the very failover that the coordinator forgot.
 #[test]
-fn a_restore_and_a_liar_at_once_are_not_survived() {
+fn believing_a_restore_forks_a_move_that_ends_with_two_copies_absent() {
+    assert_breaks(OneHistory, REBUILD_AND_RESTORE.mutated(BelieveRestore));
+}
+
+#[test]
+fn promises_hold_through_a_restore_and_a_liar_at_once() {
+    assert_holds(RESTORE_AND_LIAR_AT_ONCE);
+}
+
+/// The liar forgets the very failover that the coordinator forgot.
+#[test]
+fn believing_a_restore_beside_a_liar_loses_mail() {
     for promise in [OneHistory, NoStaleRead] {
-        assert_breaks(
-            promise,
-            Scenario {
-                liars_overlap: true,
-                ..RESTORE_AND_LIAR_IN_TURN
-            },
-        );
+        assert_breaks(promise, RESTORE_AND_LIAR_AT_ONCE.mutated(BelieveRestore));
+    }
+}
+
+#[test]
+fn putting_a_record_back_without_proof_loses_mail() {
+    for scenario in [REBUILD_AND_RESTORE, RESTORE_AND_LIAR_AT_ONCE] {
+        assert_breaks(OneHistory, scenario.mutated(PutBackWithoutProof));
     }
 }

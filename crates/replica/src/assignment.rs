@@ -45,6 +45,9 @@ pub struct Assignment {
     pub preferred: Option<NodeId>,
     /// The coordinator was seen to go backwards, so `active`, `ackers` and `members` prove nothing.
     pub doubted: bool,
+    /// Changes with each restore of the coordinator that is noticed. See [`Self::as_of`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub generation: u64,
     /// The move that has been ordered. Its new copy is fed, and has no voice until it is `closing`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moving: Option<Move>,
@@ -83,10 +86,21 @@ impl Assignment {
             copies,
             preferred: None,
             doubted: false,
+            generation: 0,
             moving: None,
             move_begun_in: 0,
             closing: None,
             placement_number: 0,
+        }
+    }
+
+    /// What a stored record is worth in that generation of the coordinator. One from another came
+    /// out of a backup, or was written by a copy that did not know of the restore.
+    pub fn as_of(self, generation: u64) -> Self {
+        Self {
+            doubted: self.doubted || self.generation != generation,
+            generation,
+            ..self
         }
     }
 

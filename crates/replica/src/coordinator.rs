@@ -114,6 +114,11 @@ impl Coordinator {
         self.wants_read |= self.proposal.take().is_some();
     }
 
+    /// Its last request did not fail.
+    pub fn is_answering(&self) -> bool {
+        self.answered_at.is_some()
+    }
+
     pub fn is_fresh(&self, now: Duration) -> bool {
         self.answered_at.is_some_and(|at| now < at + FRESH_FOR)
     }

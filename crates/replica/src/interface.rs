@@ -111,7 +111,7 @@ pub enum Notice {
          and seeded afresh, once that is safe"
     )]
     Diverged(NodeId),
-    #[error("the coordinator has gone back to version {found} from {expected}")]
+    #[error("the coordinator has gone back to version {found} from {expected}, or was restored")]
     CoordinatorWentBack { found: u64, expected: u64 },
     #[error("{0}. This copy keeps trying, and mail flows while two others work")]
     DiskTrouble(String),

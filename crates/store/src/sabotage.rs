@@ -75,6 +75,8 @@ pub enum Sabotage {
     ReadErrorMeansGone,
     /// A dismissed copy is deleted if the record's epoch and version are as high as its own.
     DeleteByNumbers,
+    /// A restore of the coordinator goes unnoticed.
+    BelieveRestore,
     /// A move finishes as soon as its new copy is trusted.
     FinishMoveUnverified,
     /// A copy is deleted on any record that lacks it, even one from a backup.

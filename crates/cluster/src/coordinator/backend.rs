@@ -46,6 +46,14 @@ pub struct Swap {
 /// What each of a transaction's gets found.
 pub type Values = Vec<Option<Bytes>>;
 
+/// How far etcd had come at a transaction.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub revision: u64,
+    /// Read afterwards, from a member that has reached that revision.
+    pub raft_index: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub key: String,
@@ -73,10 +81,19 @@ impl Backend {
             Self::Etcd(client) => client.transact(transaction).await?,
             Self::BuiltIn(client) => client.transact(transaction).await?,
         };
-        if values.len() != transaction.gets.len() {
-            return Err(CoordinatorError::unavailable("its answer was incomplete"));
-        }
-        Ok(values)
+        complete(values, transaction)
+    }
+
+    /// The built-in coordinator tells no progress.
+    pub async fn transact_with_progress(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<(Values, Option<Progress>), CoordinatorError> {
+        let (values, progress) = match self {
+            Self::Etcd(client) => client.transact_with_progress(transaction).await?,
+            Self::BuiltIn(client) => (client.transact(transaction).await?, None),
+        };
+        Ok((complete(values, transaction)?, progress))
     }
 
     /// Lists the keys under a prefix that ends in `/`, and then follows them without a gap.
@@ -93,6 +110,13 @@ impl Backend {
             Self::Etcd(client) => client.forget_connections(),
             Self::BuiltIn(client) => client.forget_connections(),
         }
+    }
+}
+
+fn complete(values: Values, transaction: &Transaction) -> Result<Values, CoordinatorError> {
+    match values.len() == transaction.gets.len() {
+        true => Ok(values),
+        false => Err(CoordinatorError::unavailable("its answer was incomplete")),
     }
 }
 

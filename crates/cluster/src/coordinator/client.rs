@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::backend::{Backend, Entry, HEARTBEAT, Swap, Transaction, Values};
 use super::health::{Access, Health};
 use super::records::{Commits, Keys, Record};
+use super::restores::Sighting;
 use super::{CoordinatorAddress, CoordinatorError, Orders};
 use crate::Layout;
 
@@ -32,6 +33,7 @@ struct Shared {
     layout: Layout,
     keys: Keys,
     health: Mutex<Health>,
+    sighting: Mutex<Option<Sighting>>,
     watch_began: watch::Sender<()>,
     orders: watch::Sender<Orders>,
 }
@@ -44,6 +46,7 @@ impl Coordinator {
             keys: Keys::new(&layout),
             layout,
             health: Mutex::default(),
+            sighting: Mutex::default(),
             watch_began: watch::Sender::new(()),
             orders: watch::Sender::default(),
         })))
@@ -90,6 +93,7 @@ impl Coordinator {
     }
 
     /// Reads or swaps a database's record, linearizably. An absent record is created first.
+    /// One from before a restore is shown as doubted, and only a swap that expects that is made.
     pub async fn ask(
         &self,
         database: DatabaseId,
@@ -112,12 +116,15 @@ impl Coordinator {
             let notes = copies.iter().map(|node| keys.commits(*node));
             Vec::from_iter([key.clone()].into_iter().chain(notes))
         };
+        // A swap that lands unawares in a restored coordinator is doubted too, but costs its active
+        // the epoch. So after a break the record is read first.
+        let first = change.filter(|(expected, _)| self.was_just_in(expected.generation));
         let mut transaction = Transaction {
-            swap: change.map(|(expected, new)| swap(Some(expected.encode()), new)),
+            swap: first.map(|(expected, new)| swap(Some(expected.encode()), new)),
             gets: gets(change.map_or(&copies, |(_, new)| &new.copies)),
         };
         loop {
-            let mut values = self.transact(&transaction, deadline).await?;
+            let (mut values, generation) = self.transact_checked(&transaction, deadline).await?;
             let Some(stored) = &values[0] else {
                 transaction.swap = Some(swap(None, &Assignment::new(copies.clone())));
                 continue;
@@ -131,6 +138,7 @@ impl Coordinator {
                 transaction.swap = Some(swap(Some(stored.clone()), &ours));
                 continue;
             }
+            let assignment = assignment.as_of(generation);
             // The backend compares bytes, but an equal record may be spelled differently, by
             // another version or by an operator. Then the swap is due, against those bytes.
             if let Some((expected, new)) = change
@@ -239,7 +247,7 @@ impl Coordinator {
         (self.0.orders).send_if_modified(|seen| std::mem::replace(seen, orders) != *seen);
     }
 
-    /// Keys were deleted under a watch that stayed up, so this counts as a fresh start too.
+    /// Keys were deleted or went back, maybe under a watch that stayed up, so this counts as a fresh start too.
     pub(crate) fn note_deleted_keys(&self) {
         self.0.watch_began.send_replace(());
     }
@@ -285,6 +293,10 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn sighting(&self) -> &Mutex<Option<Sighting>> {
+        &self.0.sighting
+    }
+
     pub(super) fn keys(&self) -> &Keys {
         &self.0.keys
     }
@@ -301,15 +313,12 @@ impl Coordinator {
         transaction: &Transaction,
         deadline: Instant,
     ) -> Result<Values, CoordinatorError> {
-        let access = match transaction.swap {
-            Some(_) => Access::Write,
-            None => Access::Read,
-        };
+        let access = Access::of(transaction);
         self.call(access, deadline, self.0.backend.transact(transaction))
             .await
     }
 
-    async fn call<T>(
+    pub(super) async fn call<T>(
         &self,
         access: Access,
         deadline: Instant,

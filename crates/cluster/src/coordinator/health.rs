@@ -1,6 +1,7 @@
 //! Whether the coordinator answers and takes writes, judged from how requests end.
 
 use super::CoordinatorError;
+use super::backend::Transaction;
 
 /// A failed write alone does not tell a dead coordinator from a full one. The next read does.
 ///
@@ -24,6 +25,15 @@ pub(super) enum Health {
 pub(super) enum Access {
     Read,
     Write,
+}
+
+impl Access {
+    pub fn of(transaction: &Transaction) -> Self {
+        match transaction.swap {
+            Some(_) => Self::Write,
+            None => Self::Read,
+        }
+    }
 }
 
 impl Health {

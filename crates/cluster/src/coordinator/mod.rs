@@ -12,6 +12,7 @@ mod fleet;
 mod health;
 mod nodes;
 pub(crate) mod records;
+mod restores;
 mod upkeep;
 
 pub use backend::CoordinatorAddress;

@@ -24,9 +24,17 @@ impl Coordinator {
         }
     }
 
-    /// An idle cluster writes nothing, and would find etcd full only at its next failover. A full
-    /// etcd refuses even a swap that cannot match, and a sound one stores nothing for it.
+    /// An idle cluster writes nothing, and would find etcd full only at its next failover.
     async fn keep_trying_writes(&self) {
+        loop {
+            sleep(TRY_WRITING_EVERY).await;
+            // The outcome goes into `write_problem`.
+            drop(self.write_nothing().await);
+        }
+    }
+
+    /// A full etcd refuses even a swap that cannot match. A sound one logs it, and stores nothing.
+    pub(super) async fn write_nothing(&self) -> Result<(), CoordinatorError> {
         let swap = Swap {
             key: format!("{ROOT}never-written"),
             expected: Some("absent".into()),
@@ -36,11 +44,7 @@ impl Coordinator {
             swap: Some(swap),
             gets: Vec::new(),
         };
-        loop {
-            sleep(TRY_WRITING_EVERY).await;
-            // The outcome goes into `write_problem`.
-            drop(self.transact(&transaction, Instant::now() + PATIENCE).await);
-        }
+        (self.transact(&transaction, Instant::now() + PATIENCE).await).map(drop)
     }
 
     async fn keep_compacting(&self) {

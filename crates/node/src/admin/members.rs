@@ -8,6 +8,7 @@ use axum::extract::{Path, State};
 use candor_cluster::{Member, Orders};
 use candor_planner::COPIES;
 use candor_replica::NodeId;
+use candor_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -71,6 +72,12 @@ pub(super) async fn remove(
     if !admin.overseer.members().contains_key(&node) {
         return Err(ApiError::NoSuchNode(node));
     }
+    // A wiped or restored coordinator does not know where the copies are, until an active says so.
+    let generation = admin.coordinator.generation().await?;
+    let is_placed = |database| {
+        let record = host.assignment(database).map(|it| it.as_of(generation));
+        record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
+    };
     let change = |orders: &mut Orders| {
         orders.members.merge(&admin.overseer.membership());
         if orders.members.removed.contains(&node) {
@@ -78,10 +85,15 @@ pub(super) async fn remove(
         }
         let databases = host.layout().database_ids();
         let copies = databases.filter(|&it| host.hosts(it).contains(&node));
+        let in_doubt = host.layout().database_ids().find(|&it| !is_placed(it));
         let mut others = host.nodes().to_vec();
         others.retain(|it| *it != node && !orders.members.removed.contains(it));
         let why = match copies.count() {
             _ if others.len() < COPIES => format!("a cluster needs {COPIES} nodes"),
+            0 if let Some(database) = in_doubt => format!(
+                "node {node} may have a copy of database {database}, which has not been online since \
+                 the coordinator was made or restored; bring that online first"
+            ),
             // While it is not draining, the planner may be sending it a copy just now.
             0 if orders.draining.remove(&node) => {
                 orders.members.removed.insert(node);

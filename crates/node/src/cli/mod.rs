@@ -4,6 +4,7 @@ mod app_password;
 pub mod archive;
 mod certify;
 pub mod client;
+mod coordinator;
 mod database;
 mod disks;
 mod doubt;
@@ -125,6 +126,11 @@ enum Command {
     Restore(restore::Options),
     /// Make a node's disk lie. Only for a node that was started with faulty disks
     Fault(fault::Options),
+    /// Tell the cluster about its coordinator
+    Coordinator {
+        #[command(subcommand)]
+        command: coordinator::Command,
+    },
     /// Manage databases
     Database {
         #[command(subcommand)]
@@ -204,6 +210,7 @@ impl Command {
             } => verify::run(&target.client()?, &databases, json).await,
             Self::Archive { command, target } => command.run(&target).await,
             Self::Restore(options) => restore::run(options).await,
+            Self::Coordinator { command } => command.run().await,
             Self::Fault(options) => fault::run(options).await,
             Self::Database { command, target } => command.run(&target.client()?).await,
             Self::User { command, target } => command.run(&target.client()?).await,

@@ -2,15 +2,13 @@
 
 use std::net::SocketAddr;
 
-use candor_cluster::Coordinator;
 use candor_replica::NodeId;
-use candor_tls::Connector;
 use reqwest::Method;
 
 use super::client::Target;
-use super::{fleet, members};
+use super::{coordinator, fleet, members};
 use crate::admin::nodes::Move;
-use crate::config::{Config, CoordinatorChoice};
+use crate::config::Config;
 use crate::process::say;
 
 #[derive(clap::Subcommand)]
@@ -82,13 +80,7 @@ async fn moved(node: u32, to: SocketAddr, target: Target) -> anyhow::Result<()> 
 }
 
 async fn record_directly(config: &Config, node: NodeId, request: Move) -> anyhow::Result<()> {
-    let files = match &config.cluster.coordinator {
-        CoordinatorChoice::Etcd(etcd) => etcd.tls.clone(),
-        CoordinatorChoice::BuiltIn(_) => None,
-    };
-    let tls = files.map(|files| Connector::load(files.ca, files.own));
-    let address = config.cluster.coordinator_address(tls.transpose()?);
-    let coordinator = Coordinator::new(address, config.cluster.layout())?;
+    let coordinator = coordinator::connect(config)?;
     let mut nodes = Vec::from_iter(config.cluster.members.keys().copied());
     if !nodes.contains(&node) {
         nodes.extend(coordinator.orders().await?.members.added.keys());

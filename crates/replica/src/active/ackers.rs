@@ -134,12 +134,15 @@ impl Active {
     }
 
     pub(super) fn mark_ackers(&mut self, cx: &mut Context) {
+        // A restore may hide that a move did finish, and that the new copies have gone on.
+        let is_in_doubt = self.is_in_doubt(cx);
         let (listed, marks) = (&self.assignment.ackers, &mut self.ackers.marks);
         // The leaving copy's next mark must come after the answer to a swap that finishes a move.
         let is_finishing =
             (cx.coordinator.proposal()).is_some_and(|it| it.copies != self.assignment.copies);
         if self.assignment.serving().is_some()
             && !is_finishing
+            && !is_in_doubt
             && listed.len() > marks.len()
             && cx.store.mark(self.assignment.version).is_ok()
         {
@@ -232,10 +235,20 @@ impl Active {
                 proof
             }
         };
+        let generation = known.generation;
         self.ackers.rollback = Some((known, proof));
         let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);
-        if self.is_proven(proof) || self.copy_feeds().all(|(_, feed)| has_echoed(feed)) {
-            cx.coordinator.propose(self.assignment.successor());
+        // A closing move may have finished, so its new copy is one of them.
+        let placement = self.assignment.placement();
+        let mut voters = self
+            .feeds
+            .iter()
+            .filter(|(it, _)| placement.has_voter(**it));
+        if self.is_proven(proof) || voters.all(|(_, feed)| has_echoed(feed)) {
+            cx.coordinator.propose(Assignment {
+                generation,
+                ..self.assignment.successor()
+            });
         }
     }
 

@@ -12,17 +12,16 @@ impl Active {
             return None;
         }
         let is_in_doubt = self.is_in_doubt(cx);
-        let is_awaited = |node: &NodeId| !is_in_doubt || self.feeds[node].ack.is_none();
+        let is_awaited = |node: &NodeId| match is_in_doubt {
+            true => self.assignment.placement().has_voter(*node) && self.feeds[node].ack.is_none(),
+            false => self.assignment.copies.contains(node),
+        };
         Some(Waiting {
             reason: match is_in_doubt {
                 true => WaitReason::CoordinatorRestored,
                 false => WaitReason::NoSecondCopy,
             },
-            nodes: self
-                .copy_feeds()
-                .map(|(&node, _)| node)
-                .filter(is_awaited)
-                .collect(),
+            nodes: self.feeds.keys().copied().filter(is_awaited).collect(),
         })
     }
 

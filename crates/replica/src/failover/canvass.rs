@@ -18,6 +18,9 @@ const REFRESH_EVERY: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(700);
 /// By then an active would have put back a placement that the coordinator has forgotten.
 const RECORD_PLACEMENT_AFTER: Duration = Duration::from_secs(3);
+/// A copy that hears no other may merely be cut off, and its claim would depose a working active.
+/// So the record must have been behind for this long.
+const RECORD_PLACEMENT_ALONE_AFTER: Duration = Duration::from_secs(10);
 /// A copy that would have to fetch more log than this leaves the activation to another.
 const NEAR_BYTES: u64 = 16 << 20;
 
@@ -28,6 +31,8 @@ pub(crate) struct Canvass {
     refreshed_at: Duration,
     /// The epoch that could be replaced, and since when.
     possible_since: Option<(Epoch, Duration)>,
+    /// Since when the coordinator has kept answering with an older placement than this copy's.
+    behind_since: Option<Duration>,
     pub waiting: Option<Waiting>,
 }
 
@@ -39,6 +44,7 @@ impl Canvass {
             began: cx.now,
             refreshed_at: cx.now,
             possible_since: None,
+            behind_since: None,
             waiting: None,
         }
     }
@@ -113,9 +119,13 @@ impl Canvass {
         };
         self.waiting = verdict.as_ref().err().cloned();
         // A node that is waited for may start its copy only once the record names it.
-        if claim.placement_number > known.placement_number
+        let is_behind = claim.placement_number > known.placement_number;
+        self.behind_since = (is_behind && cx.coordinator.is_answering())
+            .then(|| self.behind_since.unwrap_or(cx.now));
+        let has_lasted = |since| cx.since(since) >= RECORD_PLACEMENT_ALONE_AFTER;
+        if is_behind
             && verdict.is_err()
-            && heard.len() >= 2
+            && (heard.len() >= 2 || self.behind_since.is_some_and(has_lasted))
             && cx.since(self.began) >= RECORD_PLACEMENT_AFTER
             && cx.coordinator.proposal().is_none()
             && force.is_none()

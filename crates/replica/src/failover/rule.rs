@@ -40,6 +40,11 @@ pub enum WaitReason {
          Nothing was discarded, and it is read again every few seconds"
     )]
     UnreadableLog,
+    #[error(
+        "its copies have saved different mail, and no two agree on the latest. Forcing keeps the \
+         latest, and sets the others aside"
+    )]
+    Forked,
 }
 
 pub struct Permit {
@@ -84,6 +89,13 @@ pub fn judge(
         let is_named = |it| assignment.names(*node, it) || Sabotage::TrustRestartedDisk.is_on();
         (heard.get(node)).is_some_and(|its| its.trusted && is_named(its.instance))
     };
+    // If it has not finished, a commit may be on the leaving copy and one other, whose disk may lie.
+    if let Some(closing) = assignment.closing.filter(|_| assignment.doubted)
+        && !heard.contains_key(&closing.leaving)
+        && !(assignment.copies.iter()).all(|node| *node == closing.leaving || is_trusted(node))
+    {
+        return wait(WaitReason::CoordinatorRestored, vec![closing.leaving]);
+    }
     let pairs = ackers.iter().map(|&acker| [assignment.active, acker]);
     let untrusted: Vec<_> = pairs.filter(|pair| !pair.iter().any(is_trusted)).collect();
     let missing = folders::missing(assignment, heard, &untrusted);
@@ -116,10 +128,30 @@ pub fn judge(
     if epoch < assignment.published_epoch || end < known_commit(&chain, noted_commit, heard) {
         return wait(WaitReason::LostLog, silent);
     }
+    // Publishing takes a second copy, and only an acker's word sets a diverged one aside.
+    if heard
+        .values()
+        .filter(|its| !has_forked(its, &chain))
+        .count()
+        < 2
+    {
+        return wait(WaitReason::Forked, silent);
+    }
     Ok(Permit {
         chain,
         wants_third: !untrusted.is_empty() && !silent.is_empty(),
     })
+}
+
+/// Whether its last commit is not on `chain`, though no forced activation has given it up.
+fn has_forked(its: &Standing, chain: &[Run]) -> bool {
+    let epoch_in = |runs: &[Run]| {
+        let has_commit = |run: &&Run| run.start < its.committed && its.committed <= run.end;
+        runs.iter().find(has_commit).map(|run| run.epoch)
+    };
+    let was_forced = |run: &Run| run.starts_timeline() && run.epoch > its.timeline;
+    (epoch_in(chain).zip(epoch_in(&its.runs))).is_some_and(|(kept, own)| kept != own)
+        && !chain.iter().any(was_forced)
 }
 
 /// A log that has opened a later epoch was adopted under [`judge`], and nothing has been committed
@@ -149,4 +181,68 @@ pub(super) fn known_commit(chain: &[Run], noted: NotedCommit, heard: &Heard) -> 
         .values()
         .filter(|standing| counts(standing.known_commit_epoch()));
     (standings.map(|standing| standing.known_commit)).fold(noted, Position::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_store::Epoch;
+
+    use super::*;
+    use crate::Move;
+
+    /// Each epoch with its end, all committed.
+    fn standing(epochs: &[(u32, u64)]) -> Standing {
+        let (mut end, mut parent) = (Position::START, Epoch(0));
+        let runs = epochs.iter().map(|&(epoch, length)| Run {
+            epoch: Epoch(epoch),
+            start: std::mem::replace(&mut end, Position::START + length),
+            end,
+            parent: std::mem::replace(&mut parent, Epoch(epoch)),
+        });
+        Standing {
+            runs: runs.collect(),
+            committed: end,
+            ..Standing::default()
+        }
+    }
+
+    #[test]
+    fn a_doubted_move_needs_the_leaving_copy_once_a_staying_one_has_restarted() {
+        let (leaving, joining) = (NodeId(2), NodeId(3));
+        let mut claim = Assignment {
+            doubted: true,
+            closing: Some(Move { leaving, joining }),
+            ..Assignment::new([0, 1, 2].map(NodeId).into())
+        };
+        let its = Standing {
+            trusted: true,
+            ..standing(&[(1, 1000)])
+        };
+        let mut heard = Heard::from([0, 1, 3].map(|node| (NodeId(node), its.clone())));
+        for &node in heard.keys() {
+            claim.enrol(node, its.instance, its.folder);
+        }
+        let awaited =
+            |heard: &Heard| Some(judge(&claim, NotedCommit::default(), heard).err()?.nodes);
+        assert_eq!(awaited(&heard), None);
+        heard.insert(NodeId(1), standing(&[(1, 500)]));
+        assert_eq!(awaited(&heard), Some(vec![leaving]));
+    }
+
+    #[test]
+    fn a_log_that_both_other_copies_contradict_waits_and_so_can_be_forced() {
+        let claim = Assignment::new([0, 1, 2].map(NodeId).into());
+        let reason = |second_end| {
+            let logs = [
+                &[(1, 1000), (2, 5000)][..],
+                &[(1, second_end)],
+                &[(1, 2000)],
+            ];
+            let heard = (0..).map(NodeId).zip(logs.map(standing)).collect();
+            let verdict = judge(&claim, NotedCommit::default(), &heard);
+            verdict.err().map(|it| it.reason)
+        };
+        assert_eq!(reason(1000), None);
+        assert_eq!(reason(2000), Some(WaitReason::Forked));
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use candor_replica::{
     Assignment, CoordinatorReply, CoordinatorRequest, Input, NodeId, NotedCommit,
 };
+use candor_store::sabotage::Sabotage;
 use rand::RngExt;
 
 use super::Path;
@@ -93,9 +94,23 @@ impl Cluster {
         &self.coordinator.backup.assignment
     }
 
+    /// As if its files were copied back with nobody looking.
     pub fn restore_coordinator(&mut self) {
+        self.restore_coordinator_as(self.backed_up_record().generation);
+    }
+
+    /// As from a snapshot of etcd, which the nodes notice.
+    pub fn restore_coordinator_visibly(&mut self) {
+        match Sabotage::BelieveRestore.is_on() {
+            true => self.restore_coordinator(),
+            false => self.restore_coordinator_as(self.count(Path::CoordinatorRestored) + 1),
+        }
+    }
+
+    fn restore_coordinator_as(&mut self, generation: u64) {
         self.totals.hit(Path::CoordinatorRestored);
         self.coordinator.state = self.coordinator.backup.clone();
+        self.coordinator.state.assignment = self.assignment().clone().as_of(generation);
         self.story(format_args!("restored {:?}", self.assignment()));
         self.send_hints();
     }
@@ -167,7 +182,12 @@ impl Cluster {
 
     fn send_hints(&mut self) {
         let version = self.assignment().version;
+        let is_restored = self.assignment().doubted && self.assignment().serving().is_some();
         for &node in self.machines() {
+            // The version may be the same. A node tells its copies of a new generation.
+            if is_restored && !self.coordinator.is_cut_off[node] {
+                self.tell(node, Duration::ZERO, Local::Input(Input::CoordinatorBack));
+            }
             if !self.coordinator.is_cut_off[node] && !self.is_unlucky() {
                 let delay = self.coordinator_delay();
                 self.tell(node, delay, Local::Input(Input::AssignmentSeen { version }));

@@ -1,8 +1,8 @@
 //! The faults that lose acknowledged data without a word, kept within the promise.
 //!
 //! One copy at a time may have lost log. It stays a suspect until it has caught up, and has written
-//! out and read back everything. A restored coordinator takes the same turn, unless both other copies
-//! have logged a version that it lacks: no two copies can then agree to forget. Beyond that, all disks
+//! out and read back everything. A restored coordinator takes the same turn, unless the restore is visible,
+//! or both other copies have logged a version that it lacks: no two can then agree to forget. Beyond that, all disks
 //! may have holes in different records, and in some runs all may lie about pages at once.
 //! Any two may lose the same page writes, and so may all three if the log can rebuild them.
 
@@ -37,6 +37,7 @@ struct Restore {
     from: u64,
     to: u64,
     to_placement: u64,
+    is_visible: bool,
 }
 
 #[derive(Default)]
@@ -68,10 +69,6 @@ impl Liars {
         if !self.is_lying(node) {
             self.suspects.insert(node, Suspect::Unverified);
         }
-    }
-
-    pub fn has_restore(&self) -> bool {
-        self.restore.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -111,7 +108,9 @@ impl Cluster {
     }
 
     fn others_would_notice(&self, node: NodeId, restore: Restore) -> bool {
-        (self.other_copies(node).iter()).all(|&it| self.nodes[it].logged_version > restore.to)
+        let notices =
+            |&it: &NodeId| restore.is_visible || self.nodes[it].logged_version > restore.to;
+        self.other_copies(node).iter().all(notices)
             && self.are_moves_remembered(restore.to_placement, Some(node))
             && (!self.swarm.moves_copies
                 || self.nodes[node].device.placement.number <= restore.to_placement)
@@ -310,22 +309,35 @@ impl Cluster {
         true
     }
 
+    /// The copies alone get over some restores, and those are hidden from them. The rest are visible.
     pub(super) fn lie_about_assignment(&mut self) {
-        let restore = Restore {
-            from: self.assignment().version,
-            to: self.backed_up_record().version,
-            to_placement: self.backed_up_record().placement_number,
+        let (now, then) = (self.assignment(), self.backed_up_record());
+        let mut restore = Restore {
+            from: now.version,
+            to: then.version,
+            to_placement: then.placement_number,
+            is_visible: false,
         };
-        let is_survivable = match self.liars.suspects.keys().collect::<Vec<_>>()[..] {
-            [] => self.are_moves_remembered(restore.to_placement, None),
-            [&suspect] => self.others_would_notice(suspect, restore),
-            _ => false,
-        };
-        if is_survivable && self.liars.restore.is_none() && !self.identities.has_spares() {
+        let is_survivable =
+            |restore: Restore| match self.liars.suspects.keys().collect::<Vec<_>>()[..] {
+                [] => restore.is_visible || self.are_moves_remembered(restore.to_placement, None),
+                [&suspect] => self.others_would_notice(suspect, restore),
+                _ => false,
+            };
+        // It would find its own record again, and could finish a move alone.
+        let has_deposed_active = then.epoch < now.epoch
+            && (self.nodes[then.active].replica())
+                .is_some_and(|it| it.leader() == Some(then.active));
+        restore.is_visible =
+            !is_survivable(restore) || (self.swarm.moves_copies && has_deposed_active);
+        if is_survivable(restore) && self.liars.restore.is_none() && !self.identities.has_spares() {
             self.totals
                 .add(Path::RestoreMetLyingDisk, self.liars.suspects.len());
             self.liars.restore = Some(restore);
-            self.restore_coordinator();
+            match restore.is_visible {
+                true => self.restore_coordinator_visibly(),
+                false => self.restore_coordinator(),
+            }
         }
     }
 

@@ -171,7 +171,7 @@ impl Cluster {
         let (mut free, mut copies) = (MACHINES.to_vec(), record.copies.clone());
         free.retain(|node| !copies.contains(node));
         // Both passives are lost, for long enough that the active rebuilds without them.
-        if self.random.random_bool(0.1) {
+        if self.random.random_bool(0.2) {
             copies.retain(|&node| node != record.active);
             for &node in &copies {
                 self.kill(node);
@@ -313,7 +313,7 @@ impl Cluster {
             return;
         }
         let (placement, saved) = (record.placement(), &self.nodes[node].device.placement);
-        if placement.number >= saved.number && placement != *saved && self.may_save(node, &record) {
+        if placement.number >= saved.number && placement != *saved {
             self.nodes[node].device.placement = placement.clone();
             self.input(node, Input::PlacementSaved(placement));
         }
@@ -332,18 +332,6 @@ impl Cluster {
             self.process(node).dismissal = Some((record, is_kept));
             self.input(node, Input::Dismiss);
         }
-    }
-
-    /// An active that a restore has brought back cannot tell that it was deposed, if it hears no
-    /// other copy. That it then finishes a move alone is a limit of the design.
-    fn may_save(&self, node: NodeId, record: &Assignment) -> bool {
-        let follows = |&it: &NodeId| {
-            let leader = self.nodes[it].replica().and_then(|it| it.leader());
-            it != record.active && leader == Some(record.active)
-        };
-        record.closing.is_none_or(|it| it.joining != node)
-            || !self.liars.has_restore()
-            || record.copies.iter().any(follows)
     }
 
     /// The copy has closed.

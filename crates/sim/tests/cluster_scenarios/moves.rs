@@ -9,11 +9,11 @@ use super::damage::{
 };
 use super::*;
 
-const NEW: NodeId = MACHINES[3];
-const OTHER_NEW: NodeId = MACHINES[4];
+pub const NEW: NodeId = MACHINES[3];
+pub const OTHER_NEW: NodeId = MACHINES[4];
 
 /// Like [`scenario`], with two nodes to spare.
-fn moving(script: impl Fn(&mut Cluster, [NodeId; 3])) {
+pub fn moving(script: impl Fn(&mut Cluster, [NodeId; 3])) {
     moving_in(Cluster::calm_with_spare_nodes, script);
 }
 
@@ -28,7 +28,7 @@ fn moving_in(start: fn(u64) -> Cluster, script: impl Fn(&mut Cluster, [NodeId; 3
     }
 }
 
-fn move_copy(cluster: &mut Cluster, leaving: NodeId, joining: NodeId) {
+pub fn move_copy(cluster: &mut Cluster, leaving: NodeId, joining: NodeId) {
     cluster.begin_move(leaving, joining);
     cluster.await_move();
     assert!(cluster.copies().contains(&joining));

@@ -12,12 +12,12 @@ use tonic::transport::Endpoint;
 
 use super::messages::{
     COMPARE_CREATE_REVISION, COMPARE_VALUE, Compare, PutRequest, RangeRequest, RequestOp,
-    TxnRequest,
+    TxnRequest, TxnResponse,
 };
 use super::rpc::{Connection, explain};
 use super::{Watch, compaction};
 use crate::coordinator::CoordinatorError;
-use crate::coordinator::backend::{Swap, Transaction, Values};
+use crate::coordinator::backend::{Progress, Swap, Transaction, Values};
 use crate::destination::Destination;
 
 /// However many members hang, all have been asked by then.
@@ -89,10 +89,31 @@ impl Client {
             let (mut connection, request) = (member.connection(), txn_request(transaction));
             async move { connection.txn(request).await }
         });
-        let responses = response.await?.responses.into_iter();
-        let ranges = responses.filter_map(|response| response.range);
-        let values = ranges.map(|mut range| range.kvs.pop().map(|found| found.value));
-        Ok(values.collect())
+        Ok(values(response.await?))
+    }
+
+    /// The same, and then asks the member that answered how far it has come.
+    pub async fn transact_with_progress(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<(Values, Option<Progress>), CoordinatorError> {
+        self.first_answer(|member| {
+            let (mut connection, request) = (member.connection(), txn_request(transaction));
+            async move {
+                let response = connection.txn(request).await?;
+                let status = connection.status().await?;
+                // Behind a proxy it may be another member, and one that lags is no restore.
+                if status.header.revision < response.header.revision {
+                    return Err(Status::aborted("its status is older than its last answer"));
+                }
+                let progress = Progress {
+                    revision: response.header.revision.unsigned_abs(),
+                    raft_index: status.raft_index,
+                };
+                Ok((values(response), Some(progress)))
+            }
+        })
+        .await
     }
 
     pub async fn list_and_watch(&self, prefix: &str) -> Result<Watch, CoordinatorError> {
@@ -154,6 +175,11 @@ impl Client {
             }
         }
     }
+}
+
+fn values(response: TxnResponse) -> Values {
+    let ranges = response.responses.into_iter().filter_map(|it| it.range);
+    (ranges.map(|mut range| range.kvs.pop().map(|found| found.value))).collect()
 }
 
 fn txn_request(transaction: &Transaction) -> TxnRequest {

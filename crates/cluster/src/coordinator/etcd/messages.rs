@@ -96,6 +96,8 @@ pub struct TxnRequest {
 
 #[derive(Clone, Message)]
 pub struct TxnResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
     #[prost(message, repeated, tag = "3")]
     pub responses: Vec<ResponseOp>,
 }
@@ -143,3 +145,15 @@ pub struct CompactionRequest {
 
 #[derive(Clone, Message)]
 pub struct CompactionResponse {}
+
+#[derive(Clone, Message)]
+pub struct StatusRequest {}
+
+#[derive(Clone, Message)]
+pub struct StatusResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    /// The last entry that this member knows to be committed.
+    #[prost(uint64, tag = "5")]
+    pub raft_index: u64,
+}

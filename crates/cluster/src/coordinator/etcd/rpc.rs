@@ -16,8 +16,8 @@ use tonic::{Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::messages::{
-    CompactionRequest, CompactionResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse,
-    WatchRequest, WatchResponse,
+    CompactionRequest, CompactionResponse, RangeRequest, RangeResponse, StatusRequest,
+    StatusResponse, TxnRequest, TxnResponse, WatchRequest, WatchResponse,
 };
 use crate::coordinator::backend::MAX_MESSAGE_BYTES;
 use crate::destination::Destination;
@@ -47,6 +47,10 @@ impl Connection {
 
     pub async fn txn(&mut self, txn: TxnRequest) -> Result<TxnResponse, Status> {
         self.unary("/etcdserverpb.KV/Txn", txn).await
+    }
+
+    pub async fn status(&mut self) -> Result<StatusResponse, Status> {
+        (self.unary("/etcdserverpb.Maintenance/Status", StatusRequest {})).await
     }
 
     pub async fn compact(&mut self, revision: i64) -> Result<CompactionResponse, Status> {

@@ -1,0 +1,235 @@
+//! Noticing that the coordinator was restored from a backup: `journal/a-restored-coordinator.md`.
+//!
+//! One key names the coordinator's *generation*. Whoever notices a restore starts a new one, and every
+//! record of another generation is doubted from then on. A restore shows in one of three ways:
+//!
+//! - `snapshot restore` begins the raft log anew, so its index is below the one stored in that key.
+//! - Files that were copied back show an older revision to a node that has seen a later one.
+//! - An operator says so.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::backend::{Progress, Swap, Transaction, Values};
+use super::client::PATIENCE;
+use super::health::Access;
+use super::records::Record;
+use super::{Coordinator, CoordinatorError};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const RECENT_FOR: Duration = Duration::from_secs(1);
+/// A young raft log is filled up to this, or a restored one could pass it before any node has looked.
+const MIN_RAFT_INDEX: u64 = 128;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Generation {
+    /// Zero until the first restore, and random afterwards.
+    id: u64,
+    /// Random, so that a wipe does not pass for the same first generation at an older revision.
+    nonce: u64,
+    /// The raft log was at least this long when the key was written.
+    raft_index: u64,
+}
+
+impl Record for Generation {
+    const NAME: &str = "generation";
+}
+
+/// What this node last saw.
+#[derive(Clone, Copy)]
+pub(super) struct Sighting {
+    id: u64,
+    nonce: Option<u64>,
+    revision: u64,
+    asked_at: Instant,
+}
+
+/// The key, as one transaction found it.
+struct Found {
+    bytes: Option<Bytes>,
+    generation: Option<Generation>,
+    progress: Option<Progress>,
+}
+
+impl Found {
+    fn id(&self) -> u64 {
+        self.generation.map_or(0, |it| it.id)
+    }
+
+    fn raft_index(&self) -> u64 {
+        self.progress.map_or(0, |it| it.raft_index)
+    }
+
+    /// `before` must be from before the transaction was sent.
+    fn shows_restore(&self, before: Option<Sighting>) -> bool {
+        self.progress.is_some_and(|now| match self.generation {
+            Some(stored) => {
+                let same = before.filter(|it| it.nonce == Some(stored.nonce));
+                now.raft_index < stored.raft_index
+                    || same.is_some_and(|it| now.revision < it.revision)
+            }
+            // Each revision takes an entry of the raft log.
+            None => now.raft_index < now.revision,
+        })
+    }
+}
+
+impl Coordinator {
+    /// For a restore that no node can see. Nothing is lost by saying it needlessly, but a database
+    /// without a working active then waits for all of its copies.
+    pub async fn declare_restore(&self) -> Result<(), CoordinatorError> {
+        let deadline = Instant::now() + PATIENCE;
+        let mut found = self.look(deadline).await?;
+        let old = found.id();
+        while found.id() == old {
+            self.begin_generation(found, deadline).await?;
+            found = self.look(deadline).await?;
+        }
+        Ok(())
+    }
+
+    /// A watch shows records as they are stored. See [`candor_replica::Assignment::as_of`].
+    pub async fn generation(&self) -> Result<u64, CoordinatorError> {
+        Ok(self.look(Instant::now() + PATIENCE).await?.id())
+    }
+
+    pub(super) fn was_just_in(&self, generation: u64) -> bool {
+        let sighting = *self.sighting().lock();
+        sighting.is_some_and(|it| it.id == generation && it.asked_at.elapsed() < RECENT_FOR)
+    }
+
+    /// Also returns the generation in which the values were found.
+    pub(super) async fn transact_checked(
+        &self,
+        transaction: &Transaction,
+        deadline: Instant,
+    ) -> Result<(Values, u64), CoordinatorError> {
+        let (values, found) = self.check(transaction.clone(), deadline).await?;
+        Ok((values, found.id()))
+    }
+
+    /// Never ends. Without it, no raft index is stored.
+    pub async fn keep_looking_for_restores(&self) {
+        loop {
+            if let Err(error) = self.record_raft_index().await {
+                tracing::debug!(%error, "cannot check the coordinator for a restore");
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Keeps the stored index within an eighth of the real one.
+    async fn record_raft_index(&self) -> Result<(), CoordinatorError> {
+        loop {
+            let deadline = Instant::now() + PATIENCE;
+            let found = self.look(deadline).await?;
+            let (raft_index, stored) = (found.raft_index(), found.generation);
+            if found.progress.is_none() {
+                return Ok(());
+            }
+            if stored.is_none_or(|it| raft_index > it.raft_index + it.raft_index / 8 + 8) {
+                let new = Generation {
+                    id: found.id(),
+                    nonce: stored.map_or_else(random, |it| it.nonce),
+                    raft_index,
+                };
+                self.replace_generation(found, new, deadline).await?;
+            }
+            if raft_index >= MIN_RAFT_INDEX {
+                return Ok(());
+            }
+            self.write_nothing().await?;
+        }
+    }
+
+    async fn look(&self, deadline: Instant) -> Result<Found, CoordinatorError> {
+        let (swap, gets) = (None, Vec::new());
+        Ok(self.check(Transaction { swap, gets }, deadline).await?.1)
+    }
+
+    /// Reads the key along with the transaction. If that shows a restore, it starts a new generation
+    /// and reads again.
+    async fn check(
+        &self,
+        mut transaction: Transaction,
+        deadline: Instant,
+    ) -> Result<(Values, Found), CoordinatorError> {
+        let key = self.keys().generation();
+        transaction.gets.push(key.clone());
+        loop {
+            let (before, asked_at) = (*self.sighting().lock(), Instant::now());
+            let call = self.backend().transact_with_progress(&transaction);
+            let access = Access::of(&transaction);
+            let (mut values, progress) = self.call(access, deadline, call).await?;
+            let bytes = values.pop().flatten();
+            let generation = bytes.as_ref().map(|it| Generation::decode(&key, it));
+            let found = Found {
+                generation: generation.transpose()?,
+                bytes,
+                progress,
+            };
+            if !found.shows_restore(before) {
+                self.note_sighting(&found, asked_at);
+                return Ok((values, found));
+            }
+            self.begin_generation(found, deadline).await?;
+            transaction.swap = None;
+        }
+    }
+
+    fn note_sighting(&self, found: &Found, asked_at: Instant) {
+        let mut sighting = self.sighting().lock();
+        if sighting.is_some_and(|last| last.asked_at > asked_at) {
+            return;
+        }
+        let last = sighting.replace(Sighting {
+            id: found.id(),
+            nonce: found.generation.map(|it| it.nonce),
+            revision: found.progress.map_or(0, |it| it.revision),
+            asked_at,
+        });
+        if last.is_some_and(|last| last.id != found.id()) {
+            tracing::warn!(
+                "the coordinator was restored. A database without a working active now waits for all \
+                 of its copies"
+            );
+            self.note_deleted_keys();
+        }
+    }
+
+    async fn begin_generation(
+        &self,
+        found: Found,
+        deadline: Instant,
+    ) -> Result<(), CoordinatorError> {
+        let new = Generation {
+            id: random().max(1),
+            nonce: random(),
+            raft_index: found.raft_index(),
+        };
+        self.replace_generation(found, new, deadline).await
+    }
+
+    /// Another node may have been quicker.
+    async fn replace_generation(
+        &self,
+        found: Found,
+        new: Generation,
+        deadline: Instant,
+    ) -> Result<(), CoordinatorError> {
+        let swap = Some(Swap {
+            key: self.keys().generation(),
+            expected: found.bytes,
+            new: new.encode(),
+        });
+        let gets = Vec::new();
+        (self.transact(&Transaction { swap, gets }, deadline).await).map(drop)
+    }
+}
+
+fn random() -> u64 {
+    getrandom::u64().expect("the operating system supplies random bytes")
+}

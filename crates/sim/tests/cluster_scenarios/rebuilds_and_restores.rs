@@ -1,0 +1,105 @@
+//! The coordinator is restored, and the copies that know better are away.
+
+use std::panic::{UnwindSafe, catch_unwind};
+
+use candor_replica::Move;
+use candor_sim::cluster::MACHINES;
+use candor_store::sabotage::Sabotage;
+
+use super::moves::{NEW, OTHER_NEW, move_copy, moving};
+use super::*;
+
+/// Runs the script, which must fail once a restore goes unnoticed.
+fn needs_the_restore_noticed(script: impl Fn(&mut Cluster, [NodeId; 3]) + Copy + UnwindSafe) {
+    moving(script);
+    Sabotage::set(Some(Sabotage::BelieveRestore));
+    assert!(catch_unwind(move || moving(script)).is_err());
+}
+
+#[test]
+fn a_deposed_active_finishes_no_move_alone_after_a_restore() {
+    needs_the_restore_noticed(|cluster, [old, one, other]| {
+        cluster.back_up_coordinator();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        assert_delivers_within(cluster, one, 4 * SECOND);
+        cluster.kill(one);
+        cluster.kill(other);
+        cluster.run_for(SECOND);
+        cluster.restore_coordinator_visibly();
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        let (leaving, joining) = (one, NEW);
+        for _ in 0..15 {
+            cluster.order_move(Some(Move { leaving, joining }));
+            cluster.run_for(SECOND);
+        }
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(one);
+        cluster.start(other);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    });
+}
+
+#[test]
+fn old_copies_do_not_fail_over_after_a_restore_has_undone_their_rebuild() {
+    needs_the_restore_noticed(|cluster, [active, one, other]| {
+        cluster.back_up_coordinator();
+        cluster.pause(one);
+        cluster.pause(other);
+        cluster.cut_off_coordinator(one);
+        cluster.cut_off_coordinator(other);
+        move_copy(cluster, one, NEW);
+        move_copy(cluster, other, OTHER_NEW);
+        assert_delivers_within(cluster, active, SECOND);
+        let present = [active, NEW, OTHER_NEW];
+        present.into_iter().for_each(|node| cluster.kill(node));
+        cluster.run_for(SECOND);
+        cluster.restore_coordinator_visibly();
+        cluster.reconnect_coordinator();
+        cluster.resume(one);
+        cluster.resume(other);
+        cluster.run_for(5 * SECOND);
+        assert_nothing_is_answered(cluster, one);
+        present.into_iter().for_each(|node| cluster.start(node));
+        assert_delivers_within(cluster, active, 10 * SECOND);
+    });
+}
+
+#[test]
+fn a_deposed_active_does_not_go_on_with_an_empty_copy_after_a_restore() {
+    needs_the_restore_noticed(|cluster, [old, one, other]| {
+        cluster.back_up_coordinator();
+        cluster.isolate(old);
+        cluster.cut_off_coordinator(old);
+        assert_delivers_within(cluster, one, 4 * SECOND);
+        cluster.kill(one);
+        cluster.wipe_disk(other);
+        cluster.run_for(SECOND);
+        cluster.restore_coordinator_visibly();
+        cluster.reconnect_coordinator();
+        cluster.heal_network();
+        cluster.start(other);
+        cluster.run_for(5 * SECOND);
+        assert_nothing_is_answered(cluster, old);
+        cluster.start(one);
+        assert_delivers_within(cluster, old, 8 * SECOND);
+    });
+}
+
+#[test]
+fn the_last_copy_records_the_moves_that_the_coordinator_forgot() {
+    moving(|cluster, [last, one, other]| {
+        cluster.back_up_coordinator();
+        move_copy(cluster, one, NEW);
+        move_copy(cluster, other, OTHER_NEW);
+        cluster.run_for(2 * SECOND);
+        MACHINES.into_iter().for_each(|node| cluster.kill(node));
+        cluster.restore_coordinator();
+        cluster.start(last);
+        // Only then would a node with an empty disk start a copy.
+        let is_recorded = |it: &Cluster| it.assignment().copies.contains(&OTHER_NEW);
+        assert!(!cluster.run_until(5 * SECOND, is_recorded));
+        assert!(cluster.run_until(10 * SECOND, is_recorded));
+    });
+}
