@@ -45,6 +45,11 @@ impl Cluster {
         told == Some(Told::Done)
     }
 
+    /// For the harm of [`Self::reshape`].
+    pub fn is_still_reshaping(&self) -> bool {
+        self.workload.scripted.is_none()
+    }
+
     pub(super) fn choose_other_than_inbox(&mut self) -> Place {
         match self.swarm.reshapes {
             true => Place::ALL[self.random.random_range(1..Place::ALL.len())],

@@ -61,7 +61,7 @@ pub(super) struct Workload {
     messages: u64,
     errands: u64,
     /// How the scripted errand ended, once it has.
-    scripted: Option<Option<Told>>,
+    pub scripted: Option<Option<Told>>,
 }
 
 impl Workload {

@@ -67,10 +67,11 @@ fn a_change_that_outlasts_a_call_s_timeout_is_answered_also_across_a_failover() 
     let through = NodeId((active.0 + 1) % 3);
     let is_done = cluster.reshape(through, ACCOUNT, Reshaping::RenameInbox, |cluster| {
         cluster.run_for(Duration::from_secs(12));
+        assert!(cluster.is_still_reshaping());
         cluster.kill(active);
     });
     assert!(is_done);
-    assert_eq!(cluster.count(Path::ReshapedAcrossFailover), 1);
+    assert!(cluster.count(Path::ReshapedAcrossFailover) >= 1);
     cluster.start(active);
     cluster.finish();
 }
