@@ -35,3 +35,17 @@ fn the_preferred_copy_leaves_a_working_active_alone_while_the_coordinator_fills(
         assert!(cluster.run_until(120 * SECOND, |it| it.active() == Some(preferred)));
     });
 }
+
+// Known issue, expected to fail: an epoch takes two writes, and the first deposes the old active.
+#[test]
+#[should_panic(expected = "seed 0 failed")]
+fn mail_flows_if_the_coordinator_fills_between_a_claim_and_publishing() {
+    scenario(|cluster, [active, heir, _]| {
+        let epoch = cluster.assignment().epoch;
+        cluster.switch_over(heir);
+        cluster.run_until(SECOND, |it| it.assignment().epoch > epoch);
+        cluster.fill_coordinator();
+        cluster.run_for(SECOND);
+        assert_delivers_within(cluster, active, 5 * SECOND);
+    });
+}
