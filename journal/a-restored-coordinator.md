@@ -24,8 +24,8 @@ A member that lags does not answer a linearizable read until it has caught up.
 Letting an active finish a move alone only while its watch has never broken: the loss of two nodes often takes a member of etcd along, and
 it does nothing for the other two forks.
 
-**Not survived.** Files that go back unseen and unannounced. etcd is then in a state that it really had, and the copies that answer are too,
-so no rule can tell that from the time when it was true. The same goes for a snapshot if other users of that etcd write seven eighths
+**Not survived.** Files that go back unseen and unannounced. etcd is then in a state that it really had, and so are two old copies
+that fail over, so no rule can tell that from the time when it was true. A deposed active could be stopped, but only by the rule just rejected. The same goes for a snapshot if other users of that etcd write seven eighths
 of its whole former log before any node looks.
 
 **Cost.** One more round trip for each read or swap of a record, and two small reads a node twice a second. etcd must answer `Maintenance/Status`.

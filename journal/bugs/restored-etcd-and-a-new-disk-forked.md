@@ -17,4 +17,4 @@ an active whose finishing swap met the restore let the leaving copy count again,
 And a third: "every copy has echoed" left out the new copy of a closing move, which may be the next active already.
 
 **Test.** `a_deposed_active_does_not_go_on_with_an_empty_copy_after_a_restore`; the model's `RESTORE_AND_LIAR_AT_ONCE`;
-`a_log_that_both_other_copies_contradict_waits_and_so_can_be_forced`.
+the tests of `failover::rule`, and the last two of `active::ackers`.

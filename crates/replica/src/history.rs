@@ -2,7 +2,6 @@
 //!
 //! A fork uses the same epochs and versions again, so comparing those numbers proves nothing.
 
-use candor_store::sabotage::Sabotage;
 use candor_store::{Position, Run, Store};
 use serde::{Deserialize, Serialize};
 
@@ -38,10 +37,9 @@ impl History {
         let mut written = other.runs.iter().filter(|run| !is_only_opened(run));
         let mut islands = other.islands.iter().filter(|run| !is_only_opened(run));
         let end = other.runs.last().map_or(Position::START, |run| run.end);
-        (written.next_back().is_none_or(|run| has(run, true))
+        written.next_back().is_none_or(|run| has(run, true))
             && islands.all(|island| has(island, false))
-            && common_end(&self.runs, &other.runs) >= other.known_commit.min(end))
-            || Sabotage::DeleteByNumbers.is_on()
+            && common_end(&self.runs, &other.runs) >= other.known_commit.min(end)
     }
 
     /// Where `other` leaves this history, if all before that is committed and nothing after it can be.
@@ -57,6 +55,7 @@ mod tests {
     use candor_store::{Epoch, Record};
 
     use super::*;
+    use crate::context::Context;
 
     /// Each epoch with the number of its records, and how many records are known to be committed.
     fn history(epochs: &[(u32, u64)], committed: u64) -> History {
@@ -96,5 +95,18 @@ mod tests {
         let mut beyond_a_hole = history(&[(1, 4), (2, 3)], 4);
         beyond_a_hole.islands = beyond_a_hole.runs.split_off(1);
         assert!(!active.includes(&beyond_a_hole));
+    }
+
+    // Known issue, expected to fail: two forks that open one epoch at the same byte look alike.
+    #[test]
+    #[should_panic(expected = "the fork is deleted")]
+    fn a_fork_that_opened_the_same_epoch_at_the_same_place_is_not_included() {
+        let forked = |mark| {
+            let mut store = Context::of_new_copy().store;
+            store.lead(Epoch(1)).unwrap();
+            store.mark(mark).unwrap();
+            History::of(&store)
+        };
+        assert!(!forked(1).includes(&forked(2)), "the fork is deleted");
     }
 }

@@ -73,8 +73,6 @@ pub enum Sabotage {
     ZeroUnreadableBlock,
     /// What cannot be read at start, or for a peer, is at once taken to be gone.
     ReadErrorMeansGone,
-    /// A dismissed copy is deleted if the record's epoch and version are as high as its own.
-    DeleteByNumbers,
     /// A restore of the coordinator goes unnoticed.
     BelieveRestore,
     /// A move finishes as soon as its new copy is trusted.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use candor_cluster::{Coordinator, CoordinatorAddress, CoordinatorError};
+use candor_replica::Assignment;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -236,4 +237,35 @@ async fn old_values_are_dropped_unless_others_use_etcd_too() {
         assert!(!client.compact(0).await.unwrap());
         assert_eq!(metric(&server, COMPACTED_TO).await, compacted_to);
     }
+}
+
+#[tokio::test]
+async fn files_that_go_back_are_noticed_by_one_node_for_all_and_a_restart_is_not() {
+    let mut server = Server::start(Kind::Etcd).await;
+    let client = server.client();
+    client.declare_restore().await.unwrap();
+    let first = read(&client, FIRST).await;
+    let mut record = Assignment {
+        doubted: false,
+        ..claimed(&first, 1)
+    };
+    let request = swap_request(&first, &record);
+    client.ask(FIRST, request).await.unwrap();
+    server.restart().await;
+    let found = eventually(async || try_read(&client, FIRST).await).await;
+    assert_eq!(found.assignment, record);
+
+    let (backup, backed_up) = (server.back_up(), record.clone());
+    for epoch in 2..10 {
+        let next = claimed(&record, epoch);
+        let request = swap_request(&record, &next);
+        record = client.ask(FIRST, request).await.unwrap().assignment;
+    }
+    server.restore(backup.path()).await;
+    let found = eventually(async || try_read(&client, FIRST).await).await;
+    assert!(found.assignment.doubted && found.assignment.epoch == backed_up.epoch);
+    // A deposed active would expect just what is stored.
+    let request = swap_request(&backed_up, &claimed(&backed_up, 2));
+    let answer = server.client().ask(FIRST, request).await.unwrap();
+    assert_eq!(answer.assignment, found.assignment);
 }

@@ -297,6 +297,7 @@ mod tests {
     use candor_store::Epoch;
 
     use super::*;
+    use crate::Move;
     use crate::message::{Session, Witness};
 
     /// An active that has been shown the older record returned, and has heard from an acker since.
@@ -314,6 +315,22 @@ mod tests {
         assert!(!puts_back(&mut cx, &mut active, &old));
         active.proven = active.dispatch.probe();
         (cx, active, old)
+    }
+
+    fn ack(session: Session, probe: u64) -> Ack {
+        Ack {
+            session,
+            durable: Position::START,
+            probe,
+            caught_up: true,
+            disk_works: true,
+            disk_wait: Default::default(),
+            disk_lies: false,
+            room: Ok(0),
+            is_sound: true,
+            verified_for: None,
+            placement: 0,
+        }
     }
 
     fn puts_back(cx: &mut Context, active: &mut Active, shown: &Assignment) -> bool {
@@ -334,19 +351,7 @@ mod tests {
     fn only_an_acker_that_counts_is_a_witness_and_only_in_its_session() {
         let (mut cx, mut active, _) = with_proof();
         let (node, session) = (NodeId(1), Session(7));
-        active.feeds.get_mut(&node).unwrap().ack = Some(Ack {
-            session,
-            durable: Position::START,
-            probe: 0,
-            caught_up: true,
-            disk_works: true,
-            disk_wait: Default::default(),
-            disk_lies: false,
-            room: Ok(0),
-            is_sound: true,
-            verified_for: None,
-            placement: 0,
-        });
+        active.feeds.get_mut(&node).unwrap().ack = Some(ack(session, 0));
         let is_heard = |active: &Active, cx: &Context, node, session| {
             let proof = active.hear_witness(cx, Witness { node, session });
             proof.is_some_and(|proof| active.is_proven(proof))
@@ -379,5 +384,35 @@ mod tests {
         let own = active.assignment.clone();
         assert!(!puts_back(&mut cx, &mut active, &own));
         assert_needs_a_new_proof(&mut cx, &mut active, &old);
+    }
+
+    #[test]
+    fn no_acker_starts_to_count_while_the_record_is_in_doubt() {
+        let (mut cx, mut active, _) = with_proof();
+        for node in [1, 2].map(NodeId) {
+            active.assignment.enrol(node, cx.instance, cx.folder);
+        }
+        for generation in [1, 0] {
+            cx.coordinator.known = Some(active.assignment.clone().as_of(generation));
+            active.mark_ackers(&mut cx);
+            assert_eq!(active.ackers.marks.is_empty(), generation == 1);
+        }
+    }
+
+    #[test]
+    fn the_word_of_every_copy_includes_the_new_one_of_a_closing_move() {
+        let (mut cx, active, old) = with_proof();
+        let (leaving, joining) = (NodeId(2), NodeId(3));
+        let own = Assignment {
+            closing: Some(Move { leaving, joining }),
+            ..active.assignment
+        };
+        let mut active = Active::new(&cx, own);
+        for node in [1, 2, 3].map(NodeId) {
+            assert!(!puts_back(&mut cx, &mut active, &old));
+            let echo = ack(Session(7), active.dispatch.probe());
+            active.feeds.get_mut(&node).unwrap().ack = Some(echo);
+        }
+        assert!(puts_back(&mut cx, &mut active, &old));
     }
 }

@@ -1,6 +1,6 @@
 //! The coordinator is restored, and the copies that know better are away.
 
-use std::panic::{UnwindSafe, catch_unwind};
+use std::panic::{UnwindSafe, catch_unwind, resume_unwind};
 
 use candor_replica::Move;
 use candor_sim::cluster::MACHINES;
@@ -12,33 +12,48 @@ use super::*;
 /// Runs the script, which must fail once a restore goes unnoticed.
 fn needs_the_restore_noticed(script: impl Fn(&mut Cluster, [NodeId; 3]) + Copy + UnwindSafe) {
     moving(script);
+    assert!(unnoticed(script).is_err());
+}
+
+fn unnoticed(script: impl Fn(&mut Cluster, [NodeId; 3]) + UnwindSafe) -> std::thread::Result<()> {
     Sabotage::set(Some(Sabotage::BelieveRestore));
-    assert!(catch_unwind(move || moving(script)).is_err());
+    let outcome = catch_unwind(move || moving(script));
+    Sabotage::set(None);
+    outcome
+}
+
+fn rebuild_beside_a_deposed_active(cluster: &mut Cluster, [old, one, other]: [NodeId; 3]) {
+    cluster.back_up_coordinator();
+    cluster.isolate(old);
+    cluster.cut_off_coordinator(old);
+    assert_delivers_within(cluster, one, 4 * SECOND);
+    cluster.kill(one);
+    cluster.kill(other);
+    cluster.run_for(SECOND);
+    cluster.restore_coordinator_visibly();
+    cluster.reconnect_coordinator();
+    cluster.heal_network();
+    let (leaving, joining) = (one, NEW);
+    for _ in 0..15 {
+        cluster.order_move(Some(Move { leaving, joining }));
+        cluster.run_for(SECOND);
+    }
+    assert_nothing_is_answered(cluster, old);
+    cluster.start(one);
+    cluster.start(other);
+    assert_delivers_within(cluster, old, 8 * SECOND);
 }
 
 #[test]
 fn a_deposed_active_finishes_no_move_alone_after_a_restore() {
-    needs_the_restore_noticed(|cluster, [old, one, other]| {
-        cluster.back_up_coordinator();
-        cluster.isolate(old);
-        cluster.cut_off_coordinator(old);
-        assert_delivers_within(cluster, one, 4 * SECOND);
-        cluster.kill(one);
-        cluster.kill(other);
-        cluster.run_for(SECOND);
-        cluster.restore_coordinator_visibly();
-        cluster.reconnect_coordinator();
-        cluster.heal_network();
-        let (leaving, joining) = (one, NEW);
-        for _ in 0..15 {
-            cluster.order_move(Some(Move { leaving, joining }));
-            cluster.run_for(SECOND);
-        }
-        assert_nothing_is_answered(cluster, old);
-        cluster.start(one);
-        cluster.start(other);
-        assert_delivers_within(cluster, old, 8 * SECOND);
-    });
+    needs_the_restore_noticed(rebuild_beside_a_deposed_active);
+}
+
+// Known issue, expected to fail: etcd's files go back unseen, and nobody says so.
+#[test]
+#[should_panic(expected = "forked log")]
+fn a_deposed_active_finishes_no_move_alone_after_a_restore_that_nobody_sees() {
+    unnoticed(rebuild_beside_a_deposed_active).unwrap_or_else(|why| resume_unwind(why));
 }
 
 #[test]
