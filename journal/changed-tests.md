@@ -90,7 +90,7 @@ These four mends were made by the one who checked. A third person has since chec
 | Two mends by the one who checked. Before each check at rest the simulator makes the active the preferred copy, so "never quiet" and "an upload stays" have their old text and limits; the preference is put back for the single faults. The storm's ackers get their 50 ms once, and the active must have moved by then | As strict: both verdicts have the text and limits that they had before returns existed, and a preference that does not take fails the run |
 | A change that may have been made is now `InDoubt`, not `Unavailable`. Two tests of quarantine (`a_batch_that_loses_a_page_of_its_spool…`, `a_long_change_that_loses_its_receipt…`) and three of the router expect that. The simulator's history and the outside checker no longer allow a change that was refused outright to take effect | Stricter. Not yet checked by another |
 | Deleting an account no longer waits for a long change or a quarantine. `nobody_sees_half_a_change…` and `only_the_owner_of_a_lost_page…` list a change of quota in its place. In `a_long_change_happens_once_and_leaks_nothing…`, a change whose account was deleted under it gets `NoSuchAccount` | The promise has changed. The checks for leaks and for the next owner's mail are the same, and now meet a deletion half way through a change. Not yet checked by another |
-| Runs of `moving` may have several lying disks, and one finished move in ten rots a page on the three copies. Every move must end, and the last checks always run. The new copy need not have read a page for which an old one has reported no source, and old files may stay while all three copies call a page unrepairable. A dismissed node is given the hint that its watch would give | More faults, and no run is excused any longer. The two exceptions follow from moving without a lost page, which before ended the run unchecked. The draws of each seed differ. Not yet checked by another |
+| Runs of `moving` may have several lying disks, and one finished move in ten rots a page on the three copies. Every move must end, and the last checks always run. The new copy need not have read a page for which an active has found no source, and old files may stay while all three copies call a page unrepairable. A dismissed node is given the hint that its watch would give | More faults, and no run is excused any longer. The two exceptions follow from moving without a lost page, which before ended the run unchecked. The draws of each seed differ. Not yet checked by another |
 | The single fault `FullCoordinator`: if the role was returning to the preferred copy anyway, and that claim took the one write that was left, the coordinator gets room again (`cluster` seed 94, once map read-backs had shifted it). Mail must then flow as before. And only copies that serve or stream note commits, as in the product | Any other claim still fails the run. A claim that cannot be published waits just the same with a dead coordinator. Not yet checked by another |
 | `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | Not yet checked by another |
 | A restore of etcd is noticed now. `test_forcing.BrokenPromise` expected the loss after `snapshot restore`: it keeps every assertion, but copies etcd's files back, which nobody can see, and two new tests demand that the snapshot loses nothing. The model's two `not_survived` searches must now hold, and still break with `BelieveRestore`. "A move and a restore" has two changes of ackers again. The simulator lost `may_save`. It makes a restore visible where it used to skip it, or where a deposed active is alive in a run with moves; all others stay hidden. Both passives are lost before one move in five, not ten, since the new restores left only nine lone rebuilds where ten are demanded | Not yet checked by another |

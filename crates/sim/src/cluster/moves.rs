@@ -6,7 +6,7 @@
 //! - Once the faults end, every move finishes, and only three nodes keep files. The copies are then
 //!   moved back to [`NODES`], for the checks that end every run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::MemoryDisk;
@@ -34,6 +34,8 @@ pub(super) struct Moves {
     owed: BTreeMap<NodeId, Vec<(PageId, Position)>>,
     /// The page that each of these nodes alone had, when its copy was dismissed.
     last_sources: BTreeMap<NodeId, PageId>,
+    /// The pages for which an active has found no source, at any time.
+    lost: BTreeSet<PageId>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +52,7 @@ impl Moves {
             closed: Vec::new(),
             owed: BTreeMap::new(),
             last_sources: BTreeMap::new(),
+            lost: BTreeSet::new(),
         }
     }
 }
@@ -220,12 +223,9 @@ impl Cluster {
         let last = std::mem::replace(&mut self.moves.latest, new.placement());
         if let Some(&joining) = new.copies.iter().find(|it| !last.copies.contains(it)) {
             for (page, version) in self.moves.owed.remove(&joining).unwrap_or_default() {
-                let is_lost = |&node: &NodeId| {
-                    (self.incidents(node)).any(|it| it.fault.page == page && it.source.is_none())
-                };
                 assert!(
                     self.sources.has_seen_right(joining, page, version)
-                        || last.copies.iter().any(is_lost),
+                        || self.moves.lost.contains(&page),
                     "unverified copy: node {joining} replaces another, and never read page {page} right"
                 );
             }
@@ -299,6 +299,12 @@ impl Cluster {
 
     /// The node reads the record, and saves its placement, starts its copy or dismisses it.
     pub(super) fn follow_record(&mut self, node: NodeId) {
+        if let Some(active) = self.nodes[node]
+            .replica()
+            .filter(|it| it.leader() == Some(node))
+        {
+            self.moves.lost.extend(active.unrepairable().0);
+        }
         if !self.reaches_coordinator(node) || self.random.random_bool(self.swarm.noise.coordinator)
         {
             return;
