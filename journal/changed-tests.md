@@ -95,3 +95,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | Not yet checked by another |
 | A restore of etcd is noticed now. `test_forcing.BrokenPromise` expected the loss after `snapshot restore`: it keeps every assertion, but copies etcd's files back, which nobody can see, and two new tests demand that the snapshot loses nothing. The model's two `not_survived` searches must now hold, and still break with `BelieveRestore`. "A move and a restore" has two changes of ackers again. The simulator lost `may_save`. It makes a restore visible where it used to skip it, or where a deposed active is alive in a run with moves; all others stay hidden. Both passives are lost before one move in five, not ten, since the new restores left only nine lone rebuilds where ten are demanded | Not yet checked by another |
 | `a_change_that_outlasts_a_call_s_timeout…` demanded that exactly one rename or delete crossed the failover, but other clients count too. It now asserts that its own rename is unanswered when the active dies | Stricter: before, the one could be another client's. Not yet checked by another |
+| "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Not yet checked by another |

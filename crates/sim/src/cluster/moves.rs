@@ -208,6 +208,9 @@ impl Cluster {
         if new.epoch.starts_timeline(old.epoch) {
             // A forced activation may give those versions up.
             self.moves.owed.clear();
+            if let Some(&node) = new.copies.iter().find(|it| !old.copies.contains(it)) {
+                self.sources.note_forced_in(node, new.epoch);
+            }
         }
         // A restore may have undone a reopening for good, and then the move can finish below it.
         if new.placement_number < self.moves.latest.number

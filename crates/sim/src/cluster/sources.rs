@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use candor_disk::{FileKind, Outcome, Request, SegmentName};
 use candor_replica::NodeId;
-use candor_store::{LogPoint, Lsn, PAGE_BYTES, PageId, Position, Store};
+use candor_store::{Epoch, LogPoint, Lsn, PAGE_BYTES, PageId, Position, Store};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::world::PerNode;
@@ -44,6 +44,8 @@ struct Holdings {
     /// The same, in a segment of images.
     saved: FxHashMap<PageId, Position>,
     was_out_of_room: bool,
+    /// Forcing made it a copy in this epoch. Earlier log was given up without regard to it.
+    forced_in: Epoch,
 }
 
 #[derive(Default)]
@@ -59,6 +61,10 @@ impl Holdings {
 impl Sources {
     pub fn note_out_of_room(&mut self, node: NodeId) {
         self.0[node].was_out_of_room = true;
+    }
+
+    pub fn note_forced_in(&mut self, node: NodeId, epoch: Epoch) {
+        self.0[node].forced_in = epoch;
     }
 
     /// A clone must keep the log that it was copied with, like the original.
@@ -190,6 +196,7 @@ impl Sources {
                 assert!(
                     theirs.ever_logged.contains(&record)
                         || covers(&theirs.seen_right)
+                        || record.epoch < theirs.forced_in
                         || ours.was_out_of_room,
                     "precaution given up: node {node} dropped record {record}, and node {other} never had page {page}"
                 );
