@@ -413,7 +413,6 @@ impl Stream {
     fn acknowledge(&mut self, cx: &mut Context, leader: NodeId) {
         self.ack.durable = cx.store.durable();
         self.ack.disk_works = cx.disk_works();
-        self.ack.disk_wait = cx.disk_wait();
         self.ack.disk_lies = cx.disk_lies;
         self.ack.room = cx.room();
         self.ack.is_sound = cx.is_sound();
@@ -424,7 +423,10 @@ impl Stream {
             (cx.trusted, cx.force) = (true, None);
             cx.notice(Notice::Trusted(leader));
         }
-        if self.sent != Some(self.ack) {
+        // That a wait has been forgotten is no reason to stir an idle database.
+        let wait = cx.disk_wait();
+        if self.sent != Some(self.ack) || wait > self.ack.disk_wait {
+            self.ack.disk_wait = wait;
             self.sent = Some(self.ack);
             cx.send(leader, Message::Ack(self.ack));
         }
