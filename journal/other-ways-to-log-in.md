@@ -20,4 +20,5 @@ every login at its mercy. A token that no known key fits waits for a new fetch, 
 so one throttled guesser could have failed other users' logins. After a reset its write fails, and it connects again.
 
 **Format.** Suspension and app passwords follow the account's listing only if it has any, so stored listings stay as they are.
-An older build would not see them, and would drop them when it next writes that listing.
+An older build would not see them, and would drop them when it next writes that listing. So it is
+[kept out of the data folder](bugs/older-build-dropped-suspensions.md).

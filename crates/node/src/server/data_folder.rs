@@ -18,6 +18,8 @@ const OWNER_FILE: &str = "owner";
 const NEXT_OWNER_FILE: &str = "owner.new";
 /// Written once a copy here has a commit. Until then a wrong config may still be corrected.
 const LAYOUT_FILE: &str = "layout";
+/// Ends the layout file. Builds that would drop suspensions take it for another layout, and refuse.
+const NEWER_RELEASE: &str = ", and only a newer release may open it";
 /// Absent until a node is added or removed.
 const MEMBERS_FILE: &str = "members";
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -36,6 +38,8 @@ pub struct DataFolder {
     pub is_unread: bool,
     /// It has held mail under the config's layout, which is therefore the right one.
     pub knows_layout: bool,
+    /// An older build wrote its layout file, and would still open it.
+    pub admits_older_builds: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -98,6 +102,9 @@ impl DataFolder {
         let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
         let stored_layout = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
         let knows_layout = stored_layout.is_some();
+        let admits_older_builds =
+            (stored_layout.as_ref()).is_some_and(|it| !it.ends_with(NEWER_RELEASE));
+        let stored_layout = stored_layout.map(|it| it.trim_end_matches(NEWER_RELEASE).to_owned());
         if let Some(owner) = &owner {
             owner.check(path, node, layout)?;
         }
@@ -135,6 +142,7 @@ impl DataFolder {
             is_new,
             is_unread: !is_readable,
             knows_layout,
+            admits_older_builds,
         };
         Ok((claimed, lock))
     }
@@ -205,9 +213,9 @@ impl DataFolder {
         write_checked(path, MEMBERS_FILE, &serde_json::to_string(members)?)
     }
 
-    /// From now on the folder refuses any other layout.
+    /// From now on the folder refuses any other layout, and older builds.
     pub fn remember(&self, layout: &Layout) -> io::Result<()> {
-        write_checked(&self.path, LAYOUT_FILE, &describe(layout))
+        write_checked(&self.path, LAYOUT_FILE, &(describe(layout) + NEWER_RELEASE))
     }
 }
 
@@ -373,6 +381,20 @@ mod tests {
             assert!(matches!(refusal, Err(FolderError::OtherLayout { .. })));
         }
         assert!(claim(folder.path()).unwrap().knows_layout);
+    }
+
+    #[test]
+    fn an_older_builds_folder_is_taken_and_then_closed_to_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let accepted_by_older = describe(&layout());
+        write_checked(folder.path(), LAYOUT_FILE, &accepted_by_older).unwrap();
+        let old = claim(folder.path()).unwrap();
+        assert!(old.knows_layout && old.admits_older_builds);
+        old.remember(&layout()).unwrap();
+        let stored = read_checked(&folder.path().join(LAYOUT_FILE)).unwrap();
+        assert_ne!(stored.unwrap(), accepted_by_older);
+        let new = claim(folder.path()).unwrap();
+        assert!(new.knows_layout && !new.admits_older_builds);
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub async fn keep(host: &Host, coordinator: &Coordinator, folder: &DataFolder) -
             () = await_commit(host) => remember(host, folder),
             mismatch = await_mismatch(coordinator) => return mismatch,
         }
+    } else if folder.admits_older_builds {
+        remember(host, folder);
     }
     let mut fresh_starts = coordinator.fresh_starts();
     if let Err(mismatch) = check(coordinator, true).await {
