@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use candor_mail::{Address, Refusal};
-use candor_sieve::{Error, Script};
+use candor_sieve::{Error, Message, Needs, Outcome, Script};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -14,6 +14,8 @@ use super::Turns;
 const CACHE_BYTES: u64 = 32 << 20;
 /// For the scripts in the cache and in deliveries: once for the large, and once for the others.
 const ROOM_BYTES: usize = 96 << 20;
+/// For the sources of those others that find no room. A source is about a twentieth as large.
+const SOURCE_ROOM_BYTES: usize = 32 << 20;
 const LARGE_SCRIPT_BYTES: usize = 1 << 20;
 const USUAL_SCRIPT_BYTES: u64 = 8 << 10;
 const ENTRY_BYTES: usize = 256;
@@ -23,8 +25,19 @@ const INLINE_SOURCE_BYTES: usize = 4 << 10;
 /// A script, which counts against the node's bound until its last clone is dropped.
 #[derive(Clone, Debug)]
 pub(crate) struct Held {
-    pub script: Arc<Script>,
+    pub needs: Needs,
+    form: Form,
     claim: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+#[derive(Clone, Debug)]
+enum Form {
+    Compiled(Arc<Script>),
+    /// It is compiled again for its run.
+    Source {
+        source: Bytes,
+        has_relay: bool,
+    },
 }
 
 /// Clones share the one cache, and the one bound.
@@ -32,6 +45,7 @@ pub(crate) struct Held {
 pub struct Compiled {
     cache: Arc<Cache<Vec<u8>, Held, ByClaim>>,
     rooms: [Arc<Semaphore>; 2],
+    source_room: Arc<Semaphore>,
 }
 
 #[derive(Clone)]
@@ -46,8 +60,24 @@ impl Weighter<Vec<u8>, Held> for ByClaim {
 impl Held {
     /// The site's script is there once, whatever happens.
     pub fn uncounted(script: Arc<Script>) -> Self {
-        let claim = None;
-        Self { script, claim }
+        Self {
+            needs: script.needs,
+            form: Form::Compiled(script),
+            claim: None,
+        }
+    }
+
+    pub fn is_compiled(&self) -> bool {
+        matches!(self.form, Form::Compiled(_))
+    }
+
+    pub fn run(&self, message: &Message, fuel: usize) -> Result<Outcome, Error> {
+        match &self.form {
+            Form::Compiled(script) => script.run(message, fuel),
+            Form::Source { source, has_relay } => {
+                Script::compile(source, *has_relay)?.run(message, fuel)
+            }
+        }
     }
 }
 
@@ -64,6 +94,7 @@ impl Default for Compiled {
         Self {
             cache: Cache::with_options(options, ByClaim, hasher, lifecycle).into(),
             rooms: [(); 2].map(|()| Semaphore::new(ROOM_BYTES).into()),
+            source_room: Semaphore::new(SOURCE_ROOM_BYTES).into(),
         }
     }
 }
@@ -99,13 +130,24 @@ impl Compiled {
             Err(error) => return Ok(Err(error)),
         };
         let bytes = ENTRY_BYTES + source.len() + script.bytes;
-        let room = self.rooms[usize::from(bytes > LARGE_SCRIPT_BYTES)].clone();
-        let claim = room.try_acquire_many_owned(bytes as u32);
-        let held = Held {
-            claim: Some(claim.or(Err(Refusal::Busy))?.into()),
-            script: script.into(),
+        let (is_large, needs) = (bytes > LARGE_SCRIPT_BYTES, script.needs);
+        let take = |room: &Arc<Semaphore>, bytes: usize| {
+            (room.clone().try_acquire_many_owned(bytes as u32)).or(Err(Refusal::Busy))
         };
-        self.cache.insert(source.into(), held.clone());
+        let (claim, form) = match take(&self.rooms[usize::from(is_large)], bytes) {
+            Ok(claim) => (claim, Form::Compiled(script.into())),
+            Err(refusal) if is_large => return Err(refusal),
+            Err(_) => {
+                let claim = take(&self.source_room, ENTRY_BYTES + source.len())?;
+                let source = Bytes::copy_from_slice(source);
+                (claim, Form::Source { source, has_relay })
+            }
+        };
+        let claim = Some(claim.into());
+        let held = Held { needs, form, claim };
+        if held.is_compiled() {
+            self.cache.insert(source.into(), held.clone());
+        }
         Ok(Ok(held))
     }
 }
@@ -125,9 +167,27 @@ mod tests {
             held.push(script.unwrap());
             assert!(held.len() < 100);
         }
-        assert!(Arc::ptr_eq(&held[0].script, &held[1].script));
+        let [Form::Compiled(first), Form::Compiled(second)] = [&held[0].form, &held[1].form] else {
+            panic!("there was room");
+        };
+        assert!(Arc::ptr_eq(first, second));
         assert!(get("keep;".into()).await.is_ok());
         drop(held);
         assert!(long(100).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_thousand_recipients_with_a_hundred_rules_each_are_all_filtered() {
+        let (compiled, turns) = (Compiled::default(), Turns::default());
+        let (account, mut held) = ("a@x.test".parse().unwrap(), Vec::new());
+        let rule = r#"if anyof(header :is "subject" "a", address :is "from" "b") { keep; stop; }"#;
+        for number in 0..1000 {
+            let source = format!("{} discard; #{number}", rule.repeat(100));
+            let script = compiled.get(&turns, &account, source.into(), false).await;
+            held.push(script.unwrap().unwrap());
+        }
+        let outcome = held[999].run(&Message::default(), usize::MAX);
+        assert_eq!(outcome.unwrap(), Outcome::default());
+        assert!(!held[999].is_compiled());
     }
 }

@@ -134,12 +134,12 @@ impl Filtering {
         settings: &Settings,
         content: &Content,
     ) -> Result<Verdict, Refusal> {
-        let folders = match self.scripts.iter().any(|it| it.script.needs.folders) {
+        let folders = match self.scripts.iter().any(|it| it.needs.folders) {
             true => folders(service, &self.account).await?,
             false => Arc::default(),
         };
         let (mut filings, mut keep) = (Vec::new(), Some(Vec::new()));
-        for Held { script, .. } in &self.scripts {
+        for script in &self.scripts {
             let Some(earlier_flags) = &mut keep else {
                 break;
             };
@@ -197,7 +197,7 @@ impl Filtering {
     async fn run(
         self: &Arc<Self>,
         turns: &Turns,
-        script: &Arc<Script>,
+        script: &Held,
         content: &Content,
         folders: &Arc<[Folder]>,
     ) -> Result<Option<Outcome>, Refusal> {
@@ -207,6 +207,7 @@ impl Filtering {
             return Ok(None);
         };
         let is_short = match script.needs.body {
+            _ if !script.is_compiled() => false,
             true => content.kept.len() <= INLINE_BYTES,
             false => header_bytes <= INLINE_BYTES,
         };

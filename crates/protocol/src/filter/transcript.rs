@@ -64,7 +64,7 @@ impl Transcript {
         Self {
             memory: memory.clone(),
             kept: scripts.peek().map(|_| Vec::new()),
-            needs_body: scripts.any(|it| it.script.needs.body),
+            needs_body: scripts.any(|it| it.needs.body),
             claim: None,
             header_bytes: None,
             bytes: 0,
