@@ -96,3 +96,4 @@ These four mends were made by the one who checked. A third person has since chec
 | A restore of etcd is noticed now. `test_forcing.BrokenPromise` expected the loss after `snapshot restore`: it keeps every assertion, but copies etcd's files back, which nobody can see, and two new tests demand that the snapshot loses nothing. The model's two `not_survived` searches must now hold, and still break with `BelieveRestore`. "A move and a restore" has two changes of ackers again. The simulator lost `may_save`. It makes a restore visible where it used to skip it, or where a deposed active is alive in a run with moves; all others stay hidden. Both passives are lost before one move in five, not ten, since the new restores left only nine lone rebuilds where ten are demanded | Not yet checked by another |
 | `a_change_that_outlasts_a_call_s_timeout…` demanded that exactly one rename or delete crossed the failover, but other clients count too. It now asserts that its own rename is unanswered when the active dies | Stricter: before, the one could be another client's. Not yet checked by another |
 | "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Not yet checked by another |
+| The store's simulation takes three more causes: pages that a checkpoint for room left pending, pages that were written again after a lost tail, and a lie about the first root that a power cut took off the ledger ([why](bugs/three-false-verdicts-on-the-store.md)) | Each needs that very event first, and the full check must still find every wrong page. Not yet checked by another |

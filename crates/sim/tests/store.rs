@@ -8,6 +8,11 @@ use candor_store::sabotage::Sabotage;
 const SEEDS: u64 = 400;
 
 #[test]
+fn a_first_root_that_is_misdirected_before_a_power_cut_is_no_false_alarm() {
+    (SIMULATION.run(7_011_278)).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+#[test]
 fn the_store_keeps_its_promises_under_every_fault() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let mut totals = Totals::default();

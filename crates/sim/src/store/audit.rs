@@ -211,7 +211,9 @@ impl World {
         let damaged: BTreeSet<_> = self.damaged_blocks(file).into_iter().map(page_at).collect();
         for page in wrong.difference(&damaged) {
             let is_known = self.subject.pending().contains(page.0)
-                || self.evidence.right_by_luck.contains(page);
+                || self.evidence.right_by_luck.contains(page)
+                // Following a lost tail again writes older versions. The map that had it may yet come back.
+                || self.evidence.beyond_lost_tail.contains(page);
             assert!(
                 is_known,
                 "lost data: the store itself left page {page} wrong"

@@ -204,6 +204,8 @@ impl World {
             }
         }
         self.totals.hit(Path::CrashInRecovery);
+        // A power cut may take a misdirected first root off the ledger, and leave its file long.
+        self.device.note_damaged_files();
         self.stop_process();
         None
     }

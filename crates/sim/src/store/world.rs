@@ -240,6 +240,11 @@ impl World {
                 self.evidence.ever_applied = self.evidence.ever_applied.max(applied);
                 pages_of(request).for_each(|page| _ = self.evidence.torn.remove(&page))
             }
+            // This checkpoint only makes room in the ring, and lists the backlog as pending.
+            FileKind::Root if self.subject.is_recovering() => {
+                let unwritten = self.subject.checkpoint().position..self.subject.applied().position;
+                (self.evidence.outdated).extend(self.history.pages_changed(unwritten));
+            }
             FileKind::MapA | FileKind::MapB if bytes.start == 0 => {
                 self.totals.hit(Path::MapSnapshot)
             }
