@@ -13,7 +13,7 @@ mod testing;
 
 pub use api::*;
 pub use database::{Clock, Database, NodeShares, Output, Ticket};
-pub use model::{BrokenInvariant, Leaks, Stride, check_invariants};
+pub use model::{BrokenInvariant, Leaks, SKIPPED_UIDS, Stride, check_invariants};
 pub use offline::{Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(any(test, feature = "testing"))]

@@ -35,6 +35,10 @@ pub struct Assignment {
     /// unless the others have lost some of this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commit_at_drop: Option<NotedCommit>,
+    /// How many epochs the log had when one was last opened with no trusted copy to vouch for its end.
+    /// Clients may then know UIDs and MODSEQs that no disk remembers, so those skip as this rises.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub skips: u64,
     /// Only the instance named here speaks for an active or an acker. An entry stays when its acker
     /// is dropped, so that the folder is remembered.
     pub members: BTreeMap<NodeId, Member>,
@@ -82,6 +86,7 @@ impl Assignment {
             active: copies[0],
             ackers: copies[1..].to_vec(),
             commit_at_drop: None,
+            skips: 0,
             members: BTreeMap::new(),
             copies,
             preferred: None,

@@ -105,8 +105,10 @@ impl Role {
             Self::Passive(passive) => passive.advance(cx),
             Self::Candidate(candidate) => match candidate.advance(cx) {
                 Outcome::Working => {}
-                Outcome::Opened => {
-                    *self = Self::Active(Box::new(Active::new(cx, candidate.claim.clone())));
+                Outcome::Opened { is_vouched_for } => {
+                    let mut active = Active::new(cx, candidate.claim.clone());
+                    active.is_vouched_for = is_vouched_for;
+                    *self = Self::Active(Box::new(active));
                     self.advance(cx);
                 }
                 Outcome::GaveUp(reason) => self.give_up(cx, reason),

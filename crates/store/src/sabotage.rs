@@ -61,6 +61,8 @@ pub enum Sabotage {
     ForgetToldCommit,
     /// The record that drops an acker does not say what was committed.
     DropAckerWithoutCommit,
+    /// UIDs and MODSEQs go on without a gap, though no trusted copy vouched for the log's end.
+    NoUidSkip,
     /// Tags are made with a key of zeros, which any sender of mail can use too.
     NoSecret,
     /// Every process of a node passes for the same one, in claims, promises and acknowledgements.

@@ -341,6 +341,7 @@ impl Database {
             unix_seconds: now.unix_seconds,
             epoch: self.epoch.unwrap_or(Epoch(0)),
             timeline: self.timeline,
+            skips: self.replica.skips(),
             served_seconds: self.served.elapsed().as_secs(),
         }
     }

@@ -67,7 +67,7 @@ impl Batch {
         let batch = Self {
             folder: folder.id,
             modseq: folder.next_modseq()?,
-            first: folder.uid_next,
+            first: folder.next_uid(),
             spool,
             messages,
         };
@@ -76,7 +76,8 @@ impl Batch {
 
     pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
         let (tree, folder) = (mailbox.tree()?, mailbox.folder(pages, self.folder)?);
-        let added = folder.uid_next.0.checked_sub(self.first.0);
+        let folder = folder.heeding_as_for(self.modseq);
+        let added = folder.next_uid().0.checked_sub(self.first.0);
         let (done, left) = (added.and_then(|it| self.messages.split_at_checked(it as usize)))
             .ok_or_else(|| Stop::broken("a folder has changed under a batch"))?;
         folder.check_room(left.len() as u64, 0)?;

@@ -114,7 +114,7 @@ impl Plan {
         let action = Action::Copy {
             to: target.id,
             modseq: target.next_modseq()?,
-            first: target.uid_next,
+            first: target.next_uid(),
             remove,
         };
         let whole_folder = Charge {

@@ -31,6 +31,7 @@ pub(super) struct FolderEdit {
 
 impl FolderEdit {
     pub fn new(tree: Tree, folder: FolderState, modseq: ModSeq) -> Self {
+        let folder = folder.heeding_as_for(modseq);
         Self {
             tree,
             before: folder,
@@ -44,8 +45,7 @@ impl FolderEdit {
 
     /// The caller has checked that the folder has room.
     pub fn add(&mut self, pages: &mut dyn WritePages, entry: Entry) -> Result<Uid> {
-        let uid = self.folder.uid_next;
-        self.folder.uid_next.0 += 1;
+        let uid = self.folder.take_uid();
         self.folder.recent = increase(self.folder.recent, 1)?;
         self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
         self.note(uid, None, Some(&entry.flags))?;

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
-use super::origin::Origin;
+use super::origin::{Origin, trailing};
+use super::skips::Skips;
 use super::stop::increase;
 use super::{Result, Stop, expunges, keys, records};
 use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
@@ -39,6 +40,9 @@ pub(super) struct FolderState {
     pub recent: u64,
     #[serde(with = "super::origin::trailing")]
     pub origin: Option<Origin>,
+    /// [`Self::save`] adds it, unless it is the default.
+    #[serde(skip_serializing, deserialize_with = "Skips::if_present")]
+    pub skips: Skips,
 }
 
 impl FolderState {
@@ -59,11 +63,17 @@ impl FolderState {
             first_recent: Uid(1),
             recent: 0,
             origin: None,
+            skips: Skips::default(),
         }
     }
 
     pub fn save(&self, pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
-        records::put(pages, tree, &keys::folder(self.id), self)
+        let key = keys::folder(self.id);
+        match self.origin.and_then(|origin| origin.source) {
+            _ if self.skips == Skips::default() => records::put(pages, tree, &key, self),
+            Some(_) => records::put(pages, tree, &key, &(self, self.skips)),
+            None => records::put(pages, tree, &key, &(self, trailing::ABSENT, self.skips)),
+        }
     }
 
     /// What its list of keywords and its record of expunges take.
@@ -87,7 +97,7 @@ impl FolderState {
 
     /// Refuses unless the folder can give out `uids` more UIDs, and hold `growth` more messages.
     pub fn check_room(&self, uids: u64, growth: u64) -> Result<()> {
-        if u64::from(self.uid_next.0) + uids > u64::from(u32::MAX) {
+        if u64::from(self.next_uid().0) + uids > u64::from(u32::MAX) {
             return Err(Stop::over_limit("the folder has used up its UIDs"));
         }
         if increase(self.messages, growth)? > MAX_FOLDER_MESSAGES {
@@ -128,7 +138,7 @@ impl Mailbox<'_> {
             folder if folder.is_closed() && !self.shows_closed_folders => {
                 Err(Refusal::Unavailable.into())
             }
-            folder => Ok(folder),
+            folder => folder.heeding(self.skips),
         }
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Mailbox<'a> {
     pub header: Header,
     /// Otherwise a folder that a transfer has closed answers "try again".
     pub shows_closed_folders: bool,
+    /// The count that its folders heed. It is zero but for a change that gives out new numbers.
+    pub skips: u64,
     /// Then no page is read that only a transfer needs, since it may be the lost one.
     pub is_salvaged: bool,
 }
@@ -152,6 +154,7 @@ impl<'a> Mailbox<'a> {
             tree,
             header,
             shows_closed_folders: false,
+            skips: 0,
             is_salvaged: false,
         })
     }

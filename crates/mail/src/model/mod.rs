@@ -44,6 +44,7 @@ pub(crate) mod renewal;
 mod replies;
 mod scripts;
 mod sendings;
+mod skips;
 mod stop;
 mod stored;
 mod subscriptions;
@@ -68,6 +69,7 @@ pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
 pub(crate) use recent::{Claims, Saving};
 use replies::{repeat, reply};
+pub use skips::SKIPPED_UIDS;
 use stop::Result;
 pub(crate) use stop::Stop;
 pub(crate) use time::Time;
@@ -298,7 +300,17 @@ fn apply(
 ) -> Result<Option<Answer>> {
     let listing = directory::check_incarnation(pages, &call.request)?;
     let address = &call.request.account;
-    let open = |pages: &mut dyn WritePages| Mailbox::open_with(pages, address, listing.as_ref());
+    // A transfer brings its source's numbers.
+    let skips = match change {
+        Change::Transfer { .. } => 0,
+        _ => now.skips,
+    };
+    let open = |pages: &mut dyn WritePages| {
+        Mailbox::open_with(pages, address, listing.as_ref()).map(|mut mailbox| {
+            mailbox.skips = skips;
+            mailbox
+        })
+    };
     let begin = |pages: &mut dyn WritePages, mailbox, task| {
         long_change::begin(pages, mailbox, call.id, task, stride)
     };

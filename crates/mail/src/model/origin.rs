@@ -127,10 +127,14 @@ pub(super) fn note_rename(pages: &mut dyn WritePages, tree: Tree, id: FolderId) 
     folder.save(pages, tree)
 }
 
-/// The last field of a record, which takes no bytes if it is absent. So a folder that no transfer
+/// A field at the end of a record, which takes no bytes if it is absent. So a folder that no transfer
 /// has had is stored as it was before there were transfers.
 pub(super) mod trailing {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Holds the place of an origin, or of its source, if more follows. Decoding either fails at the
+    /// second byte, which is no `bool`.
+    pub const ABSENT: [u8; 2] = [0, 2];
 
     pub fn serialize<T: Serialize, S: Serializer>(
         field: &Option<T>,

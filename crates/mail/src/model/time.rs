@@ -11,6 +11,8 @@ pub(crate) struct Time {
     pub unix_seconds: u64,
     pub epoch: Epoch,
     pub timeline: Epoch,
+    /// See `skips`.
+    pub skips: u64,
     /// How long the active has served in this epoch, by its monotonic clock.
     pub served_seconds: u64,
 }

@@ -19,6 +19,7 @@ pub(crate) struct Lone {
     pub disk: MemoryDisk,
     pub unix_seconds: u64,
     pub served_seconds: u64,
+    pub skips: u64,
     pub stride: Stride,
     calls: u64,
 }
@@ -36,6 +37,7 @@ impl Lone {
             disk,
             unix_seconds: 1_700_000_000,
             served_seconds: 0,
+            skips: 0,
             stride: Stride::USUAL,
             calls: 0,
         };
@@ -60,6 +62,7 @@ impl Lone {
             unix_seconds: self.unix_seconds,
             epoch: self.store.end().last.epoch,
             timeline: self.store.timeline(),
+            skips: self.skips,
             served_seconds: self.served_seconds,
         }
     }

@@ -43,6 +43,8 @@ pub(crate) struct Active {
     pub assignment: Assignment,
     /// The end of the record that opened the epoch.
     opened: Position,
+    /// See [`crate::failover::Permit`].
+    pub is_vouched_for: bool,
     began: Duration,
     feeds: BTreeMap<NodeId, Feed>,
     ackers: Ackers,
@@ -79,6 +81,7 @@ impl Active {
             feeds: passives.map(feed).collect(),
             assignment: claim,
             opened: cx.store.end().position,
+            is_vouched_for: true,
             began: cx.now,
             ackers: Ackers::default(),
             divergences: BTreeMap::new(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_store::{Epoch, LogError, Position, Record, Run};
 
-use super::{Heard, Waiting, rule};
+use super::{Heard, Permit, Waiting, rule};
 use crate::context::{Context, Reader};
 use crate::invariant::invariant;
 use crate::standing::{Standing, common_end, end_of};
@@ -43,7 +43,9 @@ struct Fetch {
 pub(crate) enum Outcome {
     Working,
     /// The store now leads, and its log ends with the record that opens the epoch.
-    Opened,
+    Opened {
+        is_vouched_for: bool,
+    },
     GaveUp(&'static str),
 }
 
@@ -183,9 +185,13 @@ impl Candidate {
             None => rule::judge(&self.claim, cx.coordinator.noted_commit, &self.heard),
         };
         self.waiting = verdict.as_ref().err().cloned();
-        let chain = match verdict {
+        let Permit {
+            chain,
+            is_vouched_for,
+            ..
+        } = match verdict {
             _ if self.awaits_well_copy(cx) => return Outcome::Working,
-            Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit.chain,
+            Ok(permit) if !permit.wants_third || cx.since(self.began) >= GRACE => permit,
             _ => return Outcome::Working,
         };
 
@@ -200,7 +206,7 @@ impl Candidate {
                 return Outcome::GaveUp("the copies' logs contradict each other");
             }
             return match cx.store.lead(self.claim.epoch) {
-                Ok(()) => Outcome::Opened,
+                Ok(()) => Outcome::Opened { is_vouched_for },
                 Err(LogError::NoRoom) => Outcome::Working,
                 Err(_) => Outcome::GaveUp("its store cannot lead"),
             };

@@ -144,7 +144,11 @@ impl Force {
             _ if rank(&chain, claim.published_epoch) < self.keeps => WaitReason::LostLog,
             _ => {
                 let wants_third = heard.len() < claim.copies.len();
-                return Ok(Permit { chain, wants_third });
+                return Ok(Permit {
+                    chain,
+                    wants_third,
+                    is_vouched_for: false,
+                });
             }
         };
         let silent = claim.copies.iter().filter(|it| !heard.contains_key(it));

@@ -4,7 +4,7 @@
 //! again: one of that pair may have come back with an old disk, and the third copy never knew.
 
 use candor_store::sabotage::Sabotage;
-use candor_store::{Position, Run};
+use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
 use super::{Heard, chain, folders};
@@ -52,6 +52,8 @@ pub struct Permit {
     pub chain: Vec<Run>,
     /// It rests on two restarted disks, which may have lied together, and a copy is still unheard.
     pub wants_third: bool,
+    /// Copies that kept running show that the chain has every commit.
+    pub is_vouched_for: bool,
 }
 
 /// Whether a fenced copy has seen something that the coordinator had forgotten when it took `claim`.
@@ -137,8 +139,10 @@ pub fn judge(
     {
         return wait(WaitReason::Forked, silent);
     }
+    let is_first = assignment.published_epoch == Epoch(0);
     Ok(Permit {
         chain,
+        is_vouched_for: !assignment.doubted && (untrusted.is_empty() || is_first),
         wants_third: !untrusted.is_empty() && !silent.is_empty(),
     })
 }

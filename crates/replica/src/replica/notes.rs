@@ -1,3 +1,5 @@
+//! What the coordinator keeps against disks that go back together.
+
 use candor_store::Position;
 use candor_store::sabotage::Sabotage;
 
@@ -6,6 +8,14 @@ use crate::NotedCommit;
 use crate::roles::Role;
 
 impl Replica {
+    /// See [`crate::Assignment::skips`]. It is zero unless this copy is the active.
+    pub fn skips(&self) -> u64 {
+        match &self.role {
+            Role::Active(active) => active.assignment.skips,
+            _ => 0,
+        }
+    }
+
     /// What this copy's node should note in the coordinator. A note never goes down, so a copy has
     /// one only while it serves or streams: any other may hold a fork.
     pub fn commit_to_note(&self, unix_seconds: u64) -> Option<NotedCommit> {

@@ -22,6 +22,8 @@ pub(super) struct Coordinator {
     is_cut_off: PerNode<bool>,
     room: Room,
     has_stopped_noting: bool,
+    /// Some record has allowed UIDs to skip.
+    pub has_had_skips: bool,
 }
 
 /// As in etcd, a full coordinator answers reads, and fails every swap whether it matches or not.
@@ -45,6 +47,7 @@ impl Coordinator {
             is_cut_off: PerNode::default(),
             room: Room::Plenty,
             has_stopped_noting: false,
+            has_had_skips: false,
         }
     }
 }
@@ -158,6 +161,7 @@ impl Cluster {
         {
             self.totals.add(Path::RefusedSwapApplied, is_refused.into());
             self.story(format_args!("{new:?}"));
+            self.coordinator.has_had_skips |= new.skips > 0;
             self.totals
                 .add(Path::SwapAppliedLate, asker.is_none().into());
             self.check_move(&new);

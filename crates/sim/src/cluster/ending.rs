@@ -76,6 +76,9 @@ impl Cluster {
         for (number, account) in self.workload.accounts.iter().enumerate() {
             for timeline in timelines.all() {
                 let mut entries = timelines.lineage(timeline, &account.history);
+                if self.coordinator.has_had_skips {
+                    entries.iter_mut().for_each(history::Entry::close_gaps);
+                }
                 let happened = history::check(number, &mut entries);
                 self.totals.add(Path::GivenUpChangeHappened, happened);
             }

@@ -36,6 +36,14 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    /// Takes the skips out of its UIDs.
+    pub fn close_gaps(&mut self) {
+        self.deed.close_gaps();
+        if let Some((_, told)) = &mut self.ended {
+            told.close_gaps();
+        }
+    }
+
     fn is_saved_change(&self) -> bool {
         let is_saved =
             |told: &Told| matches!(told, Told::Done | Told::Appended(_) | Told::Copied(_));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use candor_mail::{FlagEdit, Flags, FolderId, UidValidity};
+use candor_mail::{FlagEdit, Flags, FolderId, SKIPPED_UIDS, UidValidity};
 
 use super::mail::{Mail, Marks};
 use super::place::Place;
@@ -258,5 +258,33 @@ impl Mailbox {
             }
         }
         Told::Copied(copied)
+    }
+}
+
+/// A folder may skip whole multiples of [`SKIPPED_UIDS`], and none here gives out that many.
+fn without_skips<'a>(uids: impl IntoIterator<Item = &'a mut u32>) {
+    uids.into_iter().for_each(|uid| *uid %= SKIPPED_UIDS);
+}
+
+impl Deed {
+    pub fn close_gaps(&mut self) {
+        match self {
+            Self::Store { uids, .. } | Self::Copy { uids, .. } => without_skips(uids),
+            Self::List { from, until } => without_skips(until.iter_mut().chain([from])),
+            Self::Read { uid, .. } => without_skips([uid]),
+            _ => {}
+        }
+    }
+}
+
+impl Told {
+    pub fn close_gaps(&mut self) {
+        match self {
+            Self::Appended(uid) => without_skips([uid]),
+            Self::Copied(pairs) => without_skips(pairs.iter_mut().flat_map(|(a, b)| [a, b])),
+            Self::Opened { uids, uid_next } => without_skips(uids.iter_mut().chain([uid_next])),
+            Self::Listed(all) => without_skips(all.iter_mut().map(|(uid, ..)| uid)),
+            _ => {}
+        }
     }
 }

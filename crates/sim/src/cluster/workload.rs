@@ -101,6 +101,17 @@ impl Cluster {
         Some(self.now - began)
     }
 
+    pub fn last_appended_uid(&self, account: usize) -> u32 {
+        match &self.workload.accounts[account]
+            .history
+            .last()
+            .and_then(|it| it.ended.clone())
+        {
+            Some((_, Told::Appended(uid))) => *uid,
+            other => panic!("the last answer was {other:?}"),
+        }
+    }
+
     /// Flags all of an account's INBOX as deleted, and expunges it. Tells if that was acknowledged.
     pub fn empty_inbox(&mut self, through: NodeId, account: usize) -> bool {
         for deed in [

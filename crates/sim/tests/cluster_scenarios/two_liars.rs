@@ -1,11 +1,11 @@
 //! Two disks forget their last writes, and both nodes restart. Whatever still knows better is heard.
 
 use candor_replica::{NodeId, WaitReason};
-use candor_sim::cluster::Cluster;
+use candor_sim::cluster::{Cluster, NODES};
 use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
-use crate::{SECOND, needs};
+use crate::{SECOND, needs, scenario_of};
 
 fn await_acker(cluster: &mut Cluster, acker: NodeId) {
     assert!(cluster.run_until(20 * SECOND, |it| it.assignment().ackers == [acker]));
@@ -93,4 +93,45 @@ fn a_lagging_copy_remembers_what_it_was_told_is_committed() {
             bring_back(cluster, [active, acker]);
         },
     );
+}
+
+/// Every trace of the mail is gone, so the run is not judged. Returns the UIDs that were given out.
+fn forget_deliveries_everywhere() -> Vec<u32> {
+    let mut cluster = Cluster::calm(0);
+    cluster.judge_by_clients_alone();
+    cluster.stop_noting_commits();
+    stop_clients(&mut cluster);
+    let mut uids = Vec::new();
+    for _ in 0..3 {
+        NODES.into_iter().for_each(|it| cluster.back_up_disk(it));
+        deliver_long(&mut cluster, COLD..COLD + 1);
+        uids.push(cluster.last_appended_uid(COLD));
+        NODES.into_iter().for_each(|it| cluster.roll_back_disk(it));
+        restart(&mut cluster, &NODES);
+        // The count must outlive an activation that trusted copies vouch for.
+        let active = cluster.active().unwrap();
+        make_active(&mut cluster, NODES[(active.0 as usize + 1) % 3]);
+        stop_clients(&mut cluster);
+    }
+    uids
+}
+
+#[test]
+fn uids_that_every_disk_has_forgotten_are_not_given_out_again() {
+    let uids = forget_deliveries_everywhere();
+    assert!(uids.is_sorted_by(|a, b| a < b), "{uids:?}");
+    Sabotage::set(Some(Sabotage::NoUidSkip));
+    assert_eq!(forget_deliveries_everywhere(), [1, 1, 1]);
+    Sabotage::set(None);
+}
+
+#[test]
+fn restarts_of_one_node_at_a_time_skip_no_uids() {
+    scenario_of(0, |cluster, nodes| {
+        for node in nodes {
+            restart(cluster, &[node]);
+            cluster.run_for(SECOND);
+        }
+        assert_eq!(cluster.assignment().skips, 0);
+    });
 }

@@ -15,6 +15,7 @@ mod owners;
 mod packed;
 mod plain;
 mod revivals;
+mod skips;
 mod space;
 pub(crate) mod support;
 mod transfers;
