@@ -110,6 +110,7 @@ async fn open(
 ) -> Result<Store, StoreError> {
     let config = Config {
         log_bytes: host.layout().log_bytes,
+        next_free_pages: Some(candor_mail::next_free_pages),
         reads_back: !Sabotage::NoReadBack.is_on(),
         ..Config::new(
             copy.id,

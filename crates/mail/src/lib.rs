@@ -12,6 +12,7 @@ mod quarantine;
 mod testing;
 
 pub use api::*;
+pub use candor_tree::space::next_free_pages;
 pub use database::{Clock, Database, NodeShares, Output, Ticket};
 pub use model::{BrokenInvariant, Leaks, SKIPPED_UIDS, Stride, check_invariants};
 pub use offline::{Offline, Unanswered};

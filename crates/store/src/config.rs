@@ -2,10 +2,13 @@ use std::time::Duration;
 
 use candor_disk::{BLOCK_BYTES, DatabaseId, FileId, FileKind};
 
-use crate::{Identity, StoreError};
+use crate::{Identity, PageId, ReadPages, StoreError};
 
 pub const MIN_LOG_BYTES: u64 = 8 << 20;
 const MAX_LOG_BYTES: u64 = 1 << 40;
+
+/// Names the few free pages that the layers above would use next. The pages that it reads are not checked.
+pub type NextFreePages = fn(&mut dyn ReadPages) -> Vec<PageId>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -19,6 +22,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// The caller reads pages back (`Store::begin_read_back`), and their log is kept until then.
     pub reads_back: bool,
+    /// With this, a start looks at the pages that a lost log tail would have written first.
+    pub next_free_pages: Option<NextFreePages>,
 }
 
 impl Config {
@@ -30,6 +35,7 @@ impl Config {
             backlog_bytes: 8 << 20,
             checkpoint_interval: Duration::from_secs(60),
             reads_back: false,
+            next_free_pages: None,
         }
     }
 

@@ -28,7 +28,7 @@ mod waiting;
 
 pub use access::{Interrupt, JobError, MAX_JOB_PAGES, ReadPages, WritePages};
 pub use cache::PageCache;
-pub use config::{Config, MIN_LOG_BYTES};
+pub use config::{Config, MIN_LOG_BYTES, NextFreePages};
 pub use envelope::{FORMAT, reseal};
 pub use error::{Damage, Finding, LogError, PageFault, StoreError};
 pub use export::{MapDraft, PageChange};

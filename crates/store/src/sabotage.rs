@@ -63,6 +63,8 @@ pub enum Sabotage {
     DropAckerWithoutCommit,
     /// UIDs and MODSEQs go on without a gap, though no trusted copy vouched for the log's end.
     NoUidSkip,
+    /// A start does not look for pages from beyond the log.
+    IgnoreNewPages,
     /// Tags are made with a key of zeros, which any sender of mail can use too.
     NoSecret,
     /// Every process of a node passes for the same one, in claims, promises and acknowledgements.

@@ -72,6 +72,7 @@ impl Swarm {
                 log_bytes: MIN_LOG_BYTES,
                 checkpoint_interval: Duration::from_secs(10),
                 reads_back: true,
+                next_free_pages: Some(candor_mail::next_free_pages),
                 ..Config::new(DatabaseId(1), Identity(random.random()))
             },
             repair: RepairSettings::default(),
@@ -126,6 +127,7 @@ impl Swarm {
                 backlog_bytes: spread(random, 128 << 10, 4 << 20) as usize,
                 checkpoint_interval: millis(random, 1_000, 20_000),
                 reads_back: true,
+                next_free_pages: Some(candor_mail::next_free_pages),
                 ..Config::new(DatabaseId(1), Identity(random.random()))
             },
             repair: RepairSettings {

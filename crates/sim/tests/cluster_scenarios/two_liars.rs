@@ -1,10 +1,12 @@
 //! Two disks forget their last writes, and both nodes restart. Whatever still knows better is heard.
 
+use candor_disk::{Fault, FileKind, Rule};
 use candor_replica::{NodeId, WaitReason};
 use candor_sim::cluster::{Cluster, NODES};
 use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
+use crate::kept_log::next_body_page;
 use crate::{SECOND, needs, scenario_of};
 
 fn await_acker(cluster: &mut Cluster, acker: NodeId) {
@@ -93,6 +95,46 @@ fn a_lagging_copy_remembers_what_it_was_told_is_committed() {
             bring_back(cluster, [active, acker]);
         },
     );
+}
+
+#[test]
+fn new_or_reused_pages_from_beyond_the_log_make_the_database_wait() {
+    for reuses_pages in [false, true] {
+        let run = || {
+            let cluster = &mut Cluster::calm(0);
+            let active = cluster.active().unwrap();
+            let [acker, away] = [1, 2].map(|it| NODES[(active.0 as usize + it) % 3]);
+            cluster.judge_by_clients_alone();
+            next_body_page(cluster);
+            cluster.stop_noting_commits();
+            cluster.kill(away);
+            await_acker(cluster, acker);
+            if reuses_pages {
+                cluster.read_inbox(active, COLD + 2).unwrap();
+                assert!(cluster.empty_inbox(active, COLD + 2));
+                cluster.run_for(2 * SECOND);
+            }
+            let pages = |it: &Cluster| it.replica(active).store().page_count();
+            let (log, before) = (cluster.file(FileKind::Log), pages(cluster));
+            for node in [active, acker] {
+                (cluster.disk(node)).script(Rule::new(Fault::Drop, log).times(u64::MAX));
+            }
+            cluster.deliver_to(active, COLD + 1, LONG / 4).unwrap();
+            cluster.run_for(SECOND / 2);
+            assert_eq!(pages(cluster) == before, reuses_pages);
+            for node in [active, acker] {
+                cluster.kill(node);
+                cluster.disk(node).clear_script();
+            }
+            NODES.into_iter().for_each(|node| cluster.start(node));
+            cluster.run_for(5 * SECOND);
+            (cluster.status(active).unwrap().waiting).map(|it| it.reason)
+        };
+        assert_eq!(run(), Some(WaitReason::LostLog));
+        Sabotage::set(Some(Sabotage::IgnoreNewPages));
+        assert_eq!(run(), None);
+        Sabotage::set(None);
+    }
 }
 
 /// Every trace of the mail is gone, so the run is not judged. Returns the UIDs that were given out.

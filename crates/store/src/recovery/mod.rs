@@ -1,7 +1,8 @@
-//! Opening a copy: root, then map, then log. Nothing here reads a page, and nothing here decides
-//! where the log really ends: what lies beyond the last known commit is left for the caller to
-//! commit or cut.
+//! Opening a copy: root, then map, then log. Pages are read only for signs of a `lost_tail`. Nothing
+//! here decides where the log really ends: what lies beyond the last known commit is left for the
+//! caller to commit or cut.
 
+mod lost_tail;
 mod roll;
 
 use std::sync::Arc;
@@ -121,6 +122,9 @@ async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recover
     }
     refuse_other_format(scan.before_checkpoint.iter().chain([&scan.stopped_by]))?;
     let mut known_commit = scan.known_commit.max(root.known_commit);
+    if let Some(commit) = lost_tail::find(io, config, &image, &scan).await {
+        known_commit = known_commit.max(commit);
+    }
     let page_file_bytes = io.length(config.file(FileKind::Pages)).await?;
     // Pages hold only committed changes. Without this, the next root could call the copy new.
     if named.is_none() && page_file_bytes > 0 {

@@ -26,6 +26,9 @@ const AMPLE_GROWTH_BYTES: u64 = 256 << 20;
 /// search gets further.
 const MAX_MISSES: usize = 4;
 
+/// More than the pages of one piece of a message.
+const LONGEST_LIKELY_RUN: u32 = 128;
+
 /// Adjacent pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
@@ -116,6 +119,26 @@ pub fn allocate_run(pages: &mut (impl WritePages + ?Sized), want: u32) -> Result
     let length = want.min(GROUP_PAGES - bit);
     Summary::edit(pages)?.set_high_water(start.0 + length);
     Ok(Extent { start, length })
+}
+
+/// Where the next allocation begins, whatever its length, unless the file grows: at a free run that is
+/// longer than all before it. It goes as far as the pages can be read.
+pub fn next_free_pages(pages: &mut dyn ReadPages) -> Vec<PageId> {
+    let groups = Summary::read(pages).map_or(Vec::new(), |summary| {
+        let longest = |it: &summary::GroupSummary| it.free.get().min(it.longest_run.get());
+        summary.groups().iter().map(longest).collect()
+    });
+    let (mut starts, mut longest) = (Vec::new(), 0);
+    for (group, bound) in (0..).map(Group).zip(groups) {
+        while longest < bound.min(LONGEST_LIKELY_RUN)
+            && let Ok(bitmap) = read_bitmap(pages, group)
+            && let Some(bit) = bitmap.find_run(longest + 1)
+        {
+            starts.push(group.page(bit));
+            longest = bitmap.free_from(bit);
+        }
+    }
+    starts
 }
 
 /// Takes up to `want` pages from the first free run that has `at_least` pages.
