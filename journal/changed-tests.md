@@ -97,4 +97,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_change_that_outlasts_a_call_s_timeout…` demanded that exactly one rename or delete crossed the failover, but other clients count too. It now asserts that its own rename is unanswered when the active dies | Stricter: before, the one could be another client's. Not yet checked by another |
 | "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Not yet checked by another |
 | The store's simulation takes three more causes: pages that a checkpoint for room left pending, pages that were written again after a lost tail, and a lie about the first root that a power cut took off the ledger ([why](bugs/three-false-verdicts-on-the-store.md)) | Each needs that very event first, and the full check must still find every wrong page. Not yet checked by another |
-| Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip | The product now skips UIDs after an activation that no trusted copy vouches for. Any other gap, and any reuse, still fails, and runs with no such activation are judged as before. Not yet checked by another |
+| Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip. Its clients list UIDs up to 2^24 instead of 2^16 | The product now skips UIDs after an activation that no trusted copy vouches for. Any other gap, and any reuse, still fails, and runs with no such activation are judged as before. Not yet checked by another |

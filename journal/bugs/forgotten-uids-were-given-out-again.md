@@ -11,6 +11,6 @@ The tests are `two_liars::uids_that_every_disk_has_forgotten_are_not_given_out_a
 
 **Wrong guesses.** A fixed skip repeats itself if the disks forget twice. One count for both numbers would raise UIDNEXT at a change of flags, which IMAP forbids.
 
-**Cost.** Gaps in UIDs after a restart of all nodes, a forced activation, or a failover on a restored etcd. From then on new folders too begin far above 1, since a forgotten folder
+**Cost.** Gaps in UIDs after a restart of all nodes, a restore from the archive, or a failover on a restored etcd. From then on new folders too begin far above 1, since a forgotten folder
 may have had their UIDVALIDITY. The record has a new optional field, and a folder that has skipped a few more bytes. Older ones stay readable.
 It is not enough if one folder had over 65,536 arrivals that were all forgotten.

@@ -196,7 +196,8 @@ impl Active {
         next.enrol(cx.me, cx.instance, cx.folder);
         // The log keeps every published epoch, so this rises even if the coordinator forgets it.
         if !self.is_published() && !self.is_vouched_for && !Sabotage::NoUidSkip.is_on() {
-            next.skips = cx.store.runs_from(Position::START).len() as u64;
+            let epochs = cx.store.runs_from(Position::START).len() as u64;
+            next.skips = epochs.max(next.skips.saturating_add(1));
         }
         if removes && next.ackers != *listed && !Sabotage::DropAckerWithoutCommit.is_on() {
             next.commit_at_drop = Some(NotedCommit::of(&cx.store, 0));

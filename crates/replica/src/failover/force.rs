@@ -147,7 +147,8 @@ impl Force {
                 return Ok(Permit {
                     chain,
                     wants_third,
-                    is_vouched_for: false,
+                    // UIDVALIDITY changes, so only a forgotten count of skips must be made up for.
+                    is_vouched_for: !claim.doubted,
                 });
             }
         };

@@ -52,7 +52,7 @@ pub struct Permit {
     pub chain: Vec<Run>,
     /// It rests on two restarted disks, which may have lied together, and a copy is still unheard.
     pub wants_third: bool,
-    /// Copies that kept running show that the chain has every commit.
+    /// No UID that a client has seen can be given out again. Mostly, copies that kept running show that.
     pub is_vouched_for: bool,
 }
 

@@ -130,7 +130,8 @@ impl Account {
             }),
             Deed::List { from, .. } => {
                 let mut uids = candor_mail::UidSet::new();
-                uids.insert_range(from..1 << 16);
+                // No run has as many epochs, and so skips.
+                uids.insert_range(from..256 * candor_mail::SKIPPED_UIDS);
                 Operation::Query(Query::Messages {
                     folder: folder(),
                     uids,

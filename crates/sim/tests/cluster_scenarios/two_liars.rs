@@ -119,7 +119,8 @@ fn new_or_reused_pages_from_beyond_the_log_make_the_database_wait() {
             for node in [active, acker] {
                 (cluster.disk(node)).script(Rule::new(Fault::Drop, log).times(u64::MAX));
             }
-            cluster.deliver_to(active, COLD + 1, LONG / 4).unwrap();
+            let bytes = if reuses_pages { LONG / 4 } else { 2 * LONG };
+            cluster.deliver_to(active, COLD + 1, bytes).unwrap();
             cluster.run_for(SECOND / 2);
             assert_eq!(pages(cluster) == before, reuses_pages);
             for node in [active, acker] {

@@ -1,0 +1,104 @@
+"""Two disks forget their last writes and both nodes restart, before etcd has a note of that mail."""
+
+import contextlib
+import json
+import time
+
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.disk import Pages, holding
+from harness.system import in_parallel, wait_until
+
+USER, SIZE = address(0), 60_000
+
+
+class TwoLiars(ClusterCase):
+    uses_etcd = True
+
+    def setUp(self):
+        super().setUp()
+        self.start(databases=1, users=1, cache_mib=4, faulty_disks=True).wait_healthy()
+        self.active = self.cluster.node(self.database()["active"])
+        self.acker, self.third = self.cluster.others(self.active)
+        self.liars = [self.active, self.acker]
+        self.await_ackers(self.acker, self.third)
+        self.deliver("old")
+
+    def database(self):
+        return self.cluster.databases()[0]
+
+    def deliver(self, subject):
+        with contextlib.closing(self.active.lmtp()) as lmtp:
+            lmtp.deliver(USER, mail.message(subject, SIZE))
+
+    def inbox(self):
+        with contextlib.closing(self.active.imap(USER)) as session:
+            return {uid: mail.without_trace(body) for uid, body in session.bodies().items()}
+
+    def await_ackers(self, *nodes):
+        def ackers():
+            record = next(it for key, it in self.etcd.contents().items() if key.endswith("/databases/0"))
+            return set(json.loads(record)["assignment"]["ackers"])
+
+        wait_until(lambda: ackers() == {node.id for node in nodes}, "the ackers")
+
+    def drop_the_third(self):
+        self.third.kill()
+        self.await_ackers(self.acker)
+
+    def lie(self, **options):
+        for node in self.liars:
+            node.fault("start-cache-fault", **options)
+
+    def crash(self):
+        """The caches' writes go with their processes, and the notes as if they had come too late."""
+        for node in self.liars:
+            node.pause()
+        for node in self.liars:
+            node.kill()
+        for key in self.etcd.contents():
+            if "/commits/" in key:
+                self.etcd.ask("del", key)
+
+    def assert_waits(self):
+        wait_until(lambda: "lost committed log" in str(self.database().get("reason")), self.cluster.summary)
+        # Longer than a candidate gives the third copy to answer.
+        time.sleep(3)
+        self.assertEqual(self.database()["state"], "waiting")
+
+    def test_mail_that_only_a_dropped_acker_has_is_waited_for(self):
+        self.lie()
+        self.deliver("on three disks")
+        line = mail.message("on three disks", SIZE).split(b"\r\n")[30]
+        wait_until(lambda: all(it["lag_bytes"] == 0 for it in self.database()["copies"]), "the standby")
+        self.assertIn(line, (self.third.data / "db0/log").read_bytes())
+        self.drop_the_third()
+        self.crash()
+        in_parallel(lambda node: node.start(), self.liars)
+        self.assert_waits()
+        self.third.start()
+        self.cluster.wait_healthy()
+        self.assertIn(mail.message("on three disks", SIZE), self.inbox().values())
+
+    def test_pages_from_beyond_the_log_make_the_database_wait(self):
+        self.drop_the_third()
+        self.lie(files=["log"])
+        self.deliver("precious")
+        has_pages = lambda node: holding(Pages(node, 0).all(), [mail.message("precious", SIZE)])
+        wait_until(lambda: all(map(has_pages, self.liars)), "its pages to be written")
+        self.crash()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.assert_waits()
+
+    def test_no_uid_names_two_messages(self):
+        self.drop_the_third()
+        self.lie()
+        self.deliver("first")
+        highest = max(self.inbox())
+        self.crash()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.deliver("second")
+        [uid] = [uid for uid, body in self.inbox().items() if body == mail.message("second", SIZE)]
+        self.assertGreater(uid, highest)
