@@ -44,6 +44,7 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | two liars in turn | 50,000 |
 | two liars and an answering third | 156,000 |
 | two liars and noted commits | 584,000 |
+| two liars and a dropped acker (c) | 134,000 |
 | a restore and three restarts (c) | 334,000 |
 | a restore and two failovers (c) | 2.8 M |
 | a restore and an acker change (c) | 1.1 M |
