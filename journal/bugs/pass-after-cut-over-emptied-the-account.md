@@ -9,5 +9,4 @@ unsubscribe nothing, and fail if they kept mail. `--replace` first checks that t
 `--allow-deletions` lifts both (`cut_over::after_the_cut_over_a_pass_adds_but_takes_nothing_away_unless_it_may`,
 `test_a_source_that_is_cleared_after_the_cut_over_takes_nothing_along`).
 
-**Cost.** A new record in the account, a new step, and a flag. Accounts that were cut over by an earlier build, or without `--final`,
-have no mark.
+**Cost.** A new record in the account, a new step, and a flag. Accounts without the mark: [unmarked-cut-over-lost-mail.md](unmarked-cut-over-lost-mail.md).

@@ -63,9 +63,31 @@ impl<S: MailService> Account<S> {
         }
     }
 
+    pub async fn survey_with(&self, subscriptions: bool) -> Result<Survey> {
+        let (names, mut survey) = (self.names_with(subscriptions).await?, Survey::default());
+        // The origins keep the order of the names.
+        let mut listed = names.iter();
+        for FolderOrigin { folder, .. } in self.origins(&folder_names(&names)).await? {
+            let listed = listed.find(|it| it.name == folder.name);
+            survey.folders.push(SourceFolder {
+                source_name: folder.name.clone(),
+                name: folder.name,
+                uses: listed.map(|it| it.uses).unwrap_or_default(),
+                uid_validity: folder.uid_validity,
+            });
+        }
+        let subscribed = names.into_iter().filter(|it| it.is_subscribed);
+        survey.subscriptions = subscribed.map(|it| it.name).collect();
+        Ok(survey)
+    }
+
     pub(crate) async fn names(&self) -> Result<Vec<ListedName>> {
+        self.names_with(true).await
+    }
+
+    async fn names_with(&self, with_subscriptions: bool) -> Result<Vec<ListedName>> {
         let query = Query::Names {
-            with_subscriptions: true,
+            with_subscriptions,
             even_if_many: true,
         };
         match self.query(query).await? {
@@ -75,7 +97,7 @@ impl<S: MailService> Account<S> {
     }
 
     /// Of those that exist.
-    pub(crate) async fn origins(&self, names: &[String]) -> Result<Vec<FolderOrigin>> {
+    pub async fn origins(&self, names: &[String]) -> Result<Vec<FolderOrigin>> {
         let mut all = Vec::new();
         for names in names.chunks(MAX_DESCRIBED) {
             let names = names.to_vec();
@@ -191,21 +213,7 @@ pub(crate) fn folder_names(names: &[ListedName]) -> Vec<String> {
 
 impl<S: MailService> Source for Account<S> {
     async fn survey(&mut self) -> Result<Survey> {
-        let (names, mut survey) = (self.names().await?, Survey::default());
-        // The origins keep the order of the names.
-        let mut listed = names.iter();
-        for FolderOrigin { folder, .. } in self.origins(&folder_names(&names)).await? {
-            let listed = listed.find(|it| it.name == folder.name);
-            survey.folders.push(SourceFolder {
-                source_name: folder.name.clone(),
-                name: folder.name,
-                uses: listed.map(|it| it.uses).unwrap_or_default(),
-                uid_validity: folder.uid_validity,
-            });
-        }
-        let subscribed = names.into_iter().filter(|it| it.is_subscribed);
-        survey.subscriptions = subscribed.map(|it| it.name).collect();
-        Ok(survey)
+        self.survey_with(true).await
     }
 
     async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {

@@ -34,7 +34,7 @@ pub struct Survey {
     /// What the source has and Candor does not keep, in words for the operator.
     pub left_out: BTreeSet<String>,
     pub excluded: Excluded,
-    /// Folders that the source may have, though they are not listed. In Candor's form.
+    /// Folders that the source may have, with others under them, though they are not listed. In Candor's form.
     pub passed_over: BTreeSet<String>,
 }
 
@@ -58,7 +58,9 @@ impl Survey {
 
     /// Then its absence does not mean that the source has deleted it, or unsubscribed from it.
     pub(crate) fn is_silent_on(&self, name: &str) -> bool {
-        self.passed_over.contains(name) || self.excluded.covers(name, name)
+        let parents = name.match_indices(SEPARATOR).map(|(end, _)| &name[..end]);
+        let mut levels = parents.chain([name]);
+        levels.any(|it| self.passed_over.contains(it)) || self.excluded.covers(name, name)
     }
 }
 

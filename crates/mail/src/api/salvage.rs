@@ -7,7 +7,9 @@ use super::{FolderId, ModSeq, Query, Uid, UidSet};
 /// Each is the [`Query`] of that name. A query within a query could nest without bound.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Salvaging {
-    Names,
+    Names {
+        with_subscriptions: bool,
+    },
     Origins {
         names: Vec<String>,
     },
@@ -36,9 +38,9 @@ impl Query {
     pub fn for_salvage(self) -> Self {
         Self::Salvage(match self {
             Self::Names {
-                with_subscriptions: true,
+                with_subscriptions,
                 even_if_many: true,
-            } => Salvaging::Names,
+            } => Salvaging::Names { with_subscriptions },
             Self::Origins { names } => Salvaging::Origins { names },
             Self::Open { name } => Salvaging::Open { name },
             Self::Inventory { folder, from } => Salvaging::Inventory { folder, from },
@@ -72,8 +74,8 @@ impl Query {
 impl Salvaging {
     pub(crate) fn plain(self) -> Query {
         match self {
-            Self::Names => Query::Names {
-                with_subscriptions: true,
+            Self::Names { with_subscriptions } => Query::Names {
+                with_subscriptions,
                 even_if_many: true,
             },
             Self::Origins { names } => Query::Origins { names },

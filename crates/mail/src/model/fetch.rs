@@ -1,8 +1,8 @@
 //! Listing messages, and reading them.
 
 use bytes::Bytes;
-use candor_store::ReadPages;
-use candor_tree::Finder;
+use candor_store::{Interrupt, ReadPages};
+use candor_tree::{Finder, KeyRange};
 
 use super::folders::FolderState;
 use super::keys::{self, History};
@@ -10,13 +10,14 @@ use super::mailbox::{Entry, Mailbox};
 use super::marks::Mark;
 use super::meter::Meter;
 use super::misses::{Misses, unless_missed};
-use super::{Result, records, stored};
+use super::{Result, Stop, records, stored};
 use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Packed, Refusal, Uid, UidSet};
 
 /// With more changes than this, it is cheaper to look at each message than to read the index again
 /// for each reply.
 const MAX_INDEXED_CHANGES: u64 = 8192;
 const LIKELY_MOST_MESSAGES: u64 = 256;
+const MAX_SCANNED_ENTRIES: usize = 256;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Wanted {
@@ -46,8 +47,14 @@ impl Mailbox<'_> {
         wanted: Wanted,
     ) -> Result<Answer> {
         let folder = self.folder(pages, folder)?;
-        let candidates = self.candidates(pages, &folder, uids, wanted.changed_since)?;
-        let (mut messages, mut bytes, mut next) = (Vec::new(), 0, None);
+        let (candidates, mut next) =
+            match self.candidates(pages, &folder, uids, wanted.changed_since) {
+                Err(Stop::Interrupted(Interrupt::Damaged(_))) if self.is_salvaged => {
+                    self.scan_entries(pages, folder.id, uids)?
+                }
+                candidates => (candidates?, None),
+            };
+        let (mut messages, mut bytes) = (Vec::new(), 0);
         if candidates.is_empty() {
             return Ok(Answer::Messages { messages, next });
         }
@@ -123,6 +130,24 @@ impl Mailbox<'_> {
             }
         }
         self.marked_among(pages, folder, Mark::Present, uids)
+    }
+
+    /// The first of `uids` that exist, found without the folder's marks, and the UID to go on from.
+    fn scan_entries(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: FolderId,
+        uids: &UidSet,
+    ) -> Result<(UidSet, Option<Uid>)> {
+        let [first, last] =
+            [uids.min(), uids.max()].map(|it| keys::entry(folder, Uid(it.unwrap_or(0))));
+        let range = KeyRange::new(&first[..]..=&last[..]);
+        let keys = records::keys(pages, self.tree()?, range, MAX_SCANNED_ENTRIES + 1)?;
+        let found = keys.iter().map(|key| keys::parse_uid(key));
+        let found = found.collect::<Result<Vec<_>>>()?;
+        let scanned = found.iter().take(MAX_SCANNED_ENTRIES).map(|it| it.0);
+        let next = found.get(MAX_SCANNED_ENTRIES).copied();
+        Ok((UidSet::from_iter(scanned) & uids, next))
     }
 
     /// `None` if a page was missed.

@@ -170,8 +170,10 @@ impl Mailbox<'_> {
         let folder = self.folder_named(pages, name)?;
         // All three are tried before any may interrupt the job, so their pages are loaded together.
         let keywords = match self.tree {
-            Some(tree) => records::get(pages, tree, &keys::keywords(folder.id)),
-            None => Ok(None),
+            Some(tree) if !self.is_salvaged => {
+                records::get(pages, tree, &keys::keywords(folder.id))
+            }
+            _ => Ok(None),
         };
         let first_unseen = self.first_marked(pages, &folder, Mark::Unseen);
         let uids = self.marked(pages, &folder, Mark::Present, marks::ALL);

@@ -46,6 +46,11 @@ impl Origin {
         self.source.filter(|it| !it.is_kept).map(|it| it.validity)
     }
 
+    /// A build that kept no mark of a cut-over has filled it, so there may have been one.
+    pub fn may_hide_cut_over(&self) -> bool {
+        self.source.is_none() && self.uid_next > Uid(1)
+    }
+
     /// A forced activation has changed its UIDVALIDITY, and may have given up UIDs under the old one.
     pub fn is_shifted(&self, listing: &Listing, timeline: Epoch) -> bool {
         listing.validity(self.validity, timeline) != self.source_validity()
@@ -104,10 +109,13 @@ impl Mailbox<'_> {
             phase: origin.phase,
             is_validity_shared: origin.is_validity_shared,
             renumbered_from: origin.renumbered_from(),
-            is_cut_over: !self.is_salvaged && Past::read(pages, self.tree()?)?.is_cut_over,
+            is_cut_over: origin.may_hide_cut_over()
+                || !self.is_salvaged && Past::read(pages, self.tree()?)?.is_cut_over,
             uid_next: origin.uid_next,
             is_changed: is_whole && (origin.is_renamed || folder.highest_modseq != origin.modseq),
-            has_own_mail: is_whole && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),
+            has_own_mail: is_whole
+                && !self.is_salvaged
+                && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),
         }))
     }
 }

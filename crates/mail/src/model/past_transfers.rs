@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::directory::Listing;
 use super::folders::FolderState;
 use super::names::MAX_NAMES;
-use super::{Result, Stop, keys, records};
-use crate::{Phase, TransferId, UidValidity};
+use super::{Result, Stop, keys, records, validity};
+use crate::{Phase, TransferId, Uid, UidValidity};
 
 /// Keeps the record small. Beyond it, all count as spent.
 const MAX_SPENT: usize = 64;
@@ -64,11 +64,17 @@ impl Spent {
             spent.listed.into_iter().for_each(|it| self.insert(it));
             for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
                 let folder: FolderState = records::require(pages, tree, &key)?;
-                if let Some(origin) = folder.origin
-                    && (folder.has_given_uids() || origin.is_shifted(listing, timeline))
-                {
-                    self.insert(origin.source_validity());
+                match folder.origin {
+                    Some(it) if folder.has_given_uids() || it.is_shifted(listing, timeline) => {
+                        self.insert(it.source_validity());
+                    }
+                    None if folder.uid_next > Uid(1) => {}
+                    _ => continue,
                 }
+                // An export may come back, which lacks the UIDs that were given out after it.
+                let own = validity::original(&folder);
+                self.insert(own);
+                self.insert(listing.validity(own, timeline));
             }
             Ok(())
         };

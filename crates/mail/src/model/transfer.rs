@@ -153,7 +153,8 @@ impl Transfer<'_, '_> {
             _ => return Err(Stop::invalid("the folder has other mail, or has changed")),
         };
         Past::edit(pages, tree, |it| {
-            _ = it.timeline.get_or_insert(self.timeline)
+            it.timeline.get_or_insert(self.timeline);
+            it.is_cut_over |= before.origin.is_some_and(|it| it.may_hide_cut_over());
         })?;
         // Sessions have seen none of its UIDs, so it is filled afresh.
         if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown)? {

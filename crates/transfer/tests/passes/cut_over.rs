@@ -74,6 +74,20 @@ async fn after_the_cut_over_a_pass_adds_but_takes_nothing_away_unless_it_may() {
 }
 
 #[tokio::test]
+async fn a_source_without_any_mail_empties_no_account_unless_it_may() {
+    let (source, target) = migrated().await;
+    source.expunge(0, !0);
+    source.change(Change::DeleteFolder { name: "a".into() });
+    let error = pass(&mut source.account(), &target).await.unwrap_err();
+    assert!(error.to_string().contains("only copy"), "{error}");
+    assert_eq!(target.counts().await, [1, 1]);
+    pass_with(&mut source.account(), &target, true)
+        .await
+        .unwrap();
+    assert_eq!(target.counts().await, [0]);
+}
+
+#[tokio::test]
 async fn a_folder_that_gave_out_uids_is_never_filled_afresh_under_the_same_validity() {
     let partings: [fn(&Store); 4] = [
         |target| target.expunge(1, 1 << 2),

@@ -141,6 +141,17 @@ async fn a_folder_whose_volume_is_away_stays_here() {
 }
 
 #[tokio::test]
+async fn the_folders_under_a_volume_that_is_away_stay_too() {
+    let (maildir, target) = (Maildir::new(), Store::new());
+    maildir.put("Archive/2019/cur/3.c:2,", b"three\n");
+    pass(&mut maildir.source(), &target).await.unwrap();
+    let before = target.listings().await;
+    fs::remove_dir_all(maildir.path("Archive/2019")).unwrap();
+    pass(&mut maildir.source(), &target).await.unwrap();
+    assert_eq!(target.listings().await, before);
+}
+
+#[tokio::test]
 async fn files_that_would_arrive_wrong_or_not_at_all_are_refused() {
     for (name, content, why) in [
         ("cur/1.a:2,S", "other\n", "same base name"),

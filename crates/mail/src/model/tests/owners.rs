@@ -250,3 +250,50 @@ fn writes_between_steps_hide_no_page_from_the_walk() {
     assert!(step >= 3);
     assert_eq!(walked.owners, expected);
 }
+
+#[test]
+fn salvage_lists_a_folder_whose_marks_are_lost() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.fill(inbox, 2000);
+    // These push its marks off the first leaf.
+    for number in 0..400 {
+        let folder = format!("{number:060}");
+        lone.must(ANN, create_folder(&folder));
+        let message = message(1);
+        lone.must(ANN, Change::Append { folder, message });
+    }
+    lone.must(ANN, create_folder("Last"));
+    lone.must(ANN, copy(inbox, set(EVERY), "Last", false));
+    let folder = lone.open(ANN, "Last").folder.id;
+    let request = lone.new_call(ANN, Operation::Query(Query::Nothing)).request;
+    let mut ask = |query: Query, damaged: &BTreeSet<PageId>| {
+        let (query, mut read) = (query.for_salvage(), BTreeSet::new());
+        let reply = lone.read(|pages| {
+            let read = &mut read;
+            let pages = &mut Spoiled {
+                pages,
+                damaged,
+                read,
+            };
+            crate::model::query(pages, &request, &query, candor_store::Epoch(0), true)
+        });
+        (reply.unwrap().answer, read)
+    };
+    let (name, none) = ("Last".to_owned(), BTreeSet::new());
+    let names = vec![name.clone()];
+    let marks = &ask(Query::Open { name }, &none).1 - &ask(Query::Origins { names }, &none).1;
+    assert!(!marks.is_empty());
+    let (mut listed, mut next) = (Vec::new(), Some(Uid(1)));
+    while let Some(from) = next {
+        let Answer::Messages {
+            messages,
+            next: rest,
+        } = ask(Query::Inventory { folder, from }, &marks).0
+        else {
+            panic!("no messages");
+        };
+        listed.extend(messages.iter().map(|it| it.uid.0));
+        next = rest;
+    }
+    assert_eq!(listed, Vec::from_iter(1..=2000));
+}

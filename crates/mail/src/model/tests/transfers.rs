@@ -266,6 +266,42 @@ fn a_validity_from_before_a_forced_activation_does_not_come_back() {
 }
 
 #[test]
+fn an_account_that_an_earlier_build_migrated_counts_as_cut_over() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let (id, ann) = (lone.transfer("Work", KEPT), address(ANN));
+    let is_cut_over = |lone: &mut Lone| {
+        let names = vec!["Work".into()];
+        match lone.ask(ANN, Query::Origins { names }) {
+            Ok(Answer::Origins(origins)) => origins[0].transfer.unwrap().is_cut_over,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(!is_cut_over(&mut lone));
+    let aged = lone.write(|pages| {
+        let mailbox = crate::model::mailbox::Mailbox::open(pages, &ann)?;
+        let mut folder = mailbox.folder(pages, id)?;
+        folder.origin.as_mut().unwrap().source = None;
+        folder.save(pages, mailbox.tree()?)
+    });
+    aged.unwrap();
+    assert!(is_cut_over(&mut lone));
+    lone.begin(SECOND, "Work", KEPT).unwrap();
+    assert!(is_cut_over(&mut lone));
+}
+
+#[test]
+fn an_old_export_of_a_deleted_account_does_not_bring_its_validity_back() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let exported = lone.validity(INBOX);
+    lone.must(ANN, append(message(10)));
+    lone.must(ANN, Change::DeleteAccount);
+    lone.must(ANN, create_accounts([ANN]));
+    let folder = lone.begin(FIRST, INBOX, exported).unwrap();
+    lone.step(FIRST, finish(folder, 1, 1)).unwrap();
+    assert_ne!(lone.validity(INBOX), exported);
+}
+
+#[test]
 fn special_uses_can_be_set_later() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let (name, uses) = ("Gesendet".to_owned(), Uses::SENT);

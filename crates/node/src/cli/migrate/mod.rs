@@ -80,7 +80,7 @@ pub struct Options {
     /// Copy afresh the folders that can't catch up. Never one that has received mail here
     #[arg(long)]
     replace: bool,
-    /// After --final: expunge and delete here what the source lacks, though it may be the only copy
+    /// After --final, or if the source is empty: expunge and delete here what the source lacks, though it may be the only copy
     #[arg(long)]
     allow_deletions: bool,
     /// Compare every byte at the end, not only UIDs, flags, dates and sizes

@@ -43,6 +43,7 @@ struct Impatient(Remote);
 struct Readable {
     account: Account<Impatient>,
     folder: String,
+    has_lost_subscriptions: bool,
     lost_folders: Vec<String>,
     /// By folder, the UIDs of which nothing else is known.
     lost_entries: BTreeMap<String, UidSet>,
@@ -55,6 +56,7 @@ impl Salvage {
         let mut source = Readable {
             account: Account::new(Impatient(Remote::new(client, 0)), self.address),
             folder: String::new(),
+            has_lost_subscriptions: false,
             lost_folders: Vec::new(),
             lost_entries: BTreeMap::new(),
             lost_messages: BTreeMap::new(),
@@ -75,6 +77,9 @@ impl Salvage {
         let scripts = source.account.left_out_of_exports().await;
         let scripts = scripts.unwrap_or_else(|_| vec!["any Sieve scripts".into()]);
         (scripts.iter()).for_each(|it| say(format_args!("left out: {it}")));
+        if source.has_lost_subscriptions {
+            say("LOST: the subscriptions");
+        }
         for (folder, uids) in &source.lost_entries {
             let uids = Vec::from_iter(uids.iter().map(|it| it.to_string())).join(",");
             say(format_args!("LOST: in {folder:?}, the UIDs {uids}"));
@@ -90,7 +95,8 @@ impl Salvage {
                 uid.0
             ));
         }
-        let is_whole = source.lost_folders.is_empty()
+        let is_whole = !source.has_lost_subscriptions
+            && source.lost_folders.is_empty()
             && source.lost_messages.is_empty()
             && source.lost_entries.is_empty()
             && outcome.left_out.is_empty();
@@ -163,7 +169,11 @@ impl Readable {
 
 impl Source for Readable {
     async fn survey(&mut self) -> Result<Survey> {
-        self.account.survey().await
+        if let Some(survey) = unless_lost(self.account.survey().await)? {
+            return Ok(survey);
+        }
+        self.has_lost_subscriptions = true;
+        self.account.survey_with(false).await
     }
 
     async fn list(&mut self, folder: &SourceFolder) -> Result<Listing> {
@@ -174,9 +184,12 @@ impl Source for Readable {
         };
         let Some(mut listing) = listing else {
             self.lost_folders.push(folder.name.clone());
+            let name = std::slice::from_ref(&folder.name);
+            let origin = self.account.origins(name).await?.pop();
             return Ok(Listing {
                 uid_validity: folder.uid_validity,
-                uid_next: Uid(1),
+                // Apps know the lost UIDs, so the next server must not give them out.
+                uid_next: origin.ok_or(Refusal::NoSuchFolder)?.folder.uid_next,
                 highest_modseq: None,
                 messages: Vec::new(),
                 left_out: Default::default(),
