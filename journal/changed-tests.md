@@ -98,3 +98,5 @@ These four mends were made by the one who checked. A third person has since chec
 | "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Not yet checked by another |
 | The store's simulation takes three more causes: pages that a checkpoint for room left pending, pages that were written again after a lost tail, and a lie about the first root that a power cut took off the ledger ([why](bugs/three-false-verdicts-on-the-store.md)) | Each needs that very event first, and the full check must still find every wrong page. Not yet checked by another |
 | Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip. Its clients list UIDs up to 2^24 instead of 2^16 | The product now skips UIDs after an activation that no trusted copy vouches for. Any other gap, and any reuse, still fails, and runs with no such activation are judged as before. Not yet checked by another |
+| `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | It was **looser**: any closed connection passed, a dead node's too. Mended: the test demands the `BYE` of a change in doubt, no tagged answer, and then the end |
+| `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | Not yet checked by another |

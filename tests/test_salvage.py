@@ -12,6 +12,31 @@ USER = address(0)
 
 
 class Salvage(ClusterCase):
+    def lose_the_needle(self):
+        self.cluster.checkpoint()
+        leaf = max(number for number, image in Pages(self.cluster.living(), 0).all().items() if b"needle" in image)
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
+            Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+
+    def test_a_lost_leaf_of_subscriptions_costs_no_other_mail(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        session = self.cluster.living().imap(USER)
+        session.ok(multiappend("INBOX", [mail.message(number, 300) for number in range(400)]))
+        session.ok("SUBSCRIBE needle")
+        self.lose_the_needle()
+        self.assertEqual(session.run('LSUB "" *').status, "NO")
+        wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
+
+        result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)
+        self.assertEqual(result.returncode, 3, result.stderr)
+        self.assertIn("LOST: the subscriptions", result.stdout)
+        lost = result.stdout.count("LOST: UID")
+        self.assertLess(lost, 100)
+        self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))) + lost, 400)
+
     def test_a_lost_leaf_that_stops_a_long_change_costs_only_its_own_messages(self):
         self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
         session = self.cluster.living().imap(USER)
@@ -21,16 +46,10 @@ class Salvage(ClusterCase):
             session.ok("COPY 1:* INBOX")
         # Only the leaf with this message's entry, and the folder's list of keywords, have the word.
         session.ok("STORE 6000 +FLAGS (needle)")
-        self.cluster.checkpoint()
-        leaf = max(number for number, image in Pages(self.cluster.living(), 0).all().items() if b"needle" in image)
-        for node in self.cluster.nodes:
-            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
-            Pages(node, 0).put({leaf: bytes(PAGE_BYTES)})
-        for node in self.cluster.nodes:
-            node.fault("drop-page-cache")
+        self.lose_the_needle()
         # It is half made, so neither OK nor NO would be true.
-        with self.assertRaises(ConnectionError):
-            session.run(r"STORE 1:* +FLAGS.SILENT (\Seen)")
+        session.socket.sendall(b"a STORE 1:* +FLAGS.SILENT (\\Seen)\r\n")
+        self.assertRegex(session.input.read(), rb"\A(\* OK .*\n)*\* BYE \[UNAVAILABLE\] It is not known .*\n\Z")
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine", 60, pause=0.2)
 
         result = self.cluster.command("user salvage", USER, self.folder / "maildir", seconds=200)

@@ -208,12 +208,13 @@ proptest! {
                 acts.into_iter().for_each(|act| source.act(act));
                 let whole = [target.listings().await, source.listings().await].concat();
                 target.changes_left.store(changes, Relaxed);
-                _ = pass(&mut source.account(), &target).await;
+                let is_empty = (source.listings().await.iter()).all(|it| it.1.messages.is_empty());
+                _ = pass_with(&mut source.account(), &target, is_empty).await;
                 for folder in target.listings().await {
                     assert!(whole.contains(&folder), "{folder:?}");
                 }
                 target.changes_left.store(i64::MAX, Relaxed);
-                let outcome = pass(&mut source.account(), &target).await.unwrap();
+                let outcome = pass_with(&mut source.account(), &target, is_empty).await.unwrap();
                 assert_eq!(differences(&source, &target, &outcome).await, []);
                 assert_eq!(target.listings().await, source.listings().await);
                 let again = pass(&mut source.account(), &target).await.unwrap();
