@@ -289,16 +289,47 @@ fn an_account_that_an_earlier_build_migrated_counts_as_cut_over() {
     assert!(is_cut_over(&mut lone));
 }
 
-#[test]
-fn an_old_export_of_a_deleted_account_does_not_bring_its_validity_back() {
+/// Deletes the account, and migrates an export that is older than the folder's last message.
+fn bring_an_old_export_back(is_folder_deleted: bool) {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    let exported = lone.validity(INBOX);
-    lone.must(ANN, append(message(10)));
+    lone.must(ANN, create_folder("Work"));
+    let (exported, folder, message) = (lone.validity("Work"), "Work".into(), message(10));
+    lone.must(ANN, Change::Append { folder, message });
+    if is_folder_deleted {
+        lone.must(ANN, delete_folder("Work"));
+    }
     lone.must(ANN, Change::DeleteAccount);
     lone.must(ANN, create_accounts([ANN]));
-    let folder = lone.begin(FIRST, INBOX, exported).unwrap();
+    let folder = lone.begin(FIRST, "Work", exported).unwrap();
     lone.step(FIRST, finish(folder, 1, 1)).unwrap();
-    assert_ne!(lone.validity(INBOX), exported);
+    assert_ne!(lone.validity("Work"), exported, "the UIDVALIDITY is back");
+}
+
+#[test]
+fn an_old_export_of_a_deleted_account_does_not_bring_its_validity_back() {
+    bring_an_old_export_back(false);
+}
+
+// Known issue, expected to fail: a folder that no transfer filled leaves no record when it is deleted.
+#[test]
+#[should_panic(expected = "the UIDVALIDITY is back")]
+fn an_old_export_of_a_deleted_folder_does_not_bring_its_validity_back() {
+    bring_an_old_export_back(true);
+}
+
+// Known issue, expected to fail: nothing tells of a migration that a forced activation has undone
+// entirely, so the next one brings back a UIDVALIDITY under which UIDs may have been given out.
+#[test]
+#[should_panic(expected = "the UIDVALIDITY is back")]
+fn a_migration_that_forcing_has_undone_does_not_bring_its_validity_back() {
+    let (mut given_up, inbox) = Lone::with_accounts(CACHE_BYTES);
+    given_up.transfer(INBOX, KEPT);
+    given_up.must(ANN, append(message(10)));
+    let (mut forced, _) = Lone::with_accounts(CACHE_BYTES);
+    forced.lead_in(Epoch(inbox.0 + Epoch::TIMELINE_GAP));
+    forced.transfer(INBOX, KEPT);
+    let [known, now] = [given_up, forced].map(|mut it| it.validity(INBOX));
+    assert_ne!(known, now, "the UIDVALIDITY is back");
 }
 
 #[test]
