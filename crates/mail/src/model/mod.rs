@@ -300,9 +300,9 @@ fn apply(
 ) -> Result<Option<Answer>> {
     let listing = directory::check_incarnation(pages, &call.request)?;
     let address = &call.request.account;
-    // A transfer brings its source's numbers.
+    // A transfer brings its source's numbers. What a restore puts back gets new ones.
     let skips = match change {
-        Change::Transfer { .. } => 0,
+        Change::Transfer { step, .. } if !matches!(step, crate::Step::PutBack { .. }) => 0,
         _ => now.skips,
     };
     let open = |pages: &mut dyn WritePages| {

@@ -52,6 +52,17 @@ fn a_long_change_keeps_the_uids_that_it_began_with() {
 }
 
 #[test]
+fn a_message_that_a_restore_puts_back_skips_too() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.skips = 1;
+    let (transfer, folder, message) = (TransferId(1), INBOX.into(), message(10));
+    for step in [Step::BeginRestore, Step::PutBack { folder, message }] {
+        lone.must(ANN, Change::Transfer { transfer, step });
+    }
+    assert_eq!(lone.open(ANN, INBOX).uids.min(), Some(SKIPPED_UIDS + 1));
+}
+
+#[test]
 fn skips_never_use_up_a_folders_uids() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.skips = 1 << 20;
