@@ -1,6 +1,9 @@
 """Memory and disk space stay bounded."""
 
+import re
 import threading
+import unittest
+from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase
@@ -10,6 +13,12 @@ from harness.system import in_parallel, peak_memory_bytes
 CLIENTS = 20
 MESSAGE_BYTES = 50_000_000
 PEAK_LIMIT_BYTES = 600_000_000
+MIB_FOR_A_COPY = 64
+
+
+def own_memory_mib(node):
+    """Without the program's code, which is shared."""
+    return int(re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) >> 10
 
 
 class Bounds(ClusterCase):
@@ -40,6 +49,29 @@ class Bounds(ClusterCase):
         peaks = [peak_memory_bytes(node.pid) for node in self.cluster.nodes]
         print(f"peak memory of the nodes: {[peak // 1_000_000 for peak in peaks]} MB")
         self.assertLess(max(peaks), PEAK_LIMIT_BYTES)
+
+    # Known issue: the allocator holds on to freed memory, much of it in huge pages.
+    @unittest.expectedFailure
+    def test_a_node_with_one_copy_stays_within_its_cache_and_64_mib(self):
+        cache_mib, senders = 8, 32
+        cluster = self.start(users=senders, cache_mib=cache_mib, databases=1)
+        # So that the hashing of the new passwords does not count.
+        for node in cluster.nodes:
+            node.kill()
+            node.start()
+            cluster.wait_healthy()
+        active = cluster.node(cluster.databases()[0]["active"])
+        cluster.others(active)[0].kill()
+        message, sessions = mail.message("mail", 200_000), [active.lmtp() for _ in range(senders)]
+
+        def send(number):
+            for _ in range(10):
+                sessions[number].deliver(address(number), message)
+
+        # The first round passes the bound, even on one core and without huge pages.
+        for _ in range(20):
+            in_parallel(send, range(senders))
+            self.assertLessEqual(own_memory_mib(active), cache_mib + MIB_FOR_A_COPY)
 
     def test_expunged_mail_gives_its_space_back(self):
         node = self.start(databases=1).nodes[0]
