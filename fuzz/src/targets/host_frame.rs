@@ -2,6 +2,8 @@
 //! be no larger for it than a small multiple of its frame.
 
 use candor_host::recode_frame;
+use candor_replica::Message;
+use candor_store::Position;
 
 use crate::rigs::trio::Trio;
 use crate::samples::{call, every_request};
@@ -28,7 +30,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     }
     frames.extend((0..4).map(|word| start_of(&[4, 1, word, 0, 1, 0])));
     // Two records of the log, the second of which travels as a load.
-    frames.push(vec![0, 0, 9, 9, 2, 1, 7, 0, 1, 1, 3, 7, 7, 7]);
+    let (from, records) = (Position(9), vec![vec![7].into(), vec![].into()]);
+    let log = encode(&(0u8, 0u8, Message::Log { from, records }));
+    frames.push([&log[..], &[1, 1, 3, 7, 7, 7]].concat());
     assert!(frames.iter().all(|frame| recode_frame(frame).is_some()));
     frames.retain(|frame| frame.len() < 2000);
     frames.extend((1..5).map(|response| start_of(&[&[3, 0, response][..], &[0; 40]].concat())));
