@@ -56,7 +56,7 @@ An earlier draft asked only that two of the new three *answer the fence*. A depo
 again, and committed beside the new active.
 
 The model has one move. Chains of moves, seeding and deletion are in the simulation (`--example moving`: five nodes, about
-seven finished moves a run). Within the 200 seeds of its test it catches a finish before verification, a deletion on a restored record, and that of a last source.
+seven finished moves a run). Within the 200 seeds of its test it catches a finish before verification, and the deletion of a last source. A script catches a deletion on a restored record.
 It found four faults:
 
 - Two passives whose disks lied handed the database back to C, which handed over again: 2,111 epochs, and no finish. A working active now shuns C for a while.

@@ -1,8 +1,9 @@
 //! The cluster under drawn faults, while its copies move among five nodes.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
-use candor_sim::cluster::{MOVING, Path, Totals};
+use candor_sim::cluster::{Cluster, MACHINES, MOVING, NODES, Path, Totals};
 use candor_store::sabotage::Sabotage;
 
 const SEEDS: u64 = 200;
@@ -49,7 +50,30 @@ fn finishing_a_move_before_its_pages_are_verified_is_seen_at_the_disk() {
 
 #[test]
 fn believing_a_restored_record_deletes_a_copy_that_is_needed() {
-    assert_caught(Sabotage::DeleteOnOldRecord, "lost copy");
+    let run = || {
+        let mut cluster = Cluster::calm_with_spare_nodes(0);
+        let active = cluster.active().unwrap();
+        let passives = NODES.into_iter().filter(|&it| it != active);
+        cluster.back_up_coordinator();
+        cluster.begin_move(passives.min().unwrap(), MACHINES[3]);
+        cluster.await_move();
+        // So that none of the first three puts the record right.
+        NODES
+            .into_iter()
+            .for_each(|it| cluster.cut_off_coordinator(it));
+        cluster.restore_coordinator();
+        cluster.run_for(Duration::from_secs(5));
+        assert!(cluster.has_files(MACHINES[3]));
+    };
+    run();
+    Sabotage::set(Some(Sabotage::DeleteOnOldRecord));
+    let verdict = std::panic::catch_unwind(run).expect_err("it was not noticed");
+    assert!(
+        verdict
+            .downcast_ref::<String>()
+            .unwrap()
+            .contains("lost copy")
+    );
 }
 
 #[test]
