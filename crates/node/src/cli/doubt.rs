@@ -20,7 +20,7 @@ pub async fn tell(client: &Client, status: &ClusterStatus) -> anyhow::Result<()>
     let ids = Vec::from_iter(doubt.databases.iter().map(|id| id.0));
     if !ids.is_empty() {
         say(format_args!(
-            "\nALARM: databases {ids:?} were forced on or restored, and may lack accounts. {ADVICE}"
+            "\nWarning: databases {ids:?} were forced on or restored, and may lack accounts. {ADVICE}"
         ));
     }
     Ok(())
