@@ -117,7 +117,8 @@ class OwnCoordinator(ClusterCase):
         for node, clone in zip(originals, clones):
             shutil.rmtree(clone.data)
             node.copy_disk(clone.data)
-        self.own_etcd.restore(self.etcd.back_up())
+        # So it would too after a restore that it can see.
+        self.own_etcd.put_files_back(self.etcd.copy_files())
         for clone in clones:
             self.move(clone)
             clone.start()
