@@ -102,3 +102,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | Not yet checked by another |
 | `believing_a_restored_record_deletes_a_copy_that_is_needed` scripts its fault, where it searched 200 seeds. Its sabotage also skips the wait for two whole copies | With the later checks before a deletion, none of those seeds reached the verdict. The verdict and the control without sabotage are the same, but drawn faults no longer show it. Not yet checked by another |
 | `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Not yet checked by another |
+| No disk lies beside a visible restore while another copy has never had any log, since two empty copies rightly wait (`cluster` 8100848). `DeleteOnOldRecord` also skips the two new conditions of a deletion | Not yet checked by another |

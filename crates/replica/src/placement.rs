@@ -124,7 +124,7 @@ impl Assignment {
             || !saved.has_voter(node)
             || Sabotage::DeleteOnOldRecord.is_on())
             && self.serving().is_some()
-            && !self.doubted
+            && (!self.doubted || Sabotage::DeleteOnOldRecord.is_on())
             && self.hosts().all(|host| host != node)
     }
 

@@ -108,8 +108,9 @@ impl Cluster {
     }
 
     fn others_would_notice(&self, node: NodeId, restore: Restore) -> bool {
-        let notices =
-            |&it: &NodeId| restore.is_visible || self.nodes[it].logged_version > restore.to;
+        // A copy that has never had any log would be a second empty one, and then the database waits.
+        let forgotten = if restore.is_visible { 0 } else { restore.to };
+        let notices = |&it: &NodeId| self.nodes[it].logged_version > forgotten;
         self.other_copies(node).iter().all(notices)
             && self.are_moves_remembered(restore.to_placement, Some(node))
             && (!self.swarm.moves_copies

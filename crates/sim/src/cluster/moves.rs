@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use candor_disk::MemoryDisk;
 use candor_replica::{Assignment, History, Input, Move, NodeId, Placement};
+use candor_store::sabotage::Sabotage;
 use candor_store::{PageId, Position};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -334,7 +335,7 @@ impl Cluster {
         if let Some(own) =
             (self.nodes[node].replica().filter(|it| it.is_spare())).map(|it| it.store())
             && let Some(active) = self.nodes[record.active].replica()
-            && active.serving().is_some()
+            && (active.serving().is_some() || Sabotage::DeleteOnOldRecord.is_on())
         {
             let is_kept = record.has_history_of(own.end())
                 && History::of(active.store()).includes(&History::of(own));
