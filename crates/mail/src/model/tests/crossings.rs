@@ -1,10 +1,12 @@
 //! Each kind of long change, met between any two of its steps by each thing that can come there.
 
 use candor_replica::NodeId;
-use candor_tree::Progress;
+use candor_tree::{KeyRange, Progress};
 
 use super::support::*;
+use crate::model::receipts::{BOOKING, TREE};
 use crate::model::uploads::KEPT_SECONDS;
+use crate::model::{invariants, records};
 use crate::*;
 
 const OLD: &str = "old";
@@ -151,5 +153,42 @@ fn a_long_change_happens_once_and_leaks_nothing_whatever_comes_between_its_steps
             let crossed = (0..).take_while(|&steps| cross(long, intruder, steps));
             assert!(crossed.count() >= 2);
         }
+    }
+}
+
+#[test]
+fn an_account_that_is_deleted_amid_a_change_of_messages_leaves_no_page_and_no_booking() {
+    let changes: [fn(FolderId) -> Change; 3] = [
+        |inbox| copy(inbox, set(EVERY), OLD, false),
+        |inbox| copy(inbox, set(EVERY), OLD, true),
+        |inbox| {
+            store(
+                inbox,
+                set(EVERY),
+                FlagEdit::Add,
+                flags(0, &[&"k".repeat(30_000)]),
+            )
+        },
+    ];
+    let cross = |change: fn(FolderId) -> Change, steps| {
+        let mut lone = with_mail();
+        let inbox = lone.open(ANN, INBOX).folder.id;
+        let call = lone.new_call(ANN, Operation::Change(change(inbox)));
+        assert_eq!(lone.attempt(&call).unwrap(), None);
+        if (0..steps).any(|_| lone.resume(ANN) == Progress::Done) {
+            return false;
+        }
+        lone.must(ANN, Change::DeleteAccount);
+        for _ in 0..2 {
+            (lone.read(|pages| invariants::check(pages, Leaks::Forbidden))).unwrap();
+            lone.tidy();
+        }
+        assert_eq!(lone.allocated(), 0);
+        let booked = lone.read(|pages| records::keys(pages, TREE, KeyRange::prefix(&[BOOKING]), 1));
+        assert!(booked.unwrap().is_empty());
+        true
+    };
+    for change in changes {
+        assert!((0..).take_while(|&steps| cross(change, steps)).count() >= 2);
     }
 }
