@@ -15,4 +15,5 @@ connection, where they got `NO`. So does a large change that pauses for a full d
 
 **Tests.** `a_change_that_outlasts_a_call_s_timeout_is_answered_also_across_a_failover`,
 `a_change_is_refused_outright_only_if_no_sending_can_have_run`, `a_change_that_may_have_been_made_ends_the_session_and_gets_no_no`.
-The simulator's history and the outside checker now take a refused change that took effect for a violation.
+The simulator's history and the outside checker now take a refused change that took effect for a violation. `test_long_changes`
+holds changes of over 10 s on slow disks to that.
