@@ -224,6 +224,7 @@ impl Route {
                 call.fail(Refusal::Unavailable)
             }
             Err(Refusal::NotBegun) => call.start_pause(now, Some(call.way.to)),
+            Err(Refusal::FoundNoRoom) => Step::Done(Err(Refusal::NoRoom)),
             // These leave no receipt, so they say nothing of the other sendings.
             Err(reason @ (Refusal::Unavailable | Refusal::NoRoom)) => call.fail(reason),
             Err(Refusal::NewEra(era)) => {

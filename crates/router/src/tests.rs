@@ -196,3 +196,11 @@ fn a_change_is_refused_outright_only_if_no_sending_can_have_run() {
     sent_to(2, sender.step(Event::ActiveChanged));
     assert_eq!(sender.refuse(Refusal::NoRoom), IN_DOUBT);
 }
+
+#[test]
+fn a_long_change_that_has_ended_for_lack_of_room_is_refused_outright() {
+    let mut sender = Sender::new();
+    sent_to(1, sender.refuse(Refusal::Advancing));
+    let outcome = sender.refuse(Refusal::FoundNoRoom);
+    assert_eq!(outcome, Step::Done(Err(Refusal::NoRoom)));
+}

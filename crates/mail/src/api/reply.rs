@@ -232,6 +232,9 @@ pub enum Refusal {
     /// Never reaches a session. This copy of the change has waited long, and will not be run.
     #[error("the change has not been begun")]
     NotBegun,
+    /// Never reaches a session. `NoRoom` from a long change's receipt, so it holds for every sending.
+    #[error("the change has ended for lack of disk space")]
+    FoundNoRoom,
 }
 
 impl Refusal {
@@ -246,6 +249,7 @@ impl Refusal {
                 | Self::InDoubt
                 | Self::Advancing
                 | Self::NotBegun
+                | Self::FoundNoRoom
                 | Self::NewEra(_)
                 | Self::NewTimeline
                 | Self::Overtaken(..)

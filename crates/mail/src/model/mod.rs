@@ -203,6 +203,7 @@ pub(crate) fn change(
         Some(Receipt::Answered(answer)) => {
             return repeat(pages, &call.request, now.timeline, answer).map(Some);
         }
+        Some(Receipt::Refused(Refusal::NoRoom)) => return Err(Refusal::FoundNoRoom.into()),
         Some(Receipt::Refused(refusal)) => return Err(refusal.into()),
         Some(Receipt::Begun) => {
             Mailbox::open(pages, &call.request.account)?;

@@ -85,6 +85,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::InDoubt
         | Refusal::Advancing
         | Refusal::NotBegun
+        | Refusal::FoundNoRoom
         | Refusal::NewEra(_)
         | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",

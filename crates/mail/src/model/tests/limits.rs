@@ -187,7 +187,7 @@ fn a_long_change_that_finds_no_room_leaves_its_mailbox_open_and_unchanged() {
         copy(inbox, set(EVERY), INBOX, false),
         store(inbox, set(EVERY), FlagEdit::Add, keyword(500)),
     ] {
-        assert_eq!(lone.change(ANN, change), Err(Refusal::NoRoom));
+        assert_eq!(lone.change(ANN, change), Err(Refusal::FoundNoRoom));
         assert_eq!(lone.open(ANN, INBOX), before);
     }
     lone.store.limit_growth(None);
