@@ -26,6 +26,8 @@ class Racer(Client):
             with self.recording(Exchange):
                 self.imap.ok("ENABLE CONDSTORE")
                 self.select(RACED_FOLDER)
+                # It is not 1 in a database that has skipped UIDs.
+                self.uid = next(int(it["UID"]) for it in self.imap.ok("FETCH 1 UID").fetched() if "UID" in it)
         with self.recording(Peek) as peek:
             peek.states = states_in(self.imap.ok("FETCH 1 (FLAGS MODSEQ)"))
             return peek.states[-1][0]
@@ -34,8 +36,8 @@ class Racer(Client):
         value = next(values)
         bits = " ".join(f"$Bit{bit}" for bit in range(value.bit_length()) if value >> bit & 1)
         with self.recording(Swap, base=base, value=value) as swap:
-            reply = self.imap.ok(f"UID STORE 1 (UNCHANGEDSINCE {base}) FLAGS ({bits})")
-            swap.won, swap.states = not reply.text.startswith("[MODIFIED 1]"), states_in(reply)
+            reply = self.imap.ok(f"UID STORE {self.uid} (UNCHANGEDSINCE {base}) FLAGS ({bits})")
+            swap.won, swap.states = not reply.text.startswith(f"[MODIFIED {self.uid}]"), states_in(reply)
 
     def ask_highest(self, folder):
         with self.recording(Highest, folder=folder) as highest:

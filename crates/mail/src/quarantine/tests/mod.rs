@@ -57,17 +57,17 @@ impl Trio {
         self.page_with(&[mark; BODY_BYTES])
     }
 
+    /// The UID is taken modulo the size of a skip, since all copies restart together.
     fn read(&mut self, who: &str, folder: FolderId, uid: u32) -> Result<Answer, Refusal> {
-        let (uid, offset, length) = (Uid(uid), 0, u64::MAX);
-        self.ask(
-            who,
-            Query::Content {
-                folder,
-                uid,
-                offset,
-                length,
-            },
-        )
+        const MISSING: Result<Answer, Refusal> = Err(Refusal::NoSuchMessage);
+        let queries = (0..16).map(|skips| Query::Content {
+            folder,
+            uid: Uid(uid + skips * SKIPPED_UIDS),
+            offset: 0,
+            length: u64::MAX,
+        });
+        let mut answers = queries.map(|query| self.ask(who, query));
+        answers.find(|it| *it != MISSING).unwrap_or(MISSING)
     }
 
     fn quarantined(&self) -> Vec<String> {
