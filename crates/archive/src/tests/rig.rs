@@ -105,6 +105,17 @@ impl Lone {
         }
     }
 
+    /// Logs a change, which the next job commits.
+    pub fn log_without_commit(&self, page: PageId) {
+        let mut store = self.store.lock();
+        store.set_time(Some(UnixMs::now().0));
+        let written: Result<(), Interrupt> = store.write(JOB, |job| {
+            job.overwrite(page)?.fill(0xee);
+            Ok(())
+        });
+        written.unwrap();
+    }
+
     pub fn lead(&self, epoch: Epoch) {
         self.run(|store| {
             store.follow();

@@ -93,6 +93,20 @@ async fn a_time_that_other_clocks_show_to_be_ahead_spoils_no_later_one() {
         .await;
 }
 
+// Known issue, expected to fail: a change counts from when it was logged, even if its commit stalls.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has a change that was saved later")]
+async fn a_change_whose_commit_stalls_is_not_restored_too_early() {
+    let rig = begun().await;
+    let old = rig.copy.contents();
+    rig.copy.log_without_commit(PageId(0));
+    let then = moment().await;
+    assert!(rig.copy.contents().len() == old.len());
+    rig.flush().await;
+    let restored = rig.restore(then).await.unwrap();
+    assert!(restored == old, "it has a change that was saved later");
+}
+
 #[test]
 fn one_wrong_clock_is_outvoted() {
     let agreed = |clocks: &[u64]| agreed_time(&Vec::from_iter(clocks.iter().copied().map(UnixMs)));

@@ -14,8 +14,10 @@ use super::{Archive, Ask, STATUS_TIMEOUT, Told};
 use crate::Host;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
-/// A node that has just started should not go by its own clock for long.
+/// A node that has just found its partners should not go by its own clock for long.
 const ASK_AT_FIRST_EVERY: Duration = Duration::from_millis(100);
+/// While no two clocks agree.
+const LOOK_FOR_PARTNERS_EVERY: Duration = Duration::from_millis(10);
 /// A slower answer says too little about the time.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
 const READING_LIFETIME: Duration = Duration::from_secs(8);
@@ -36,14 +38,23 @@ pub(crate) struct Standing {
 pub(super) struct Partners {
     standings: BTreeMap<NodeId, Standing>,
     /// What a few other clocks showed, and when.
-    readings: Vec<(Instant, UnixMs)>,
+    readings: BTreeMap<NodeId, (Instant, UnixMs)>,
     /// Some partner is stuck, and this node can read the archive.
     may_stand_in: bool,
 }
 
 impl Partners {
+    /// A reading stays until it is too old, since answers are all slow while this node is busy.
+    fn note_clock(&mut self, node: NodeId, asked_at: Instant, took: Duration, clock: UnixMs) {
+        (self.readings).retain(|_, (read_at, _)| read_at.elapsed() < READING_LIFETIME);
+        let has_room = self.readings.len() < MAX_CLOCKS || self.readings.contains_key(&node);
+        if took < MAX_ROUND_TRIP && has_room {
+            self.readings.insert(node, (asked_at + took / 2, clock));
+        }
+    }
+
     fn agreed_time(&self) -> Option<UnixMs> {
-        let others = self.readings.iter().filter_map(|(read_at, time)| {
+        let others = self.readings.values().filter_map(|(read_at, time)| {
             let age = read_at.elapsed();
             (age < READING_LIFETIME).then(|| UnixMs(time.0.saturating_add(age.as_millis() as u64)))
         });
@@ -104,39 +115,69 @@ impl Host {
 
 pub(super) async fn follow_partners(host: Host) {
     let archive = host.0.archive.get().expect("it has just been set");
-    let (started, mut could_before) = (Instant::now(), false);
+    let (mut asked, mut changed_at, mut could_before) = (BTreeSet::new(), Instant::now(), false);
     loop {
+        let up = host.partners(host.hosted());
+        if std::mem::replace(&mut asked, up) != asked {
+            changed_at = Instant::now();
+        }
         let ask = async |node| {
             let asked_at = Instant::now();
             let told = host.ask_archiver(node, Ask::Standing, STATUS_TIMEOUT).await;
             (node, told, asked_at, asked_at.elapsed())
         };
-        let answers = join_all(host.partners(host.hosted()).into_iter().map(ask)).await;
-        let (mut standings, mut readings) = (BTreeMap::new(), Vec::new());
-        for (node, told, asked_at, took) in answers {
-            if let Some(Told::Standing(standing)) = told {
-                if took < MAX_ROUND_TRIP && readings.len() < MAX_CLOCKS {
-                    readings.push((asked_at + took / 2, standing.clock));
+        let answers = join_all(asked.iter().copied().map(ask)).await;
+        let (is_any_stuck, is_early) = {
+            let partners = &mut *archive.partners.write();
+            partners.standings.clear();
+            for (node, told, asked_at, took) in answers {
+                if let Some(Told::Standing(standing)) = told {
+                    partners.note_clock(node, asked_at, took, standing.clock);
+                    partners.standings.insert(node, standing);
                 }
-                standings.insert(node, standing);
             }
-        }
-        let is_any_stuck = standings.values().any(|it| !it.stuck.is_empty());
-        let is_early = readings.len() < 2 && started.elapsed() < ASK_EVERY;
-        {
-            let mut partners = archive.partners.write();
-            (partners.standings, partners.readings) = (standings, readings);
-        }
+            (
+                partners.standings.values().any(|it| !it.stuck.is_empty()),
+                partners.readings.len() < 2 && changed_at.elapsed() < ASK_EVERY,
+            )
+        };
         let probe = || tokio::time::timeout(PROBE_TIMEOUT, archive.history.began());
         let could = is_any_stuck && matches!(probe().await, Ok(Ok(Some(_))));
         // Twice in a row, since an archive that has just come back finds every uploader stuck.
         archive.partners.write().may_stand_in = could && could_before;
         could_before = could;
-        tokio::time::sleep(if is_early {
+        let pause = if is_early {
             ASK_AT_FIRST_EVERY
         } else {
             ASK_EVERY
-        })
-        .await;
+        };
+        // After a power cut, mail may flow as soon as the last node is up.
+        let needs_news = async {
+            while archive.latest_time().is_none() {
+                if host.partners(host.hosted()) != asked {
+                    return;
+                }
+                tokio::time::sleep(LOOK_FOR_PARTNERS_EVERY).await;
+            }
+            std::future::pending().await
+        };
+        _ = tokio::time::timeout(pause, needs_news).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_answers_leave_a_wrong_clock_outvoted() {
+        let (mut partners, asked_at) = (Partners::default(), Instant::now());
+        for took in [Duration::ZERO, MAX_ROUND_TRIP] {
+            for node in [1, 2].map(NodeId) {
+                partners.note_clock(node, asked_at, took, UnixMs(0));
+            }
+        }
+        let agreed = partners.agreed_time();
+        assert!(agreed.is_some_and(|it| u128::from(it.0) < READING_LIFETIME.as_millis()));
     }
 }
