@@ -100,9 +100,14 @@ impl Layout {
         self.cluster_id = self.bound_id();
     }
 
+    /// Whether the id is a restored cluster's.
+    pub fn is_id_bound(&self) -> bool {
+        self.cluster_id == with_bound_mark(self.cluster_id)
+    }
+
     /// Whether the id is tied to some other layout.
     pub fn is_id_bound_to_another(&self) -> bool {
-        self.cluster_id == with_bound_mark(self.cluster_id) && self.cluster_id != self.bound_id()
+        self.is_id_bound() && self.cluster_id != self.bound_id()
     }
 
     /// Seven random bytes, four that follow from the layout, and five that follow from those.

@@ -41,6 +41,7 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
             Ok(store) => {
                 let pacer = host.0.pacer.clone();
                 let mut replica = Replica::new(host.me(), folder, store, pacer, crate::random());
+                replica.set_restored(host.layout().is_id_bound());
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
                 let database = Database::new(replica).with_shares(host.0.shares.clone());
                 copy.open(&host, database);

@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub instance: InstanceId,
     pub folder: FolderId,
+    /// The cluster came from an archive, so this database never begins anew.
+    pub was_restored: bool,
     pub store: Store,
     pub coordinator: Coordinator,
     pub pacer: Pacer,
@@ -124,6 +126,7 @@ impl Context {
                 false => InstanceId(nonce),
             },
             folder,
+            was_restored: false,
             promised: (store.end().last.epoch, None),
             highest_version: store.end().mark,
             placement: Placement::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_store::{Epoch, LogError, Position, Record, Run};
 
-use super::{Heard, Permit, Waiting, rule};
+use super::{Heard, Permit, WaitReason, Waiting, rule};
 use crate::context::{Context, Reader};
 use crate::invariant::invariant;
 use crate::standing::{Standing, common_end, end_of};
@@ -163,6 +163,13 @@ impl Candidate {
                 .any(|its| its.disk_works && !its.disk_lags)
     }
 
+    /// Before its first activation, which hears every copy.
+    fn has_heard_three_empty(&self) -> bool {
+        self.claim.published_epoch == Epoch(0)
+            && (self.claim.copies.iter()).all(|node| self.heard.contains_key(node))
+            && self.heard.values().all(|its| its.log_end().0 == Epoch(0))
+    }
+
     /// Takes the next step towards holding the best log.
     fn adopt(&mut self, cx: &mut Context) -> Outcome {
         self.heard.insert(cx.me, cx.standing());
@@ -182,6 +189,10 @@ impl Candidate {
         }
         let verdict = match cx.force_behind(&self.claim) {
             Some(force) => force.judge(&self.claim, &self.heard),
+            None if cx.was_restored && self.has_heard_three_empty() => Err(Waiting {
+                reason: WaitReason::NotRestoredHere,
+                nodes: self.heard.keys().copied().collect(),
+            }),
             None => rule::judge(&self.claim, cx.coordinator.noted_commit, &self.heard),
         };
         self.waiting = verdict.as_ref().err().cloned();

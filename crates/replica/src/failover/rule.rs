@@ -45,6 +45,11 @@ pub enum WaitReason {
          latest, and sets the others aside"
     )]
     Forked,
+    #[error(
+        "this cluster was restored, and none of these data folders has what the restore wrote. \
+         Stop the nodes, and put each `node<N>/data` in the place of its `data_dir`"
+    )]
+    NotRestoredHere,
 }
 
 pub struct Permit {

@@ -3,6 +3,11 @@ use candor_store::{Interrupt, JobId, PageId, VerifiedPage};
 use super::Replica;
 
 impl Replica {
+    /// A restore leaves a log on every copy, so three empty ones are not a new database then.
+    pub fn set_restored(&mut self, was_restored: bool) {
+        self.cx.was_restored = was_restored;
+    }
+
     /// See [`candor_store::Store::set_time`].
     pub fn set_time(&mut self, time: Option<u64>) {
         self.cx.store.set_time(time);

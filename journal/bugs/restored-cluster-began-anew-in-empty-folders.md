@@ -1,0 +1,14 @@
+# A restored cluster began anew in empty folders
+
+**What broke.** If the restored files were not yet in place, or `mv` had put each `data` folder inside a mount point, the databases
+came online empty and mail bounced.
+
+**Cause.** Three empty copies and no record in the coordinator are what a new database looks like.
+
+**Fix.** A restore writes a log for every database, and its cluster id shows that it was restored. In such a cluster, a first
+activation that hears three empty copies waits, and `candor status` says why. The model and the simulator have no restored
+cluster, so they never meet this wait.
+
+**Test.** `test_archive.OntoRealHosts`.
+
+**Cost.** One more reason to wait, in the status. Clusters that earlier versions restored are not recognised.
