@@ -161,6 +161,15 @@ class InAFolder(Anywhere, ArchiveCase):
         pack.write_bytes(content)
         self.assertEqual(self.mailbox(address(0), self.restore("restored", "--accept-data-loss")), expected)
 
+    def test_a_rehearsal_does_not_pass_for_a_quiet_cluster(self):
+        self.start(databases=1, users=1)
+        self.flush()
+        rehearsal = self.restore("rehearsal", archive=self.archive.url, archive_key=self.key)
+        self.assertEqual(rehearsal.command("user delete", address(0)).returncode, 0)
+        self.flush(rehearsal)
+        self.flush()
+        self.assertIn("Choose one with --history", self.try_restore("real", "--archive-key", self.key).stderr)
+
     def test_uploading_follows_copies_that_move(self):
         self.start(nodes=6, databases=1, users=2)
         old = [copy["node"] for copy in self.cluster.databases()[0]["copies"]]
@@ -242,6 +251,26 @@ class OneUploaderFails(ArchiveCase):
         self.flush()
         self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
 
+    def test_another_copy_uploads_for_one_whose_share_is_unmounted(self):
+        self.begin()
+        for node in self.cluster.nodes:
+            node.kill()
+            config, mount = node.data.parent / "config.toml", self.folder / f"mount{node.id}"
+            mount.symlink_to(self.archive.path)
+            config.write_text(config.read_text().replace(self.archive.url, f"file://{mount}"))
+        for node in self.cluster.nodes:
+            node.start()
+        self.cluster.wait_healthy()
+        self.flush()
+        [id] = wait_until(self.uploaders, "an uploader")
+        (self.folder / "bare").mkdir()
+        (self.folder / f"mount{id}").unlink()
+        (self.folder / f"mount{id}").symlink_to(self.folder / "bare")
+        self.deliver(self.users())
+        wait_until(lambda: set(self.uploaders()) - {id}, "another uploader")
+        self.flush()
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
     def test_another_copy_uploads_for_one_that_restarts_without_etcd(self):
         node = self.begin()
         self.etcd.kill()
@@ -275,6 +304,17 @@ class OntoRealHosts(ArchiveCase):
         identity = json.loads((new / "identity.json").read_text())
         values = {"id": identity["keys"]["cluster_id"], "storage_secret": identity["keys"]["storage_secret"]}
         values |= {"databases": identity["databases"], "log_mib": identity["log_mib"], "cache_mib": 8}
+
+        def launch(id):
+            with open(self.folder / f"host{id}.log", "ab") as log:
+                process = subprocess.Popen([cluster.CANDOR, "node", "--config", out / f"node{id}.toml"], stderr=log)
+            self.addCleanup(process.wait)
+            self.addCleanup(process.kill)
+            return process
+
+        def status():
+            return candor("status", "--config", out / "node1.toml").stdout
+
         for id in range(1, 7):
             config = out / f"node{id}.toml"
             text = config.read_text()
@@ -282,12 +322,18 @@ class OntoRealHosts(ArchiveCase):
                 text = re.sub(rf"(?m)^{name} = .*$", f"{name} = {json.dumps(value)}", text, count=1)
             config.write_text(text)
             check(candor("certify", "--config", config, "--ca-key", out / "ca.key"))
+
+        # Too early, or `mv` has put each folder inside a mount point.
+        early = [launch(id) for id in range(1, 7)]
+        wait_until(lambda: "what the restore wrote" in status(), "a database to wait")
+        for id, process in enumerate(early, 1):
+            process.kill()
+            process.wait()
+            shutil.rmtree(out / f"node{id}", ignore_errors=True)
             (new / f"node{id}/data").rename(out / f"node{id}")
-            with open(self.folder / f"host{id}.log", "wb") as log:
-                process = subprocess.Popen([cluster.CANDOR, "node", "--config", config], stderr=log)
-            self.addCleanup(process.wait)
-            self.addCleanup(process.kill)
-        wait_until(lambda: candor("status", "--config", out / "node1.toml").stdout.count(" online ") == 6, "them", 60)
+        for id in range(1, 7):
+            launch(id)
+        wait_until(lambda: status().count(" online ") == 6, "them", 60)
         with contextlib.closing(Lmtp(f"127.0.0.1:{port + 1}")) as session:
             for user in users:
                 session.deliver(user, mail.message("after", 1000))

@@ -2,10 +2,12 @@
 //! so it can never write over what it came from. It keeps the storage secret, which is what lets
 //! the two share an archive.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use candor_disk::DatabaseId;
 use candor_store::Epoch;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::error::damage;
@@ -30,6 +32,8 @@ pub(crate) struct Shared {
     pub caches: Caches,
     pub page_sets: Semaphore,
     pub scrubs: Semaphore,
+    /// The histories that this process has seen in the archive, once it has looked.
+    seen: Mutex<Option<BTreeSet<String>>>,
 }
 
 /// What the `histories` folder holds.
@@ -51,6 +55,7 @@ impl History {
             caches: Caches::default(),
             page_sets: Semaphore::new(MAX_PAGE_SETS),
             scrubs: Semaphore::new(MAX_SCRUBS),
+            seen: Mutex::default(),
         }))
     }
 
@@ -123,6 +128,31 @@ impl History {
             Err(ArchiveError::Damaged(_)) => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Notes each history that has begun while this process ran. A cluster that takes no mail leaves
+    /// no other sign that it was alive, and so that the other may be a rehearsal.
+    pub async fn note_new_histories(&self) -> Result<()> {
+        let listed = self.bucket().list(HISTORIES).await?.objects.into_iter();
+        let names = listed.map(|(name, _)| name).filter(|it| is_id(it));
+        let names = BTreeSet::from_iter(names.filter(|it| *it != self.description().name()));
+        let seen = (self.0.seen.lock().get_or_insert_with(|| names.clone())).clone();
+        for name in names.difference(&seen) {
+            if self.began().await?.is_some() {
+                (self.bucket().write(&self.sighting(name), "\n".into())).await?;
+                (self.0.seen.lock().get_or_insert_default()).insert(name.clone());
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn saw_begin(&self, later: &Self) -> Result<bool> {
+        let note = self.sighting(&later.description().name());
+        Ok(damage(self.bucket().written_at(&note).await)?.is_ok())
+    }
+
+    fn sighting(&self, other: &str) -> String {
+        format!("{}/saw/{other}", self.description().name())
     }
 
     fn check_owner(&self, described: &Description) -> Result<()> {

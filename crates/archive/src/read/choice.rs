@@ -85,7 +85,12 @@ impl History {
         let evidence = databases.map(|it| self.evidence(later, it, began.stated));
         let add = async |all: Evidence, one| Ok(all.and(one));
         let all = (evidence.buffered(REQUESTS_IN_FLIGHT)).try_fold(Evidence::default(), add);
-        Ok(all.await?.verdict(began))
+        let all = all.await?;
+        Ok(match all.verdict(began) {
+            // A quiet cluster may have been in service all along.
+            Served::Later if all.later_has_more && self.saw_begin(later).await? => Served::Unknown,
+            verdict => verdict,
+        })
     }
 
     /// No record is read, so no identity is needed.

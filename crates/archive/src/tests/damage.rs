@@ -1,11 +1,14 @@
 //! Each object in turn, spoilt in each way.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use candor_disk::{Disk, MemoryDisk};
 use candor_store::PageId;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use super::rig::*;
 use crate::{ArchiveError, Archiver, Bucket, History, Settings, UnixMs};
@@ -281,4 +284,48 @@ async fn the_next_uploader_replaces_a_pack_that_a_scrub_found_damaged() {
     rig.copy.withheld.lock().clear();
     rig.flush().await;
     (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_a_page_set_has_made_up_for_is_no_problem_any_more() {
+    let rig = archived().await;
+    let objects = Arc::new(ThrottledStore::new(
+        InMemory::new(),
+        ThrottleConfig::default(),
+    ));
+    let bucket = Bucket::new("memory", objects.clone(), None);
+    let archiver = Rig::archiver(&History::new(bucket, KEY, description(1, 1)), &rig.copy);
+    let outage = async {
+        for (hang_seconds, pages, has_problem) in [(0, 1, false), (3600, 1, true), (0, 1200, false)]
+        {
+            objects.config_mut(|it| it.wait_put_per_call = Duration::from_secs(hang_seconds));
+            rig.copy.fill(0..pages);
+            tokio::time::sleep(Duration::from_secs(90)).await;
+            let problem = archiver.status().unwrap().problem;
+            assert_eq!(problem.is_some(), has_problem, "{problem:?}");
+        }
+    };
+    tokio::select! {
+        never = archiver.run() => match never {},
+        () = outage => {}
+    }
+}
+
+// Known issue, expected to fail: another copy stands in for a hung uploader only after some 14 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nobody stands in")]
+async fn an_uploader_that_hangs_says_so_within_the_ten_seconds_of_a_restore_point() {
+    let hanging = ThrottleConfig {
+        wait_put_per_call: Duration::from_secs(3600),
+        ..ThrottleConfig::default()
+    };
+    let rig = archived().await;
+    let objects = Arc::new(ThrottledStore::new(InMemory::new(), hanging));
+    let history = History::new(Bucket::new("memory", objects, None), KEY, description(1, 1));
+    let archiver = Rig::archiver(&history, &rig.copy);
+    let spare = Duration::from_secs(10) - Settings::default().log_every;
+    tokio::select! {
+        never = archiver.run() => match never {},
+        () = tokio::time::sleep(spare) => assert!(archiver.is_stuck(), "nobody stands in"),
+    }
 }

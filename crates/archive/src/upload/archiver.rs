@@ -218,6 +218,15 @@ impl<C: LiveCopy> Archiver<C> {
         })
     }
 
+    /// A share can be unmounted under a session, and the bare mount point takes every write.
+    pub(super) async fn check_mount(&self) -> Result<()> {
+        let bucket = self.history.bucket();
+        match bucket.is_folder() && self.history.began().await?.is_none() {
+            true => Err(ArchiveError::Empty(bucket.url())),
+            false => Ok(()),
+        }
+    }
+
     pub(super) async fn join(&self, timeline: &Timeline) -> Result<()> {
         // Twice, since the nodes of a new cluster all write its description at once.
         if !self.sees_what_others_see().await? && !self.sees_what_others_see().await? {

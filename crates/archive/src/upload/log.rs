@@ -65,8 +65,12 @@ impl<C: LiveCopy> Archiver<C> {
                     );
                     (end, unreadable_since) = (Some(applied), None);
                     self.with_progress(|it| it.skip_to(applied.position))?;
+                    // No log is left to try, and the page set reports its own problems.
+                    self.note(Task::Log, &Ok(()));
                 }
-                Err(error @ ArchiveError::Diverged(_)) => return Err(error),
+                Err(error @ (ArchiveError::Diverged(_) | ArchiveError::Empty(_))) => {
+                    return Err(error);
+                }
                 Err(error) => {
                     self.note(Task::Log, &Err::<(), _>(error));
                     sleep(RETRY_AFTER).await;
@@ -162,6 +166,7 @@ impl<C: LiveCopy> Archiver<C> {
         };
         let marks = self.state.lock().marks.within(start, name.end);
         let segment = Segment { records, marks };
+        self.check_mount().await?;
         timeline.put_segment(name, segment).await?;
         Ok((name, end))
     }

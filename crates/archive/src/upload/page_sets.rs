@@ -61,6 +61,9 @@ impl<C: LiveCopy> Archiver<C> {
             let avoided = wanted.clone().unwrap_or_default();
             let taken = self.take_page_set(timeline, &avoided).await;
             drop(turn);
+            if let Err(error @ ArchiveError::Empty(_)) = taken {
+                return Err(error);
+            }
             self.note(Task::PageSets, &taken);
             if let Ok(set) = taken {
                 self.with_progress(|it| it.set_uploaded(set))?;
@@ -241,6 +244,7 @@ impl<C: LiveCopy> Builder<'_, C> {
         if self.open.bytes.is_empty() {
             return Ok(());
         }
+        self.archiver.check_mount().await?;
         let next = OpenPack::new(self.timeline, self.open.number + 1);
         let full = std::mem::replace(&mut self.open, next);
         let (object, bytes) = (
@@ -295,6 +299,7 @@ impl<C: LiveCopy> Builder<'_, C> {
             self.archiver.state.lock().wait_for(through);
             sleep(LOOK_EVERY).await;
         }
+        self.archiver.check_mount().await?;
         self.timeline.put_manifest(name, &self.manifest).await?;
         self.unsaved_bytes = 0;
         Ok(name)

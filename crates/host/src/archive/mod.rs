@@ -29,6 +29,7 @@ use partners::{Partners, Standing, follow_partners};
 const THREADS: usize = 2;
 const MAX_BLOCKING_THREADS: usize = 64;
 const FOLLOW_COPIES_EVERY: Duration = Duration::from_secs(1);
+const FOLLOW_HISTORIES_EVERY: Duration = Duration::from_secs(30);
 /// Searches for pages, by all the node's copies together.
 const MAX_SEARCHES: usize = 128;
 /// Repair then goes on without the answer, and takes it if it still comes.
@@ -93,6 +94,9 @@ impl Host {
         self.0.pacer.use_archive();
         archive.runtime.spawn(follow_copies(self.clone(), settings));
         archive.runtime.spawn(follow_partners(self.clone()));
+        archive
+            .runtime
+            .spawn(follow_histories(archive.history.clone()));
         Ok(())
     }
 
@@ -178,7 +182,13 @@ impl Host {
                 let began = tokio::time::timeout(STATUS_TIMEOUT, began).await;
                 began.ok()?.map(Told::Began)
             }
-            Ask::Flush(id, through) => (archiver(id)?.flush(through).await).map(|()| Told::Flushed),
+            Ask::Flush(id, through) => {
+                let flushed = archiver(id)?.flush(through).await;
+                if flushed.is_ok() {
+                    _ = self.0.archive.get()?.history.note_new_histories().await;
+                }
+                flushed.map(|()| Told::Flushed)
+            }
             Ask::Verify(id) => archiver(id)?.verify().await.map(Told::Verified),
             Ask::Log(id, timeline, from) => {
                 let records = Live::new(self, id).lend_log(timeline, from).await;
@@ -226,6 +236,14 @@ impl Host {
             let images = found.unwrap_or_default().into_iter();
             answer((images.map(|(page, it)| (page, Bytes::copy_from_slice(it.image())))).collect());
         });
+    }
+}
+
+/// The uploaders report what is wrong with the archive.
+async fn follow_histories(history: History) {
+    loop {
+        _ = history.note_new_histories().await;
+        tokio::time::sleep(FOLLOW_HISTORIES_EVERY).await;
     }
 }
 
