@@ -9,6 +9,6 @@ came online empty and mail bounced.
 activation that hears three empty copies waits, and `candor status` says why. The model and the simulator have no restored
 cluster, so they never meet this wait.
 
-**Test.** `test_archive.OntoRealHosts`.
+**Test.** `test_archive_hosts`.
 
 **Cost.** One more reason to wait, in the status. Clusters that earlier versions restored are not recognised.
