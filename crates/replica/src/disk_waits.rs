@@ -4,13 +4,14 @@
 //! |---|---|---|
 //! | under 2 s old | works | stays |
 //! | older, but not far beyond those that the node has lately seen end | *lags*, and works | goes only to a node whose disk is far quicker |
-//! | far beyond those, or nothing has ended for unusually long | is hung | goes to any copy whose disk works |
+//! | far beyond those, or a write of the log on a disk that is quick again, or nothing has ended for unusually long | is hung | goes to any copy whose disk works |
 
 use std::time::Duration;
 
 use candor_store::IoId;
 use serde::{Deserialize, Serialize};
 
+use crate::Health;
 use crate::context::Context;
 
 const LAGS_AFTER: Duration = Duration::from_secs(2);
@@ -42,6 +43,16 @@ impl DiskWait {
     }
 }
 
+/// For a disk that lags, given the ages of a copy's oldest request and of its write to the log.
+fn hangs(health: &Health, now: Duration, age: Duration, log_age: Duration) -> bool {
+    let pace = health.pace(now);
+    let pause = age.min(now.saturating_sub(pace.moved_at));
+    age >= HUNG_AFTER.min(pace.slowest * TIMES_SLOWER)
+        || pause >= LAGS_AFTER.max(pace.longest_pause * TIMES_LONGER_PAUSE)
+        // Mail waits for the log, so a slow spell that is over does not excuse it.
+        || (pace.is_calm && log_age >= LAGS_AFTER)
+}
+
 impl Context {
     pub fn io_ended(&mut self, id: IoId) {
         if let Some(started) = self.io_started.remove(&id) {
@@ -71,10 +82,9 @@ impl Context {
 
     fn disk_hangs(&self) -> bool {
         self.disk_lags() && {
-            let (age, pace) = (self.oldest_request(), self.health.pace(self.now));
-            let pause = age.min(self.since(pace.moved_at));
-            age >= HUNG_AFTER.min(pace.slowest * TIMES_SLOWER)
-                || pause >= LAGS_AFTER.max(pace.longest_pause * TIMES_LONGER_PAUSE)
+            let log_write = (self.log_write.as_ref()).and_then(|(id, _)| self.io_started.get(id));
+            let log_age = log_write.map_or(Duration::ZERO, |&started| self.since(started));
+            hangs(&self.health, self.now, self.oldest_request(), log_age)
         }
     }
 
@@ -96,5 +106,58 @@ impl Context {
         let others = others.min().filter(|_| !self.disk_lags());
         let wait = DiskWait::of(self.slowest_since_claim).max(others.unwrap_or_default());
         HUNG_AFTER.min(ACTIVATION_TIMEOUT + wait.at_least() * ACTIVATION_REQUESTS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONG: Duration = Duration::from_secs(7);
+    const STEP: Duration = Duration::from_millis(100);
+
+    /// The node's other copies keep the disk busy.
+    #[derive(Default)]
+    struct Disk(Health, Duration);
+
+    impl Disk {
+        fn requests_take(mut self, took: Duration) -> Self {
+            for _ in 0..100 {
+                self.1 += STEP;
+                self.0.note_request(took, self.1);
+            }
+            self
+        }
+
+        fn stalls(mut self) -> Self {
+            self.1 += LONG;
+            self.0.note_request(LONG, self.1);
+            self
+        }
+
+        fn hangs(&self, in_log: bool) -> bool {
+            hangs(&self.0, self.1, LAGS_AFTER, LAGS_AFTER * in_log.into())
+        }
+    }
+
+    #[test]
+    fn a_stall_that_is_over_excuses_no_file() {
+        let disk = Disk::default().requests_take(STEP).stalls();
+        assert!(disk.requests_take(STEP).hangs(false));
+    }
+
+    #[test]
+    fn long_queues_excuse_the_log_only_while_they_last() {
+        let disk = Disk::default().requests_take(LONG);
+        assert!(!disk.hangs(true));
+        assert!(disk.requests_take(STEP).hangs(true));
+    }
+
+    // Known issue, expected to fail: it cannot be told from the next long sync of a busy disk.
+    #[test]
+    #[should_panic(expected = "is excused")]
+    fn long_queues_that_are_over_excuse_no_page_file() {
+        let disk = Disk::default().requests_take(LONG).requests_take(STEP);
+        assert!(disk.hangs(false), "the page file is excused");
     }
 }

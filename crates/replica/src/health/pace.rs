@@ -16,6 +16,8 @@ pub(crate) struct Pace {
     pub longest_pause: Duration,
     /// When any request last ended.
     pub moved_at: Duration,
+    /// All requests that have ended in the last few seconds were quick.
+    pub is_calm: bool,
 }
 
 #[derive(Default)]
@@ -24,22 +26,39 @@ pub(super) struct PaceGauge {
     current: Pace,
     previous: Pace,
     paused_at: Duration,
+    slow_at: Duration,
+    /// The longest pause since the disk was last calm.
+    stall: Duration,
 }
 
 impl PaceGauge {
     pub fn note_request(&mut self, took: Duration, now: Duration) {
         self.turn(now);
+        if took >= QUICK {
+            self.slow_at = now;
+        }
         let pace = &mut self.current;
         let pause = took.min(now.saturating_sub(pace.moved_at));
         *pace = Pace {
             slowest: pace.slowest.max(took),
             longest_pause: pace.longest_pause.max(pause),
             moved_at: pace.moved_at.max(now),
+            is_calm: now >= self.slow_at + PAUSES_END_AFTER,
         };
         if pause >= QUICK {
             self.paused_at = now;
         } else if took < QUICK && now >= self.paused_at + PAUSES_END_AFTER {
             (self.current.longest_pause, self.previous.longest_pause) = Default::default();
+        }
+        self.stall = self.stall.max(pause);
+        if self.current.is_calm {
+            // Requests that only sat out a stall say nothing of the disk's queues.
+            let stall = std::mem::take(&mut self.stall);
+            for pace in [&mut self.current, &mut self.previous] {
+                if stall >= QUICK && pace.slowest <= stall * 2 {
+                    pace.slowest = took;
+                }
+            }
         }
     }
 
@@ -48,7 +67,7 @@ impl PaceGauge {
         Pace {
             slowest: self.current.slowest.max(self.previous.slowest),
             longest_pause: self.current.longest_pause.max(self.previous.longest_pause),
-            moved_at: self.current.moved_at,
+            ..self.current
         }
     }
 
@@ -57,6 +76,7 @@ impl PaceGauge {
         if period > self.period {
             let fresh = Pace {
                 moved_at: self.current.moved_at,
+                is_calm: self.current.is_calm,
                 ..Pace::default()
             };
             let ended = std::mem::replace(&mut self.current, fresh);
