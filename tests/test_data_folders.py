@@ -1,6 +1,7 @@
 """An operator removes files from data folders, or mounts disks under nodes that are running."""
 
 import shutil
+import signal
 import subprocess
 import time
 
@@ -8,7 +9,7 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import Node, address
 from harness.disk import LOG_BYTES
-from harness.system import wait_until
+from harness.system import in_parallel, wait_until
 
 USER = address(0)
 # Longer than a candidate gives the third copy to answer.
@@ -103,6 +104,29 @@ class RemovedFiles(FolderCase):
         (self.folder / f"old-disk/{b.id}").rename(b.data / "db0")
         b.start()
         self.assert_copies_identical()
+        self.assert_has_all_mail()
+
+    def remove_logs(self):
+        logs = [node.data / "db0/log" for node in self.cluster.nodes]
+        for log in logs:
+            log.unlink()
+        return logs
+
+    def test_logs_removed_on_all_nodes_are_put_back_when_those_stop(self):
+        self.deliver()
+        self.remove_logs()
+        for node in self.cluster.nodes:
+            node.signal(signal.SIGTERM)
+        for node in self.cluster.nodes:
+            node.await_death()
+        in_parallel(Node.start, self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+
+    def test_logs_removed_on_all_nodes_are_put_back_though_no_checkpoint_is_due(self):
+        logs = self.remove_logs()
+        wait_until(lambda: all(log.exists() for log in logs), "the logs")
+        self.cluster.wait_healthy()
         self.assert_has_all_mail()
 
     def test_folders_emptied_in_turn_under_running_nodes_are_not_new_at_the_next_boot(self):

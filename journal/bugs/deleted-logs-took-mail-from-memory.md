@@ -12,6 +12,6 @@ again. If that fails, the copy goes on with the old descriptor and tries again a
 
 **Wrong guess.** That finishing the checkpoint would do. It would lose the mail that was saved while the checkpoint ran.
 
-**Cost.** One copy of the ring, then. If the processes end before a checkpoint notices, those disks have simply lost their log.
+**Cost.** One copy of the ring, then. For processes that end first, see [the sequel](deleted-logs-ended-with-the-process.md).
 
 **Test.** `a_deleted_log_is_put_back_with_all_that_was_written_to_it`.

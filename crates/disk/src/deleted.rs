@@ -1,5 +1,5 @@
-//! Puts back a log, map or root that was deleted while it was open. A clean-up job may do that on
-//! every node, and then the descriptors hold the last copies of the newest mail.
+//! Puts back a log, map or root that was deleted or rotated away while it was open. A clean-up job
+//! may do that on every node, and then the descriptors hold the last copies of the newest mail.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -11,10 +11,12 @@ use crate::{BLOCK_BYTES, Buffer};
 
 const PIECE_BYTES: usize = 1 << 20;
 
-/// Whether nothing has taken the file's place, and the rest of its copy is still there.
-pub(crate) fn is_missed(handle: &Handle, path: &Path, pages: &Path) -> bool {
-    let is_absent = fs::symlink_metadata(path).is_err_and(|it| it.kind() == ErrorKind::NotFound);
-    is_absent && handle.is_deleted() && pages.exists()
+/// Whether the file has lost its name, and nothing but an empty file has taken that.
+pub(crate) fn is_missed(handle: &Handle, path: &Path) -> bool {
+    match fs::symlink_metadata(path) {
+        Ok(named) => named.len() == 0 && handle.is_at(path).is_ok_and(|is_at| !is_at),
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    }
 }
 
 /// Nothing may write to it meanwhile.

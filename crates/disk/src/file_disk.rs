@@ -24,6 +24,8 @@ pub struct FileDisk {
     files: Arc<OpenFiles>,
     /// The worst of any file so far.
     read_path: Mutex<ReadPath>,
+    /// A copy that opens again and a process that ends may both want to.
+    putting_back: Mutex<()>,
 }
 
 impl FileDisk {
@@ -46,12 +48,14 @@ impl FileDisk {
             outer_folders,
             files: Arc::default(),
             read_path: Mutex::default(),
+            putting_back: Mutex::default(),
         })
     }
 
     /// Drops the database's handles. Calls under way finish, and a later call opens its file again.
     /// A deleted file is put back first, or else stays open.
     pub fn close(&self, database: DatabaseId) {
+        let _turn = (self.misses_files(database)).then(|| self.putting_back.lock());
         let mut missed = self.missed_files(database);
         missed.retain(|&file| {
             let put_back = |open: Arc<OpenFile>| deleted::put_back(&open.handle, &self.path(file));
@@ -67,13 +71,22 @@ impl FileDisk {
         self.files.close(database, &missed);
     }
 
-    /// The page file is too large to copy, and the peers have its pages.
+    /// Whether [`Self::close`] has a file to put back.
+    pub fn misses_files(&self, database: DatabaseId) -> bool {
+        !self.missed_files(database).is_empty()
+    }
+
+    /// The page file is too large to copy, and the peers have its pages. While it is in place, the
+    /// folder is still the one in which the others were opened.
     fn missed_files(&self, database: DatabaseId) -> Vec<FileId> {
         let file = |kind| FileId { database, kind };
-        let pages = self.path(file(FileKind::Pages));
+        let pages = file(FileKind::Pages);
+        if (self.files.get(pages)).is_none_or(|it| self.expect_in_place(pages, &it).is_err()) {
+            return Vec::new();
+        }
         let is_missed = |&file: &FileId| {
             let open = self.files.get(file);
-            open.is_some_and(|it| deleted::is_missed(&it.handle, &self.path(file), &pages))
+            open.is_some_and(|it| deleted::is_missed(&it.handle, &self.path(file)))
         };
         FileKind::ALL
             .map(file)
@@ -235,10 +248,13 @@ impl Disk for FileDisk {
             return synced;
         }
         // The copy will be opened again. It must not find the old descriptors, which may be dead,
-        // nor the kernel's cache of what was never written. A deleted file may still get writes, so it
-        // stays open until the copy is released.
-        let database = file.database;
-        synced.inspect_err(|_| self.files.close(database, &self.missed_files(database)))
+        // nor the kernel's cache of what was never written. A deleted file may still get writes, so
+        // then all stay open until the copy is released.
+        synced.inspect_err(|_| {
+            if !self.misses_files(file.database) {
+                self.files.close(file.database, &[]);
+            }
+        })
     }
 
     fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {

@@ -173,10 +173,6 @@ impl Handle {
         Ok((open.dev(), open.ino()) == (named.dev(), named.ino()))
     }
 
-    pub fn is_deleted(&self) -> bool {
-        self.file.metadata().is_ok_and(|it| it.nlink() == 0)
-    }
-
     pub fn length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }

@@ -174,6 +174,20 @@ fn a_deleted_log_is_put_back_with_all_that_was_written_to_it() {
 }
 
 #[test]
+fn a_log_that_was_rotated_away_is_put_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    put(&disk, LOG, 0, 7);
+    put(&disk, PAGES, 0, 7);
+    let path = folder.path().join(LOG.to_string());
+    fs::rename(&path, path.with_extension("1")).unwrap();
+    fs::write(&path, "").unwrap();
+    disk.sync(PAGES).unwrap_err();
+    disk.release(LOG.database);
+    assert_eq!(get(&disk, LOG, 0), page(7));
+}
+
+#[test]
 fn a_cloned_memory_disk_is_independent() {
     let disk = MemoryDisk::new();
     put(&disk, PAGES, 0, 1);

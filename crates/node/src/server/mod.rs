@@ -2,6 +2,7 @@
 
 mod applicant;
 mod data_folder;
+mod deleted_files;
 mod doors;
 mod entrance;
 mod floor;
@@ -32,6 +33,7 @@ use crate::admin::faults::Injector;
 use crate::config::Config;
 use crate::process::{self, StopSignals};
 pub use data_folder::DataFolder;
+use deleted_files::DeletedFiles;
 use doors::Doors;
 use floor::Floor;
 use mounts::Mounts;
@@ -54,9 +56,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     }
     let floor = Arc::new(Floor::default());
     let runtime = floor.runtime()?;
+    let shutdown = Shutdown::default();
     let outcome = runtime.block_on(async {
         let mut signals = StopSignals::catch()?;
-        let shutdown = Shutdown::default();
         tokio::select! {
             () = shutdown.after(&mut signals) => Ok(()),
             failure = serve(config, floor, &shutdown) => failure.map(|never| match never {}),
@@ -64,6 +66,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     });
     // All that was acknowledged is on disk, so there is nothing to wait for.
     runtime.shutdown_background();
+    if let Some(files) = shutdown.files.into_inner() {
+        files.put_back();
+    }
     outcome
 }
 
@@ -89,7 +94,10 @@ async fn serve(
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
     tokio::spawn(mounts.clone().keep_scrubbing_owner());
     let settings = config.clone();
-    let (disk, injector) = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
+    let disk = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
+    let databases = config.cluster.layout().database_ids().collect();
+    let files = (shutdown.files).get_or_init(|| DeletedFiles { disk, databases });
+    let (disk, injector) = add_injector(&config, files.disk.clone());
     let peer_listener = bind(config.listen.peer, "peers").await?;
     let doors = Doors::bind(&config, open_files).await?;
 
@@ -134,6 +142,7 @@ async fn serve(
         roster: roster.clone(),
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
+    tokio::spawn(files.clone().keep_looking(host.clone()));
     if let Some((history, settings)) = archive {
         host.start_archiving(history, settings)?;
     }
@@ -167,16 +176,20 @@ async fn serve(
     }
 }
 
-fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Injector>)> {
+fn open_disk(config: &Config) -> anyhow::Result<Arc<FileDisk>> {
     let folder = &config.data_dir;
     let disk =
         FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
     let layout = config.cluster.layout();
     disk.wait_for_earlier_writes(layout.database_ids(), EARLIER_WRITES_PATIENCE)?;
-    let disk: Arc<dyn Disk> = Arc::new(disk);
+    Ok(Arc::new(disk))
+}
+
+fn add_injector(config: &Config, disk: Arc<dyn Disk>) -> (Arc<dyn Disk>, Option<Injector>) {
     if !config.faulty_disks {
-        return Ok((disk, None));
+        return (disk, None);
     }
+    let layout = config.cluster.layout();
     let seed = u64::from_le_bytes(process::random_bytes());
     tracing::warn!(
         seed,
@@ -187,5 +200,5 @@ fn open_disk(config: &Config) -> anyhow::Result<(Arc<dyn Disk>, Option<Injector>
     let disk = Arc::new(FaultyDisk::new(disk, options));
     let hosted = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
     let injector = Injector::new(disk.clone(), hosted.collect());
-    Ok((disk, Some(injector)))
+    (disk, Some(injector))
 }

@@ -1,5 +1,5 @@
 //! SIGTERM stops a node once it has handed over its actives and finished its deliveries. SIGINT, or
-//! a second signal, stops it at once. Saved mail depends on neither.
+//! a second signal, stops it at once. Saved mail depends on neither, unless its log has been deleted.
 
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use candor_protocol::lmtp;
 use tokio::signal::unix::SignalKind;
 use tokio::time::sleep;
 
+use super::deleted_files::DeletedFiles;
 use crate::process::StopSignals;
 
 /// Time for a second passive to be asked, if the first does not take over.
@@ -19,6 +20,7 @@ pub struct Shutdown {
     /// Set once the node serves.
     pub host: OnceLock<Host>,
     pub lmtp: lmtp::Shutdown,
+    pub files: OnceLock<DeletedFiles>,
 }
 
 impl Shutdown {
