@@ -1,0 +1,75 @@
+"""Where a restore ends, if a commit or an upload stalls."""
+
+import os
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+from harness import mail
+from harness.archive import S3, ArchiveCase, moment
+from harness.cluster import address
+from harness.moving import Relay
+from harness.system import wait_until
+
+USER = address(0)
+RESTORE_POINT_SECONDS = 10
+
+
+class StalledCommit(ArchiveCase):
+    # Known issue: a record carries the time at which it was logged, not committed.
+    @unittest.expectedFailure
+    def test_a_restore_to_a_time_lacks_mail_that_was_saved_later(self):
+        self.start(databases=1, users=1).wait_healthy()
+        self.flush()
+        active = self.cluster.node(self.cluster.databases()[0]["active"])
+        session = active.lmtp()
+        session.begin(USER)
+        for node in self.cluster.others(active):
+            node.pause()
+        with ThreadPoolExecutor() as pool:
+            delivery = pool.submit(session.finish, mail.message("saved-later"))
+            log = active.data / "db0/log"
+            wait_until(lambda: b"saved-later" in log.read_bytes(), "the record")
+            then = moment()
+            self.assertFalse(delivery.done())
+            for node in self.cluster.others(active):
+                node.resume()
+            delivery.result()
+        self.cluster.wait_healthy()
+        self.flush()
+        self.assertEqual(self.mailbox(USER, self.restore("restored", "--at", then))["INBOX"], {})
+
+
+class StalledUpload(ArchiveCase):
+    place = S3
+
+    def uploaders(self):
+        return [node for node in self.cluster.nodes if b"archive_restorable{" in node.http("GET", "/metrics")[1]]
+
+    # Known issue: another copy stands in only once a request has hung for 10 s.
+    @unittest.expectedFailure
+    def test_mail_is_archived_in_time_though_the_uploaders_requests_hang(self):
+        self.start(databases=1, users=1).wait_healthy()
+        self.flush()
+        wait_until(lambda: len(self.uploaders()) == 1, "one uploader")
+        [node], flows = self.uploaders(), threading.Event()
+        relay = Relay(self, f"127.0.0.1:{self.archive.port}")
+        relay.note = lambda request: flows.wait() and request
+        flows.set()
+        node.kill()
+        with mock.patch.dict(os.environ, AWS_ENDPOINT=f"http://{relay.address}"):
+            node.start()
+        self.cluster.wait_healthy()
+        wait_until(lambda: self.uploaders() == [node], "it to upload again")
+        self.flush()
+        # A copy that stood in during the restart has stopped by then.
+        time.sleep(3)
+        self.assertEqual(self.uploaders(), [node])
+
+        flows.clear()
+        self.deliver([USER])
+        time.sleep(RESTORE_POINT_SECONDS)
+        self.cluster.destroy()
+        self.assertEqual(len(self.mailbox(USER, self.restore("restored"))["INBOX"]), 1)
