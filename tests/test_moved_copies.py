@@ -7,6 +7,7 @@ import time
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
+from harness.disk import LOG_BYTES, Pages, holding
 from harness.system import wait_until
 from test_moves import Moves
 
@@ -115,6 +116,33 @@ class MovedCopies(Moves, ClusterCase):
         removal = self.cluster.command("node remove", new.id)
         self.assertEqual(removal.returncode, 1)
         self.assertIn("may have a copy of database 0", removal.stderr)
+
+    def test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page(self):
+        self.start(nodes=4, databases=1, users=2, cache_mib=4, faulty_disks=True).wait_healthy()
+        precious, lmtp = mail.message("precious", 200_000), self.cluster.living().lmtp()
+        lmtp.deliver(address(0), precious)
+        for number in range(LOG_BYTES // 4_000_000 + 2):
+            lmtp.deliver(address(1), mail.message(f"filler-{number}", 4_000_000))
+        self.cluster.wait_healthy()
+        self.cluster.checkpoint()
+        old = self.passives()[0]
+        pages = sorted(holding(Pages(old, 0).get(range(200)), [precious]))
+        old.kill()
+        self.assertEqual(self.cluster.command("node drain", old.id, "--wait").returncode, 0)
+        for node in self.cluster.others(old):
+            node.set_repair(log_rebuilds=False)
+        for node in self.cluster.others(old):
+            Pages(node, 0).put({pages[len(pages) // 2]: bytes(16384)})
+            node.fault("drop-page-cache")
+        self.cluster.command("verify")
+        wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine")
+        removal = self.cluster.command("node remove", old.id)
+        self.assertIn("may have an old copy", removal.stderr)
+        old.start()
+        self.await_removal(old)
+        self.assert_has_the_mail()
+        removal = self.cluster.command("node remove", old.id)
+        self.assertEqual(removal.returncode, 0, removal.stderr)
 
     def test_a_record_that_names_other_nodes_deletes_nothing(self):
         copies, others = self.start_with_mail(nodes=6), [node.id for node in self.strangers()]

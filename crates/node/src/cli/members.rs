@@ -9,7 +9,7 @@ use reqwest::Method;
 
 use super::client::{Client, Target};
 use super::init::{Host, parse_host};
-use crate::admin::members::Added;
+use crate::admin::members::{Added, Removal};
 use crate::config::{Config, Listen, TlsFiles};
 use crate::dev::{DEFAULT_DIR, Manifest};
 use crate::process::say;
@@ -120,9 +120,9 @@ impl Add {
     }
 }
 
-pub async fn remove(client: &Client, node: NodeId) -> anyhow::Result<()> {
+pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::Result<()> {
     let path = ["nodes", &node.to_string()];
-    client.change(Method::DELETE, &path, &()).await?;
+    client.change(Method::DELETE, &path, &removal).await?;
     say(format_args!(
         "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
          are. Its own config holds the cluster's secrets, so wipe that."

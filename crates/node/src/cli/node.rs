@@ -7,6 +7,7 @@ use reqwest::Method;
 
 use super::client::Target;
 use super::{coordinator, fleet, members};
+use crate::admin::members::Removal;
 use crate::admin::nodes::Move;
 use crate::config::Config;
 use crate::process::say;
@@ -19,6 +20,9 @@ pub enum Command {
     Remove {
         /// The node's number
         node: u32,
+        /// Even if it keeps an old copy that may be the last to have some mail
+        #[arg(long)]
+        abandon_old_copies: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -54,7 +58,14 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Add(add) => add.run().await,
-            Self::Remove { node, target } => members::remove(&target.client()?, NodeId(node)).await,
+            Self::Remove {
+                node,
+                abandon_old_copies,
+                target,
+            } => {
+                let removal = Removal { abandon_old_copies };
+                members::remove(&target.client()?, NodeId(node), removal).await
+            }
             Self::Drain { node, order } => order.drain(NodeId(node)).await,
             Self::SafeToStop { node, target } => {
                 fleet::safe_to_stop(&target.client()?, NodeId(node)).await
