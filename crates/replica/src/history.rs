@@ -46,7 +46,13 @@ impl History {
     pub(crate) fn committed_part_of(&self, other: &Self) -> Option<Position> {
         let end = common_end(&self.runs, &other.runs);
         let is_later = end_of(&self.runs) >= end_of(&other.runs);
-        (is_later && end <= self.known_commit && self.includes(other)).then_some(end)
+        // What forcing gave up may be saved mail, and must reach `set-aside` uncut.
+        let (last_epoch, last_end) = end_of(&other.runs);
+        let is_forced = |run: &Run| run.starts_timeline() && run.epoch > last_epoch;
+        let has_tail = last_end > end || !other.islands.is_empty();
+        let is_evidence = has_tail && self.runs.iter().any(is_forced);
+        (is_later && !is_evidence && end <= self.known_commit && self.includes(other))
+            .then_some(end)
     }
 }
 
@@ -95,6 +101,17 @@ mod tests {
         let mut beyond_a_hole = history(&[(1, 4), (2, 3)], 4);
         beyond_a_hole.islands = beyond_a_hole.runs.split_off(1);
         assert!(!active.includes(&beyond_a_hole));
+    }
+
+    #[test]
+    fn a_tail_that_forcing_gave_up_is_not_cut() {
+        let (plain, forced) = (3, 3 + Epoch::TIMELINE_GAP);
+        let is_settled = |epoch, records| {
+            let active = history(&[(1, 5), (epoch, 9)], 14);
+            (active.committed_part_of(&history(&[(1, records)], 4))).is_some()
+        };
+        assert!(is_settled(plain, 7) && is_settled(forced, 5));
+        assert!(!is_settled(forced, 7));
     }
 
     // Known issue, expected to fail: two forks that open one epoch at the same byte look alike.
