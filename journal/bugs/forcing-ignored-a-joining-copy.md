@@ -6,7 +6,7 @@ Forcing brought the database online empty, or at the dead node's old log, and ne
 **Cause.** A joining copy has no voice in a failover, and forcing left it out in the same way.
 
 **Fix** (`failover::force`). If its log is better than that of every old copy that answers, the loss says so, and the forced claim puts it among the three.
-It replaces the copy that does not answer, or else the leaving one. Two old copies must still answer, or the other two could go on by themselves
+It replaces the copy that does not answer, or else the one with the least log. Two old copies must still answer, or the other two could go on by themselves
 (`moves::forcing_keeps_the_log_of_a_new_copy_that_has_not_joined_yet`).
 
 **Cost.** The loss has one more field, `brings_in`, between nodes and in the API. That copy joins unverified. The model has no forcing.

@@ -110,14 +110,14 @@ impl fmt::Display for Loss {
 }
 
 /// Two of the old copies must answer as ever, so that no others can go on. The new copy replaces the
-/// one that does not, if any, since all that do must be fenced.
+/// one that does not, if any, since all that do must be fenced. Else it replaces the one with the
+/// least log: beside empty disks, the leaving copy is all that remains should the new one die.
 fn joining_with_best_log(cx: &Context, known: &Assignment, heard: &Heard) -> Option<Move> {
     let Move { leaving, joining } = cx.placement.closing.or(known.moving)?;
     let (copies, published) = (&cx.placement.copies, known.published_epoch);
     let rank_of = |node: &NodeId| Some(rank(&heard.get(node)?.runs, published));
     let old: Vec<_> = copies.iter().filter_map(rank_of).collect();
-    let silent = copies.iter().find(|it| !heard.contains_key(it));
-    let leaving = silent.copied().unwrap_or(leaving);
+    let leaving = *(copies.iter()).min_by_key(|&it| (rank_of(it), *it != leaving))?;
     (old.len() >= 2 && rank_of(&joining) > old.into_iter().max())
         .then_some(Move { leaving, joining })
 }

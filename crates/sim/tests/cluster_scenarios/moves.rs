@@ -268,3 +268,40 @@ fn forcing_keeps_the_log_of_a_new_copy_that_has_not_joined_yet() {
         );
     }
 }
+
+#[test]
+fn a_copy_that_forcing_brings_in_replaces_an_empty_one_and_may_then_die() {
+    moving_in(
+        Cluster::calm_with_spare_nodes_and_operator,
+        |cluster, [active, old, acker]| {
+            cold_page(cluster);
+            cluster.run_for(SECOND);
+            let old_end = log_end(cluster);
+            cluster.kill(old);
+            cluster.run_for(3 * SECOND);
+            cluster.deliver(active).unwrap();
+            cluster.begin_move(old, NEW);
+            let is_fed = |it: &Cluster| it.status(NEW).is_some_and(|it| it.caught_up);
+            assert!(cluster.run_until(5 * SECOND, is_fed));
+            cluster.stop_coordinator();
+            cluster.run_for(2 * SECOND);
+            cluster.kill(acker);
+            cluster.wipe_disk(active);
+            cluster.wipe_disk(acker);
+            cluster.reconnect_coordinator();
+            NODES.into_iter().for_each(|node| cluster.start(node));
+            cluster.run_for(4 * SECOND);
+            let loss = cluster.loss().expect("it waits");
+            cluster.force(&loss);
+            assert!(cluster.run_until(10 * SECOND, |it| it.assignment().copies.contains(&NEW)));
+            cluster.kill(NEW);
+            cluster.run_for(20 * SECOND);
+            let loss = cluster.loss().expect("it waits");
+            assert!(loss.kept >= old_end, "the old copy is ignored");
+            cluster.force(&loss);
+            assert!(cluster.run_until(10 * SECOND, |it| it.active().is_some()));
+            assert!(cluster.read_inbox(old, COLD).is_some());
+            cluster.start(NEW);
+        },
+    );
+}
