@@ -35,7 +35,7 @@ pub(super) struct Moves {
     owed: BTreeMap<NodeId, Vec<(PageId, Position)>>,
     /// The page that each of these nodes alone had, when its copy was dismissed.
     last_sources: BTreeMap<NodeId, PageId>,
-    /// The pages for which an active has found no source, at any time.
+    /// The pages for which an active has found no source, since the last move finished.
     lost: BTreeSet<PageId>,
 }
 
@@ -233,6 +233,10 @@ impl Cluster {
                     "unverified copy: node {joining} replaces another, and never read page {page} right"
                 );
             }
+            // A page that has been repaired since is no excuse in the next move.
+            let copies = (MACHINES.iter()).filter_map(|&node| self.nodes[node].replica());
+            let still_lost = BTreeSet::from_iter(copies.flat_map(|it| it.unrepairable().0));
+            self.moves.lost.retain(|page| still_lost.contains(page));
             let is_alone = self.rememberers(&last) < 2;
             self.totals
                 .add(Path::RebuiltFromActiveAlone, is_alone.into());
