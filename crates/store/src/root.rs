@@ -83,6 +83,10 @@ impl Root {
         all.filter(move |&mark| mark >= oldest)
     }
 
+    pub fn first_boundary(&self) -> Position {
+        (self.marks.first().copied()).unwrap_or(self.checkpoint.position)
+    }
+
     pub fn offset(sequence: u64) -> u64 {
         sequence % SLOTS * SLOT_BYTES
     }

@@ -343,7 +343,7 @@ impl Fetcher {
             let suits_the_log = || {
                 let position = cx.store.version(page).position;
                 let is_last_resort = position < log_start || attempts.needs_long_walk(page);
-                cx.store.may_rebuild(page) && !(is_last_resort && has_peer())
+                cx.store.is_worth_a_rebuild(page) && !(is_last_resort && has_peer())
             };
             // Room in a well peer's window comes sooner than a suspect's answer.
             let is_suspect = |it| matches!(it, Supplier::Peer(node) if cx.is_last_choice(node));

@@ -112,3 +112,24 @@ fn seed_the_last_whole_copy(stop: fn(&mut Cluster, NodeId), go_on: fn(&mut Clust
         cluster.read_inbox(whole, COLD).unwrap();
     });
 }
+
+#[test]
+fn a_record_that_a_seed_left_in_the_ring_rebuilds_a_page_that_rots_everywhere() {
+    scenario(|cluster, [_, seeded, _]| {
+        cluster.set_repair(unscrubbed());
+        stop_clients(cluster);
+        let page = new_body_page(cluster, COLD);
+        cluster.save(&NODES);
+        cluster.kill(seeded);
+        add_log(cluster, MIN_LOG_BYTES * 5 / 4);
+        restart(cluster, &[seeded]);
+        assert_eq!(cluster.count(Path::Seeding), 1);
+        let keeps_log = |it: &Cluster, node| it.replica(node).store().has_segments();
+        let is_gone = |it: &Cluster| !NODES.iter().any(|&node| keeps_log(it, node));
+        assert!(cluster.run_until(30 * SECOND, is_gone));
+        cluster.save(&NODES);
+        cluster.rot_everywhere(page);
+        restart(cluster, &NODES);
+        assert!(cluster.read_inbox(seeded, COLD).is_some());
+    });
+}

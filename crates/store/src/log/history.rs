@@ -20,7 +20,7 @@ const SINGLE_READS: usize = 8;
 
 /// The log as it was when the rebuild began.
 pub(crate) struct History {
-    /// The ring holds nothing before this.
+    /// The ring holds only leftovers before this.
     start: Position,
     epochs: Epochs,
     segments: Vec<Segment>,
@@ -75,6 +75,10 @@ impl History {
             if record.as_ref().is_some_and(|record| record.lsn() == lsn) {
                 return record;
             }
+        }
+        // A seed skips part of the ring, where older records then outlast their lap.
+        if at < self.start {
+            return read(io, config, &[run], 1).await.ok()?.pop();
         }
         None
     }

@@ -131,8 +131,8 @@ impl Store {
         image.is_some()
     }
 
-    /// No record before this can be in the ring. A rebuild checks each record and its result, so
-    /// it needs no known boundary, and may look further back than [`Store::log_start`].
+    /// No record before this is in the ring, unless a seed left it. A rebuild checks each record and
+    /// its result, so it needs no known boundary, and may look further back than [`Store::log_start`].
     pub fn rebuild_start(&self) -> Position {
         Position(self.log.reach().0.saturating_sub(self.config.log_bytes))
     }
@@ -143,6 +143,13 @@ impl Store {
         position >= self.rebuild_start()
             || self.segments.of_log().any(|it| it.holds(position))
             || self.spare_image(page).is_some()
+    }
+
+    /// Also true if the page's last record may be left in a part of the ring that a seed skipped.
+    pub fn is_worth_a_rebuild(&self, page: PageId) -> bool {
+        let (position, lap) = (self.version(page).position, self.config.log_bytes);
+        let laps = (self.rebuild_start().0.saturating_sub(position.0)).div_ceil(lap);
+        self.may_rebuild(page) || position + laps * lap < self.checkpoints.root.first_boundary()
     }
 
     /// The newest image of the page that is kept outside the page file.
