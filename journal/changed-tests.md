@@ -100,6 +100,12 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | It was **looser**: any closed connection passed, a dead node's too. Mended: the test demands the `BYE` of a change in doubt, no tagged answer, and then the end |
 | `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | Not yet checked by another |
 | `believing_a_restored_record_deletes_a_copy_that_is_needed` scripts its fault, where it searched 200 seeds. Its sabotage also skips the wait for two whole copies | With the later checks before a deletion, none of those seeds reached the verdict. The verdict and the control without sabotage are the same, but drawn faults no longer show it. Checked by another: the same verdict for the same sabotage, on one schedule where there were many |
+| "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Not yet checked by another |
+| The store's simulation takes three more causes: pages that a checkpoint for room left pending, pages that were written again after a lost tail, and a lie about the first root that a power cut took off the ledger ([why](bugs/three-false-verdicts-on-the-store.md)) | Mended, not loosened: each excuse needs that very event first, the reports of pages took the first two already, the third needs an entry in the ledger, and the full check must still find just the wrong pages. Only the third has a seed as a test |
+| Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip. Its clients list UIDs up to 2^24 instead of 2^16 | It was **looser**: one message could show two UIDs a skip apart, as a wrong COPYUID would, and UIDs could go back by a skip. Mended: `history::check_skips` demands that a folder's UIDs stay distinct and in order when the skips are taken out. Any other gap, and any reuse, still fails |
+| `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | It was **looser**: any closed connection passed, a dead node's too. Mended: the test demands the `BYE` of a change in doubt, no tagged answer, and then the end |
+| `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | As strict: the consent matters only in those rounds, where the test expected the deletions all along. `a_source_without_any_mail_empties_no_account_unless_it_may` demands the refusal |
+| `believing_a_restored_record_deletes_a_copy_that_is_needed` scripts its fault, where it searched 200 seeds. Its sabotage also skips the wait for two whole copies | With the later checks before a deletion, none of those seeds reached the verdict. The verdict and the control without sabotage are the same, but drawn faults no longer show it. Not yet checked by another |
 | `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Not yet checked by another |
 | No disk lies beside a visible restore while another copy has never had any log, since two empty copies rightly wait (`cluster` 8100848). `DeleteOnOldRecord` also skips the two new conditions of a deletion | Checked by another: it leaves out only a mix of faults that the runs never had before restores were visible. The sabotage only deletes sooner |
 | UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | The same bytes and the same races are demanded. Not yet checked by another |

@@ -81,6 +81,7 @@ impl Cluster {
                 }
                 let happened = history::check(number, &mut entries);
                 self.totals.add(Path::GivenUpChangeHappened, happened);
+                history::check_skips(number, &timelines.lineage(timeline, &account.history));
             }
         }
         self.totals

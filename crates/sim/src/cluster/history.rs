@@ -6,9 +6,10 @@
 //! began once it had been given up (I11). Lost or doubled mail, a reused UID or UIDVALIDITY, the return of
 //! expunged mail, half a rename and a stale read each leave no such order.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use candor_mail::{FolderId, UidValidity};
+use candor_mail::{FolderId, SKIPPED_UIDS, UidValidity};
 use candor_store::Epoch;
 use rustc_hash::FxHashSet;
 
@@ -44,10 +45,39 @@ impl Entry {
         }
     }
 
+    /// The UIDs that its answer shows to be given out, each with its folder if that is known.
+    fn uids(&self) -> Vec<(Option<u32>, u32)> {
+        let named = self.validity.map(|(_, validity)| validity.0);
+        let selected = self.selected.map(|id| id.0);
+        match self.ended.as_ref().map(|(_, told)| told) {
+            Some(&Told::Appended(uid)) => vec![(named, uid)],
+            Some(Told::Copied(pairs)) => (pairs.iter())
+                .flat_map(|&(from, to)| [(selected, from), (named, to)])
+                .collect(),
+            Some(Told::Opened { uids, uid_next }) => (uids.iter().chain([&(uid_next - 1)]))
+                .map(|&uid| (named, uid))
+                .collect(),
+            Some(Told::Listed(all)) => all.iter().map(|it| (selected, it.0)).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     fn is_saved_change(&self) -> bool {
         let is_saved =
             |told: &Told| matches!(told, Told::Done | Told::Appended(_) | Told::Copied(_));
         self.ended.as_ref().is_some_and(|(_, told)| is_saved(told))
+    }
+}
+
+/// Taking the skips out must not make two UIDs one, or change their order.
+pub(super) fn check_skips(account: usize, entries: &[Entry]) {
+    let told = entries.iter().flat_map(Entry::uids);
+    let told = BTreeSet::from_iter(told.filter_map(|(folder, uid)| Some((folder?, uid))));
+    for (&(folder, low), &(other, high)) in told.iter().zip(told.iter().skip(1)) {
+        assert!(
+            folder != other || low % SKIPPED_UIDS < high % SKIPPED_UIDS,
+            "impossible skip: folder {folder} of account {account} has UIDs {low} and {high}"
+        );
     }
 }
 
@@ -168,5 +198,41 @@ impl Partial {
             }
         }
         stack.extend(given_up.into_iter().chain(answered));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check_skips_of(uids: [u32; 2]) {
+        let opened = |uid| Told::Opened {
+            uids: vec![uid],
+            uid_next: uid + 1,
+        };
+        let entry = |uid| Entry {
+            errand: 0,
+            timeline: Epoch(0),
+            place: Place::Inbox,
+            selected: None,
+            deed: Deed::Open,
+            began: Duration::ZERO,
+            ended: Some((Duration::ZERO, opened(uid))),
+            left: Duration::ZERO,
+            validity: Some((Place::Inbox, UidValidity(7))),
+        };
+        check_skips(0, &uids.map(entry));
+    }
+
+    #[test]
+    #[should_panic(expected = "impossible skip")]
+    fn a_skip_does_not_hide_a_message_with_two_uids() {
+        check_skips_of([1, SKIPPED_UIDS + 1]);
+    }
+
+    #[test]
+    #[should_panic(expected = "impossible skip")]
+    fn a_skip_does_not_hide_uids_that_go_back() {
+        check_skips_of([SKIPPED_UIDS + 1, 2]);
     }
 }
