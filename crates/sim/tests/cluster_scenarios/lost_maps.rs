@@ -1,13 +1,13 @@
 //! Disks lose writes of their map or root, and the ring moves on (I9).
 
-use candor_disk::{Fault, FileKind, Filter, Rule};
-use candor_replica::NodeId;
+use candor_disk::{BLOCK_BYTES, Disk, Fault, FileKind, Filter, Rule};
+use candor_replica::{NodeId, RepairSettings};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::sabotage::Sabotage;
 
 use crate::damage::*;
 use crate::kept_log::{kill_and_start, lap_promptly};
-use crate::{SECOND, needs};
+use crate::{SECOND, needs, scenario_of};
 
 const MAPS: [FileKind; 2] = [FileKind::MapA, FileKind::MapB];
 
@@ -77,4 +77,38 @@ fn maps_that_two_caches_lose_after_the_read_back_come_from_the_log_kept_for_the_
         cluster.read_inbox(active, COLD).unwrap();
     };
     needs(Sabotage::NoRollingThroughSegments, script);
+}
+
+/// Flipping the same bits again stands for reads that were wrong for a while.
+#[test]
+fn the_scrubber_does_not_save_what_misread_maps_have_left() {
+    let flip = |cluster: &Cluster| {
+        for (node, kind) in NODES.into_iter().flat_map(|it| MAPS.map(|kind| (it, kind))) {
+            let (disk, file) = (cluster.disk(node), cluster.file(kind));
+            let offset = 3 * BLOCK_BYTES as u64 + 50;
+            if disk.length(file).is_ok_and(|length| length > offset) {
+                disk.flip_bit_at(file, offset).unwrap();
+            }
+        }
+    };
+    scenario_of(0, |cluster, [active, ..]| {
+        stop_clients(cluster);
+        deliver_long(cluster, COLD..COLD + 1);
+        lap_promptly(cluster, 2, |_| {});
+        cluster.save(&NODES);
+        NODES.into_iter().for_each(|node| cluster.kill(node));
+        flip(cluster);
+        cluster.set_repair(RepairSettings {
+            scrub_bytes_a_second: 1 << 10,
+            ..RepairSettings::default()
+        });
+        NODES.into_iter().for_each(|node| cluster.start(node));
+        cluster.run_for(SECOND);
+        flip(cluster);
+        cluster.run_for(180 * SECOND);
+        assert_eq!(cluster.active(), None);
+        cluster.set_repair(RepairSettings::default());
+        kill_and_start(cluster, &NODES);
+        cluster.read_inbox(active, COLD).unwrap();
+    });
 }

@@ -40,6 +40,7 @@ pub(super) struct Checkpoints {
     pub root: Root,
     /// Recovery fell back on an earlier map, so `root` is no longer just what the disk holds.
     pub root_is_amended: bool,
+    is_behind_root: bool,
     stage: Stage,
     requested: bool,
     needs_snapshot: bool,
@@ -58,6 +59,7 @@ impl Checkpoints {
         Self {
             root,
             root_is_amended: needs_snapshot,
+            is_behind_root,
             stage: Stage::Idle,
             requested: needs_snapshot && !is_behind_root,
             needs_snapshot,
@@ -92,6 +94,11 @@ impl Checkpoints {
 impl Store {
     pub fn checkpoint(&self) -> LogPoint {
         self.checkpoints.root.checkpoint
+    }
+
+    /// The start found less than the root names. A later one may find more, until a checkpoint is made.
+    pub fn is_behind_root(&self) -> bool {
+        self.checkpoints.is_behind_root
     }
 
     /// Asks for everything applied so far to be written out. That is done once
@@ -218,6 +225,7 @@ impl Store {
         checkpoints.root = root;
         checkpoints.is_writing_snapshot = false;
         checkpoints.root_is_amended = false;
+        checkpoints.is_behind_root = false;
         checkpoints.stage = Stage::Idle;
         // The seed may have cut short a checkpoint that someone was counting on.
         checkpoints.requested |= std::mem::take(&mut checkpoints.saving_seed);

@@ -40,7 +40,8 @@ impl Scrub {
             cx.store.bookmark() > PageId(0) || cx.since(began) >= cx.pacer.settings().scrub_every;
         let saved = (cx.store.checkpoint().position, cx.now);
         match self.stage {
-            Stage::Resting if is_due => {
+            // A pass makes checkpoints.
+            Stage::Resting if is_due && !cx.store.is_behind_root() => {
                 (self.stage, self.began, self.saved) = (Stage::Pages, Some(cx.now), saved);
             }
             Stage::Pages if saved.0 != self.saved.0 => self.saved = saved,
