@@ -6,7 +6,7 @@ use candor_disk::{Disk, FileKind};
 use candor_replica::{Loss, NodeId};
 use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::sabotage::Sabotage;
-use candor_store::{Epoch, Position};
+use candor_store::{Epoch, PageId, Position};
 
 use crate::{PROMPT, SECOND, SEEDS, assert_delivers_within};
 
@@ -232,10 +232,10 @@ fn log_that_every_copy_has_lost_is_not_missed_again_at_a_restart() {
 }
 
 /// The copy that is forced on has lost an old page, which only the dead node has.
-fn return_with_the_last_good_page(
+fn force_without_a_page(
     cluster: &mut Cluster,
     nodes @ [dead, empty, stale]: [NodeId; 3],
-) {
+) -> PageId {
     const IDLE_ACCOUNT: usize = 40;
     cluster.set_load(false);
     cluster.run_for(2 * SECOND);
@@ -270,6 +270,11 @@ fn return_with_the_last_good_page(
     cluster.start_verification(stale);
     cluster.run_for(5 * SECOND);
     assert!(cluster.replica(stale).store().pending().contains(page.0));
+    page
+}
+
+fn return_with_the_last_good_page(cluster: &mut Cluster, nodes @ [dead, _, stale]: [NodeId; 3]) {
+    let page = force_without_a_page(cluster, nodes);
     cluster.start(dead);
     cluster.run_for(10 * SECOND);
     assert!(is_set_aside(cluster, dead));
@@ -280,6 +285,21 @@ fn return_with_the_last_good_page(
 #[test]
 fn a_diverged_copy_supplies_pages_before_it_is_set_aside() {
     scenario(return_with_the_last_good_page);
+}
+
+// Known issue, expected to fail: it is kept as a source for a page that it has lost too.
+#[test]
+#[should_panic(expected = "the diverged copy stays")]
+fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
+    let (mut cluster, nodes @ [dead, _, stale]) = start(0);
+    let page = force_without_a_page(&mut cluster, nodes);
+    let (disk, pages) = (cluster.disk(dead), cluster.file(FileKind::Pages));
+    disk.flip_bit_at(pages, page.offset() + 100).unwrap();
+    cluster.set_load(false);
+    cluster.start(dead);
+    cluster.run_for(120 * SECOND);
+    assert!(cluster.replica(stale).store().pending().contains(page.0));
+    assert!(is_set_aside(&cluster, dead), "the diverged copy stays");
 }
 
 #[test]

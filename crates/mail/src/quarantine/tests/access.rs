@@ -59,3 +59,14 @@ fn a_quarantined_account_can_be_deleted_and_its_address_then_takes_mail_again() 
         assert_eq!(trio.owners(), left);
     }
 }
+
+// Known issue, expected to fail: a tree with a lost page is never freed, so its copies stay "repairing".
+#[test]
+#[should_panic(expected = "the page is still awaited")]
+fn a_lost_page_of_a_deleted_accounts_tree_is_forgotten() {
+    let (mut trio, _) = quarantine_ann(true);
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    trio.run_for(600 * SECOND);
+    let left = (trio.owners(), trio.pending_pages());
+    assert_eq!(left, (vec![], 0), "the page is still awaited");
+}

@@ -1,4 +1,5 @@
 mod access;
+mod for_good;
 mod recent;
 mod renewal;
 
