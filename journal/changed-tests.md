@@ -107,5 +107,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | As strict: the consent matters only in those rounds, where the test expected the deletions all along. `a_source_without_any_mail_empties_no_account_unless_it_may` demands the refusal |
 | `believing_a_restored_record_deletes_a_copy_that_is_needed` scripts its fault, where it searched 200 seeds. Its sabotage also skips the wait for two whole copies | With the later checks before a deletion, none of those seeds reached the verdict. The verdict and the control without sabotage are the same, but drawn faults no longer show it. Not yet checked by another |
 | `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Not yet checked by another |
+| `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Checked by another: as strict. Only the set-up changed, which also restarts the cluster's etcd while its nodes are paused. On 509fc70 the clone takes the mail, which is the verdict meant |
 | No disk lies beside a visible restore while another copy has never had any log, since two empty copies rightly wait (`cluster` 8100848). `DeleteOnOldRecord` also skips the two new conditions of a deletion | Checked by another: it leaves out only a mix of faults that the runs never had before restores were visible. The sabotage only deletes sooner |
-| UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | The same bytes and the same races are demanded. Not yet checked by another |
+| UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again |
+| The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Not yet checked by another |

@@ -58,16 +58,20 @@ impl Trio {
         self.page_with(&[mark; BODY_BYTES])
     }
 
-    /// The UID is taken modulo the size of a skip, since all copies restart together.
     fn read(&mut self, who: &str, folder: FolderId, uid: u32) -> Result<Answer, Refusal> {
-        const MISSING: Result<Answer, Refusal> = Err(Refusal::NoSuchMessage);
-        let queries = (0..16).map(|skips| Query::Content {
+        let query = Query::Content {
             folder,
-            uid: Uid(uid + skips * SKIPPED_UIDS),
+            uid: Uid(uid),
             offset: 0,
             length: u64::MAX,
-        });
-        let mut answers = queries.map(|query| self.ask(who, query));
+        };
+        self.ask(who, query)
+    }
+
+    /// For mail that came after a restart of all copies. Its UID is taken modulo the size of a skip.
+    fn read_later(&mut self, who: &str, folder: FolderId, uid: u32) -> Result<Answer, Refusal> {
+        const MISSING: Result<Answer, Refusal> = Err(Refusal::NoSuchMessage);
+        let mut answers = (0..16).map(|skips| self.read(who, folder, uid + skips * SKIPPED_UIDS));
         answers.find(|it| *it != MISSING).unwrap_or(MISSING)
     }
 
@@ -437,7 +441,7 @@ fn a_batch_that_loses_a_page_of_its_spool_shows_nothing_until_a_source_returns()
     trio.restart_with(&[page], &images[0]);
     trio.run_until(|trio| trio.quarantined().is_empty());
     for (uid, mark) in (1..).zip(*b"abst") {
-        assert_eq!(trio.read(ANN, inbox, uid), body(mark));
+        assert_eq!(trio.read_later(ANN, inbox, uid), body(mark));
     }
     assert_eq!(trio.messages(ANN), 4);
 }

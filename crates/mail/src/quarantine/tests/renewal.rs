@@ -63,7 +63,7 @@ fn a_lost_summary_is_worked_out_again_with_its_free_space() {
     assert_eq!(trio.body_page(b'd'), freed);
     assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
     for (uid, mark) in (1..).zip(*b"cde") {
-        assert_eq!(trio.read(BOB, inbox, uid), body(mark));
+        assert_eq!(trio.read_later(BOB, inbox, uid), body(mark));
     }
 }
 
@@ -113,7 +113,7 @@ fn a_lost_bitmap_awaits_a_source_and_then_counts_its_pages_as_taken() {
         expunge(&mut trio, BOB, inbox, 1).unwrap();
         for (uid, mark) in (2..).zip(*b"def") {
             trio.change(BOB, letter(mark)).unwrap();
-            assert_eq!(trio.read(BOB, inbox, uid), body(mark));
+            assert_eq!(trio.read_later(BOB, inbox, uid), body(mark));
         }
         assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
     }
@@ -132,7 +132,7 @@ fn lost_drafts_cost_only_the_uploads_that_were_under_way() {
     trio.change(BOB, upload(0)).unwrap();
     trio.change(BOB, append_uploaded(1)).unwrap();
     let first_piece = Answer::Content(Packed::plain(text(0, PIECE_BYTES)));
-    assert!(trio.read(BOB, inbox, 2) == Ok(first_piece));
+    assert!(trio.read_later(BOB, inbox, 2) == Ok(first_piece));
 }
 
 /// `NewEra` would tell the sender that its one sending did nothing, and it would send it again.
