@@ -18,8 +18,6 @@ RESTORE_POINT_SECONDS = 10
 
 
 class StalledCommit(ArchiveCase):
-    # Known issue: a record carries the time at which it was logged, not committed.
-    @unittest.expectedFailure
     def test_a_restore_to_a_time_lacks_mail_that_was_saved_later(self):
         self.start(databases=1, users=1).wait_healthy()
         self.flush()

@@ -9,7 +9,7 @@ a name for true.
 **Fix.** The active ends each record with its time: one that two nodes' clocks agree on, plus 100 ms for the commit. The uploader
 lowers a time that is ahead of such a clock, and ends a segment wherever times fall, so a listing shows it. A reader refuses a
 time that such a fall makes doubtful, and passes over a page set that holds later changes. Pruning checks a set's time against the
-log's. A change whose commit stalls counts from when it was logged.
+log's. For commits that stall, see `restore-had-a-stalled-change-too-early.md`.
 
 **Tests.** `crates/archive/src/tests/times.rs`.
 

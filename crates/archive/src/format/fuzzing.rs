@@ -55,7 +55,11 @@ pub fn samples(records: &[Record]) -> Vec<Vec<u8>> {
     let end = records.last().map_or(LogPoint::GENESIS, Record::end);
     let position = end.position;
     let marks = vec![Mark { time, position }];
-    let trailer = encode(&Trailer { end, marks });
+    let trailer = encode(&Trailer {
+        end,
+        marks,
+        stalls: Vec::new(),
+    });
     let samples = [
         set_name().to_string().into_bytes(),
         description[..description.len() - 32].to_vec(),

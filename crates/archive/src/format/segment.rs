@@ -2,7 +2,7 @@
 //! says which blocks to read. The last block is the trailer.
 
 use bytes::Bytes;
-use candor_store::{Identity, LogPoint, Position, Record};
+use candor_store::{Epoch, Identity, LogPoint, Position, Record};
 use serde::{Deserialize, Serialize};
 
 use super::seal::OVERHEAD_BYTES;
@@ -10,6 +10,8 @@ use super::{Seal, SegmentName, UnixMs};
 use crate::Flaw;
 
 pub(crate) const LOG_BLOCK_BYTES: u64 = 256 << 10;
+/// A stall is seen to begin late and to end early. A record's own time allows for as much again.
+const UNSEEN_STALL_MS: u64 = 100;
 
 /// At that time, the log was known to be committed that far. It stands in for a record's own time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,16 +20,27 @@ pub(crate) struct Mark {
     pub position: Position,
 }
 
+/// The leader of that epoch saw its records in that part of the log wait so long for their commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub(crate) epoch: Epoch,
+    pub(crate) start: Position,
+    pub(crate) end: Position,
+    pub(crate) ms: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Trailer {
     pub end: LogPoint,
     pub marks: Vec<Mark>,
+    pub stalls: Vec<Stall>,
 }
 
 pub(crate) struct Segment {
     /// Not empty, and each follows the one before.
     pub records: Vec<Record>,
     pub marks: Vec<Mark>,
+    pub stalls: Vec<Stall>,
 }
 
 impl SegmentName {
@@ -49,7 +62,10 @@ impl SegmentName {
 
 impl Trailer {
     pub fn decode(block: &[u8], name: SegmentName, seal: &Seal) -> Result<Self, Flaw> {
-        let trailer: Self = super::decode(&seal.open_last(block, name.trailer_offset())?)?;
+        let content = seal.open_last(block, name.trailer_offset())?;
+        // Earlier programs wrote no list of stalls. An empty one is a zero.
+        let earlier = |_| super::decode(&[&content[..], &[0]].concat());
+        let trailer: Self = super::decode(&content).or_else(earlier)?;
         let is_within = |mark: &Mark| name.start < mark.position && mark.position <= name.end;
         let is_sound = trailer.end.position == name.end && trailer.marks.iter().all(is_within);
         is_sound.then_some(trailer).ok_or(Flaw::Inconsistent)
@@ -65,6 +81,15 @@ impl Segment {
         Some(time.unwrap_or(name.time).min(name.time))
     }
 
+    /// How much later than its own time says the record was committed.
+    pub fn delay_ms(&self, record: &Record) -> u64 {
+        let holds = |it: &&Stall| {
+            it.epoch == record.lsn().epoch && (it.start..it.end).contains(&record.position())
+        };
+        let stall = record.time().and(self.stalls.iter().find(holds));
+        stall.map_or(0, |it| it.ms.saturating_add(UNSEEN_STALL_MS))
+    }
+
     pub fn encode(self, seal: &Seal) -> Bytes {
         let log = Vec::from_iter(self.records.iter().map(|record| &record.bytes()[..])).concat();
         let mut object = Vec::with_capacity(log.len() + log.len() / 1024 + 4096);
@@ -74,6 +99,7 @@ impl Segment {
         let trailer = Trailer {
             end: self.records.last().expect("a segment has records").end(),
             marks: self.marks,
+            stalls: self.stalls,
         };
         seal.append(&mut object, &super::encode(&trailer));
         object.into()
@@ -90,7 +116,8 @@ impl Segment {
         for (offset, length) in (0..name.blocks()).map(|number| name.block(number)) {
             log.extend(seal.open_exact(from(offset)?, offset, length)?);
         }
-        let Trailer { end, marks } = Trailer::decode(from(name.trailer_offset())?, name, seal)?;
+        let Trailer { end, marks, stalls } =
+            Trailer::decode(from(name.trailer_offset())?, name, seal)?;
         let (mut log, mut records) = (Bytes::from(log), Vec::<Record>::new());
         while !log.is_empty() {
             let record = Record::take(&mut log, identity).map_err(|_| Flaw::Inconsistent)?;
@@ -101,6 +128,11 @@ impl Segment {
             records.push(is_next.then_some(record).ok_or(Flaw::Inconsistent)?);
         }
         let ends_right = records.last().is_some_and(|last| last.end() == end);
-        (ends_right.then_some(Self { records, marks })).ok_or(Flaw::Inconsistent)
+        (ends_right.then_some(Self {
+            records,
+            marks,
+            stalls,
+        }))
+        .ok_or(Flaw::Inconsistent)
     }
 }

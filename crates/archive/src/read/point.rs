@@ -41,6 +41,22 @@ pub(super) struct Reached {
     pub has_later_changes: bool,
 }
 
+/// Records that were logged by the time that was asked for, behind a commit that stalled beyond it.
+#[derive(Default)]
+struct Held {
+    after: Option<LogPoint>,
+    records: Vec<Record>,
+}
+
+impl Held {
+    /// A leader that was deposed sees a stall where its successor goes on. The log shows that.
+    fn is_committed_before(&self, change: &Record) -> bool {
+        self.records.first().is_some_and(|first| {
+            change.lsn().epoch != first.lsn().epoch || change.commit() > first.position()
+        })
+    }
+}
+
 /// Why a replay left a chain of segments.
 enum Stop {
     AtTime,
@@ -189,10 +205,13 @@ impl Point {
                 .any(|it| it.time > self.at),
         };
         let (mut listed, mut unreadable) = (self.segments.clone(), Vec::new());
-        let mut log = &self.timeline;
+        let (mut log, mut held) = (&self.timeline, Held::default());
         let obstacle = loop {
             let chain = Chain::new(&listed, reached.point.position);
-            match self.follow(log, &chain, &mut reached, &mut take).await? {
+            match self
+                .follow(log, &chain, &mut reached, &mut held, &mut take)
+                .await?
+            {
                 Stop::AtTime => break None,
                 Stop::AtSequel => {
                     log = &log.sequel.as_ref().expect("it has been reached").1;
@@ -211,6 +230,9 @@ impl Point {
                 }
             }
         };
+        if let Some(point) = held.after {
+            (reached.point, reached.has_later_changes) = (point, true);
+        }
         if let Some(Obstacle::Damaged(damaged)) = &obstacle
             && reached.point.position < self.set.through
         {
@@ -238,6 +260,7 @@ impl Point {
         log: &Timeline,
         chain: &Chain,
         reached: &mut Reached,
+        held: &mut Held,
         take: &mut impl FnMut(&Record) -> Result<()>,
     ) -> Result<Stop> {
         let joint = log.sequel.as_ref().map_or(ENDLESS, |(start, _)| *start);
@@ -273,7 +296,20 @@ impl Point {
                     let object = log.segment_object(name);
                     return Ok(Stop::Blocked(Flaw::Inconsistent.of(&object).into()));
                 }
-                take(record)?;
+                if record.pages().next().is_some() && held.is_committed_before(record) {
+                    std::mem::take(held)
+                        .records
+                        .iter()
+                        .try_for_each(&mut *take)?;
+                }
+                let committed = UnixMs(time.0.saturating_add(segment.delay_ms(record)));
+                let is_late = committed > self.at && record.position() >= self.set.through;
+                if is_late || held.after.is_some() {
+                    held.after.get_or_insert(reached.point);
+                    held.records.push(record.clone());
+                } else {
+                    take(record)?;
+                }
                 (reached.point, reached.time) = (record.end(), reached.time.max(time));
                 if reached.point.position == joint {
                     return Ok(Stop::AtSequel);

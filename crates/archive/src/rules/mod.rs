@@ -4,12 +4,14 @@ mod chain;
 mod marks;
 mod progress;
 mod retention;
+mod stalls;
 mod times;
 
 pub(crate) use chain::Chain;
 pub(crate) use marks::Marks;
 pub(crate) use progress::Progress;
 pub(crate) use retention::anchors;
+pub(crate) use stalls::Stalls;
 pub use times::agreed_time;
 pub(crate) use times::{doubt_about, is_clearly_after};
 

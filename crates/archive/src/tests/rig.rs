@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use crate::timeline::Timeline;
-use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, UnixMs};
+use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Stall, UnixMs};
 
 pub const DATABASE: DatabaseId = DatabaseId(0);
 pub const IDENTITY: Identity = Identity([1; 16]);
@@ -37,6 +37,7 @@ pub struct Lone {
     /// Whether other nodes' clocks say so.
     pub has_other_clocks: AtomicBool,
     pub began_elsewhere: Mutex<Option<UnixMs>>,
+    pub stalls_elsewhere: Mutex<Vec<Stall>>,
     dice: Mutex<u64>,
 }
 
@@ -86,6 +87,7 @@ impl Lone {
             clock_error: AtomicI64::new(0),
             has_other_clocks: AtomicBool::new(false),
             began_elsewhere: Mutex::default(),
+            stalls_elsewhere: Mutex::default(),
             dice: Mutex::new(1),
         }
     }
@@ -196,6 +198,10 @@ impl LiveCopy for Arc<Lone> {
         true
     }
 
+    fn serves(&self, _: Epoch) -> bool {
+        true
+    }
+
     fn latest_time(&self) -> Option<UnixMs> {
         self.has_other_clocks
             .load(Ordering::Relaxed)
@@ -204,6 +210,10 @@ impl LiveCopy for Arc<Lone> {
 
     async fn began_elsewhere(&self) -> Option<UnixMs> {
         *self.began_elsewhere.lock()
+    }
+
+    async fn stalls_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Stall> {
+        self.stalls_elsewhere.lock().clone()
     }
 
     async fn read_log(&self, _: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

@@ -7,7 +7,7 @@ use candor_store::{Epoch, PageId};
 
 use super::rig::*;
 use crate::format::SetName;
-use crate::{ArchiveError, LiveCopy, Obstacle, UnixMs, agreed_time};
+use crate::{ArchiveError, LiveCopy, Obstacle, Stall, UnixMs, agreed_time};
 
 const HOUR_SECONDS: i64 = 3600;
 
@@ -93,9 +93,7 @@ async fn a_time_that_other_clocks_show_to_be_ahead_spoils_no_later_one() {
         .await;
 }
 
-// Known issue, expected to fail: a change counts from when it was logged, even if its commit stalls.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has a change that was saved later")]
 async fn a_change_whose_commit_stalls_is_not_restored_too_early() {
     let rig = begun().await;
     let old = rig.copy.contents();
@@ -105,6 +103,28 @@ async fn a_change_whose_commit_stalls_is_not_restored_too_early() {
     rig.flush().await;
     let restored = rig.restore(then).await.unwrap();
     assert!(restored == old, "it has a change that was saved later");
+    rig.assert_restores(hours_on(0.001), &rig.copy.contents())
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_that_a_deposed_leader_saw_hides_nothing_that_its_successor_saved() {
+    let rig = begun().await;
+    let start = rig.copy.store.lock().end().position;
+    rig.copy.edit(0..8, 1);
+    let (epoch, end, ms) = (Epoch(1), rig.copy.store.lock().end().position, 3_600_000);
+    (rig.copy.stalls_elsewhere.lock()).push(Stall {
+        epoch,
+        start,
+        end,
+        ms,
+    });
+    rig.flush().await;
+    rig.copy.lead(Epoch(2));
+    rig.copy.edit(0..8, 1);
+    rig.flush().await;
+    rig.assert_restores(moment().await, &rig.copy.contents())
+        .await;
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use candor_disk::DatabaseId;
@@ -12,9 +13,9 @@ use tokio::time::{Instant, sleep};
 
 use super::{LiveCopy, Settings, Status};
 use crate::format::{PackName, SetKind};
-use crate::rules::{Marks, Progress};
+use crate::rules::{Marks, Progress, Stalls};
 use crate::timeline::Timeline;
-use crate::{ArchiveError, History, Result, UnixMs};
+use crate::{ArchiveError, History, Result, Stall, UnixMs};
 
 /// How often the copy is looked at.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -48,6 +49,7 @@ pub(super) struct State {
     /// The marks and the session are of this one.
     timeline: Epoch,
     pub marks: Marks,
+    stalls: Stalls,
     /// The time of the last change in the archived log.
     pub last_change: UnixMs,
     /// Set while the log waits for the archive to answer.
@@ -141,8 +143,17 @@ impl<C: LiveCopy> Archiver<C> {
 
     /// Notes the time. Returns the timeline that this copy is to upload, if any.
     pub(super) fn look(&self) -> Option<Epoch> {
-        let look = |store: &Store| (store.applied_timeline(), store.applied(), store.has_pages());
-        let (timeline, applied, has_pages) = self.copy.inspect(look)?;
+        let look = |store: &Store| {
+            let (end, timeline) = (store.end(), store.applied_timeline());
+            let open = (
+                Instant::now(),
+                end.last.epoch,
+                store.committed()..end.position,
+            );
+            (timeline, store.applied(), store.has_pages(), open)
+        };
+        let (timeline, applied, has_pages, (now, epoch, open)) = self.copy.inspect(look)?;
+        let leads = self.copy.serves(epoch);
         let mut state = self.state.lock();
         if state.timeline != timeline {
             *state = State {
@@ -151,12 +162,21 @@ impl<C: LiveCopy> Archiver<C> {
             };
         }
         state.marks.note(UnixMs::now(), applied.position);
+        if leads {
+            state.stalls.note(now, epoch, open);
+        }
         if let Some(restorable) = state.progress.as_ref().and_then(Progress::restorable) {
             state.restorable = Some(restorable);
         }
         drop(state);
         let has_begun = has_pages && applied != LogPoint::GENESIS;
         (has_begun && self.copy.is_uploader()).then_some(timeline)
+    }
+
+    /// The commits in that part of the log that this copy, as the active, had to wait for.
+    pub fn stalls(&self, log: Range<Position>) -> Vec<Stall> {
+        self.look();
+        self.state.lock().stalls.within(log)
     }
 
     /// Fails if the copy is closed, or has left the timeline.

@@ -165,7 +165,13 @@ impl<C: LiveCopy> Archiver<C> {
             time,
         };
         let marks = self.state.lock().marks.within(start, name.end);
-        let segment = Segment { records, marks };
+        let mut stalls = self.stalls(start..name.end);
+        stalls.extend(self.copy.stalls_elsewhere(start..name.end).await);
+        let segment = Segment {
+            records,
+            marks,
+            stalls,
+        };
         self.check_mount().await?;
         timeline.put_segment(name, segment).await?;
         Ok((name, end))

@@ -1,10 +1,11 @@
 //! A hosted copy, as the archive sees it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_archive::{LiveCopy, UnixMs};
+use candor_archive::{LiveCopy, Stall, UnixMs};
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Interrupt, JobId, PageId, Position, Record, Step, Store, VerifiedPage};
 use futures_util::future::join_all;
@@ -91,6 +92,13 @@ impl LiveCopy for Live {
         self.host.is_uploader(self.database)
     }
 
+    fn serves(&self, epoch: Epoch) -> bool {
+        let serving = self
+            .copy()
+            .and_then(|copy| copy.inspect(|it| it.replica().serving()).ok());
+        serving == Some(Some(epoch))
+    }
+
     fn latest_time(&self) -> Option<UnixMs> {
         self.host.0.archive.get()?.latest_time()
     }
@@ -106,6 +114,18 @@ impl LiveCopy for Live {
             .into_iter()
             .flatten()
             .min()
+    }
+
+    async fn stalls_elsewhere(&self, log: Range<Position>) -> Vec<Stall> {
+        let active = self.host.assignment(self.database).map(|it| it.active);
+        let Some(active) = active.filter(|&it| it != self.host.me() && self.host.is_up(it)) else {
+            return Vec::new();
+        };
+        let ask = Ask::Stalls(self.database, log.start, log.end);
+        match self.host.ask_archiver(active, ask, PEER_TIMEOUT).await {
+            Some(Told::Stalls(stalls)) => stalls,
+            _ => Vec::new(),
+        }
     }
 
     async fn read_log(&self, timeline: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_archive::{ArchiveError, Archiver, History, Settings, Status, UnixMs, Verification};
+use candor_archive::{
+    ArchiveError, Archiver, History, Settings, Stall, Status, UnixMs, Verification,
+};
 use candor_disk::DatabaseId;
 use candor_replica::{Input, NodeId};
 use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId};
@@ -59,6 +61,7 @@ pub(crate) enum Ask {
     Standing,
     /// When this cluster's history began, by the archive that the node sees.
     Began,
+    Stalls(DatabaseId, Position, Position),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +73,7 @@ pub(crate) enum Told {
     Failed(String),
     Standing(Standing),
     Began(Option<UnixMs>),
+    Stalls(Vec<Stall>),
 }
 
 impl Host {
@@ -189,6 +193,7 @@ impl Host {
                 }
                 flushed.map(|()| Told::Flushed)
             }
+            Ask::Stalls(id, start, end) => Ok(Told::Stalls(archiver(id)?.stalls(start..end))),
             Ask::Verify(id) => archiver(id)?.verify().await.map(Told::Verified),
             Ask::Log(id, timeline, from) => {
                 let records = Live::new(self, id).lend_log(timeline, from).await;
