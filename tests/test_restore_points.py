@@ -3,7 +3,6 @@
 import os
 import threading
 import time
-import unittest
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -46,8 +45,6 @@ class StalledUpload(ArchiveCase):
     def uploaders(self):
         return [node for node in self.cluster.nodes if b"archive_restorable{" in node.http("GET", "/metrics")[1]]
 
-    # Known issue: another copy stands in only once a request has hung for 10 s.
-    @unittest.expectedFailure
     def test_mail_is_archived_in_time_though_the_uploaders_requests_hang(self):
         self.start(databases=1, users=1).wait_healthy()
         self.flush()

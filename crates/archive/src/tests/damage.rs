@@ -311,9 +311,7 @@ async fn an_outage_that_a_page_set_has_made_up_for_is_no_problem_any_more() {
     }
 }
 
-// Known issue, expected to fail: another copy stands in for a hung uploader only after some 14 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nobody stands in")]
 async fn an_uploader_that_hangs_says_so_within_the_ten_seconds_of_a_restore_point() {
     let hanging = ThrottleConfig {
         wait_put_per_call: Duration::from_secs(3600),

@@ -26,7 +26,7 @@ const FLUSH_PROBLEM_TIMEOUT: Duration = Duration::from_secs(5);
 /// A copy that stays behind the archive for this long is not merely catching up.
 const BEHIND_TIMEOUT: Duration = Duration::from_secs(30);
 /// Another copy may upload once a step has taken this long.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Archiver<C> {
     pub(super) history: History,
@@ -218,12 +218,15 @@ impl<C: LiveCopy> Archiver<C> {
         outcome
     }
 
+    /// Whether the log has waited too long for the archive's answer.
+    pub fn hangs(&self) -> bool {
+        (self.state.lock().waiting_since).is_some_and(|it| it.elapsed() > STUCK_AFTER)
+    }
+
     /// Whether this copy tries to upload the log, and gets nowhere.
     pub fn is_stuck(&self) -> bool {
+        let hangs = self.hangs();
         let state = self.state.lock();
-        let hangs = state
-            .waiting_since
-            .is_some_and(|it| it.elapsed() > STUCK_AFTER);
         // A problem stays on record while there is no log to try again with.
         let is_retrying = state.waiting_since.is_some()
             || (state.answered_at).is_some_and(|it| it.elapsed() < RETRY_AFTER * 3 / 2);

@@ -32,6 +32,8 @@ pub(crate) struct Standing {
     /// Its copy is closed, or it has no record from the coordinator, so it does not even try.
     absent: BTreeSet<DatabaseId>,
     stuck: BTreeSet<DatabaseId>,
+    /// One of those waits for an answer, and is not merely about to try again.
+    hangs: bool,
 }
 
 #[derive(Default)]
@@ -96,8 +98,11 @@ impl Host {
     pub(super) fn standing(&self, archive: &Archive) -> Standing {
         let is_open = |id| (self.0.copies.get(&id)).is_some_and(|it| it.inspect(|_| ()).is_ok());
         let is_absent = |&id: &DatabaseId| self.assignment(id).is_none() || !is_open(id);
-        let archivers = archive.archivers.lock().clone().into_iter();
+        let archivers = archive.archivers.lock().clone();
+        let hangs = archivers.values().any(|it| it.hangs());
+        let archivers = archivers.into_iter();
         Standing {
+            hangs,
             absent: self.hosted().filter(is_absent).collect(),
             stuck: (archivers.filter_map(|(id, it)| it.is_stuck().then_some(id))).collect(),
             clock: UnixMs::now(),
@@ -127,7 +132,7 @@ pub(super) async fn follow_partners(host: Host) {
             (node, told, asked_at, asked_at.elapsed())
         };
         let answers = join_all(asked.iter().copied().map(ask)).await;
-        let (is_any_stuck, is_early) = {
+        let (is_any_stuck, does_any_hang, is_early) = {
             let partners = &mut *archive.partners.write();
             partners.standings.clear();
             for (node, told, asked_at, took) in answers {
@@ -138,13 +143,15 @@ pub(super) async fn follow_partners(host: Host) {
             }
             (
                 partners.standings.values().any(|it| !it.stuck.is_empty()),
+                partners.standings.values().any(|it| it.hangs),
                 partners.readings.len() < 2 && changed_at.elapsed() < ASK_EVERY,
             )
         };
         let probe = || tokio::time::timeout(PROBE_TIMEOUT, archive.history.began());
         let could = is_any_stuck && matches!(probe().await, Ok(Ok(Some(_))));
         // Twice in a row, since an archive that has just come back finds every uploader stuck.
-        archive.partners.write().may_stand_in = could && could_before;
+        // One that hangs has used up the time for that.
+        archive.partners.write().may_stand_in = could && (could_before || does_any_hang);
         could_before = could;
         let pause = if is_early {
             ASK_AT_FIRST_EVERY
