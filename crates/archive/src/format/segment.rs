@@ -136,3 +136,30 @@ impl Segment {
         .ok_or(Flaw::Inconsistent)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trailer_from_before_stalls_is_read() {
+        let (end, time) = (LogPoint::GENESIS, UnixMs(1));
+        let name = SegmentName {
+            start: Position(0),
+            end: end.position,
+            time,
+        };
+        let marks = vec![Mark {
+            time,
+            position: end.position,
+        }];
+        let (seal, offset) = (
+            Seal::new(&[1; 32], "segment"),
+            name.trailer_offset() as usize,
+        );
+        let mut object = vec![0; offset];
+        seal.append(&mut object, &crate::format::encode(&(end, &marks)));
+        let trailer = Trailer::decode(&object[offset..], name, &seal).unwrap();
+        assert_eq!((trailer.marks, trailer.stalls), (marks, Vec::new()));
+    }
+}
