@@ -5,7 +5,7 @@
 //! another program may still take it. A large change then pauses, with its mailbox closed, rather
 //! than use up what the other mailboxes need to delete mail.
 //!
-//! Mail apps make a Trash folder and set `$Junk` on their way to deleting. So each account may add
+//! Mail apps make a Trash folder and set `$Junk` on their way to deleting. So each account in use may add
 //! a few names and keywords even to a full disk.
 
 use candor_store::{PAGE_BYTES, ReadPages, WritePages};

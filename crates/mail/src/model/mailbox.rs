@@ -1,6 +1,6 @@
 //! One account's mail, as one job sees it.
 
-use candor_store::{ReadPages, WritePages};
+use candor_store::{PAGE_BYTES, ReadPages, WritePages};
 use candor_tree::Tree;
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +9,7 @@ use super::folders::FolderState;
 use super::names::{Named, Tally};
 use super::stop::{increase, reduce};
 use super::stored::StoredId;
-use super::{Result, Stop, directory, keys, limits, records};
+use super::{Result, Stop, directory, disk_space, keys, limits, records};
 use crate::{Address, Flags, FolderId, INBOX, InternalDate, ModSeq, Refusal, Uid, Uses};
 
 #[derive(Clone, Copy)]
@@ -168,6 +168,8 @@ impl<'a> Mailbox<'a> {
         if let Some(tree) = self.tree {
             return Ok(tree);
         }
+        // It has no mail to delete, so it gets none of what a full disk keeps for that.
+        disk_space::require(pages, PAGE_BYTES as u64)?;
         let tree = *self.tree.insert(Tree::create(pages)?);
         let mut listing = directory::require(pages, self.address)?;
         listing.root = Some(tree.root());

@@ -244,6 +244,17 @@ fn a_large_change_pauses_on_a_full_disk_until_deleting_makes_room() {
 }
 
 #[test]
+fn an_account_that_never_had_mail_takes_no_page_of_a_full_disk() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.store.limit_growth(None);
+    let subscribe = Change::Subscribe { name: INBOX.into() };
+    for change in [create_folder("Trash"), subscribe] {
+        assert_eq!(lone.change(BOB, change), Err(Refusal::NoRoom));
+    }
+    assert!(lone.tree(BOB).is_none());
+}
+
+#[test]
 fn an_account_can_add_only_a_few_names_and_keywords_to_a_full_disk() {
     let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
     lone.fill(inbox, 3000);
