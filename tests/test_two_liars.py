@@ -3,6 +3,7 @@
 import contextlib
 import json
 import time
+import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -102,3 +103,14 @@ class TwoLiars(ClusterCase):
         self.deliver("second")
         [uid] = [uid for uid, body in self.inbox().items() if body == mail.message("second", SIZE)]
         self.assertGreater(uid, highest)
+
+    # Known issue: no disk and no note has a trace of the mail, so nothing tells of its loss.
+    @unittest.expectedFailure
+    def test_mail_that_both_disks_forget_without_a_trace_is_kept(self):
+        self.drop_the_third()
+        self.lie()
+        self.deliver("precious")
+        self.crash()
+        in_parallel(lambda node: node.start(), self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assertIn(mail.message("precious", SIZE), self.inbox().values())
