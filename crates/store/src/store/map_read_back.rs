@@ -35,7 +35,7 @@ pub(crate) struct MapChecked {
     through: Position,
     checked: Option<MapExtent>,
     root: Root,
-    result: Result<(), Finding>,
+    findings: Vec<Finding>,
 }
 
 impl MapReadBack {
@@ -82,12 +82,12 @@ impl Store {
         let (config, root, known) = (self.config, root.clone(), state.checked);
         self.map_read_back.is_under_way = true;
         self.proceed(Routine::start(move |io| async move {
-            let result = read(&io, &config, &root, known).await;
+            let findings = read(&io, &config, &root, known).await;
             Finished::MapReadBack(MapChecked {
                 through,
                 checked,
                 root,
-                result,
+                findings,
             })
         }));
     }
@@ -95,30 +95,30 @@ impl Store {
     pub(super) fn map_read_back_done(&mut self, done: MapChecked) {
         let (state, root) = (&mut self.map_read_back, &self.checkpoints.root);
         state.is_under_way = false;
-        let Err(finding) = done.result else {
+        if done.findings.is_empty() {
             (state.through, state.failures) = (done.through, 0);
             state.checked = done.checked.or(state.checked);
-            return;
-        };
-        let is_replaced = match finding.file.kind {
-            FileKind::Root => root.sequence != done.root.sequence,
-            _ => root.map.generation != done.root.map.generation,
-        };
-        if !is_replaced {
+        }
+        let mut findings = done.findings;
+        findings.retain(|finding| match finding.file.kind {
+            FileKind::Root => root.sequence == done.root.sequence,
+            _ => root.map.generation == done.root.map.generation,
+        });
+        if !findings.is_empty() {
             state.failures = state.failures.saturating_add(1);
             state.pause = (state.failures >= FAILURES_UNTIL_LOST).then_some(None);
             self.checkpoints.request_snapshot();
+        }
+        for finding in findings {
             self.out.push(Event::Finding(finding));
         }
     }
 }
 
-async fn read(
-    io: &Io,
-    config: &Config,
-    root: &Root,
-    known: Option<MapExtent>,
-) -> Result<(), Finding> {
-    root.check(io, config).await?;
-    map::read_beyond(io, config, known, root.map, |_| Ok(())).await
+async fn read(io: &Io, config: &Config, root: &Root, known: Option<MapExtent>) -> Vec<Finding> {
+    let in_root = root.check(io, config).await.err();
+    // A bad root has the map replaced too, so this is the last chance to report damage in any of it.
+    let known = known.filter(|_| in_root.is_none());
+    let in_map = map::read_beyond(io, config, known, root.map, |_| Ok(())).await;
+    in_root.into_iter().chain(in_map.err()).collect()
 }
