@@ -2,8 +2,6 @@
 
 import json
 import os
-import socket
-import struct
 import time
 import unittest
 
@@ -14,7 +12,6 @@ from harness.disk import LOG_BYTES
 from harness.fleet import Fleet
 from harness.identity import Issuer, Key
 from harness.imap import ImapError
-from harness.network_cluster import NetworkCluster
 from harness.system import claim_ports, is_running, wait_until
 from test_clones import linked
 from test_logins import encode, set_auth
@@ -107,41 +104,6 @@ class DisksSmallerThanTheRing(ClusterCase):
     def test_an_empty_mailbox_takes_mail_for_more_than_a_lap_of_the_ring(self):
         for count in range(2 * LOG_BYTES >> 20):
             self.assertTrue(happens(self.saves_and_deletes, 8), f"it takes no more after {count} MiB")
-
-
-class PausedNode(ClusterCase):
-    def setUp(self):
-        super().setUp()
-        self.cluster = NetworkCluster(self.folder, databases=1, users=1)
-        self.addCleanup(self.cluster.destroy)
-        self.cluster.start()
-        # A node that is slow to get its links back does ask for its client, so there are several tries.
-        self.is_lost = any(self.loses_mail(f"Work{number}") for number in range(5))
-
-    def loses_mail(self, folder):
-        self.cluster.wait_healthy()
-        active = self.cluster.node(self.cluster.databases()[0]["active"])
-        sender, router = self.cluster.others(active)[0], self.cluster.network.router
-        owner, leaver = active.imap(USER), sender.imap(USER)
-        owner.ok(f"CREATE {folder}")
-        sender.pause()
-        leaver.socket.sendall(f"a DELETE {folder}\r\n".encode())
-        time.sleep(0.3)
-        # As after a timeout, the client's kernel forgets the connection, and the node hears nothing.
-        router.run(f"ip link set {sender.host.cable} down")
-        leaver.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        leaver.close()
-        router.run(f"ip link set {sender.host.cable} up")
-        # Longer than a command may run without its client being asked for.
-        time.sleep(2.5)
-        owner.ok(f"APPEND {folder}", mail.message("saved"))
-        sender.resume()
-        return happens(lambda: "[NONEXISTENT]" in owner.run(f"STATUS {folder} (MESSAGES)").text, 4)
-
-    # Known issue: the command is dated from the node's waking, so its client is taken to be there.
-    @unittest.expectedFailure
-    def test_a_command_whose_client_left_unseen_deletes_no_later_mail(self):
-        self.assertFalse(self.is_lost)
 
 
 class RemovedNode(Fleet, Moves, ClusterCase):

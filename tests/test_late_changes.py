@@ -233,3 +233,36 @@ class BehindAPartition(ClusterCase):
         self.cluster.wait_healthy()
         time.sleep(3 * SETTLE_SECONDS)
         self.assertEqual(owner.status("INBOX")["MESSAGES"], 1)
+
+
+class PausedNode(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        self.cluster = NetworkCluster(self.folder, databases=1, users=1)
+        self.addCleanup(self.cluster.destroy)
+        self.cluster.start()
+
+    def loses_mail(self, folder):
+        self.cluster.wait_healthy()
+        active = self.cluster.node(self.cluster.databases()[0]["active"])
+        sender, router = self.cluster.others(active)[0], self.cluster.network.router
+        owner, leaver = active.imap(USER), sender.imap(USER)
+        owner.ok(f"CREATE {folder}")
+        sender.pause()
+        leaver.socket.sendall(f"a DELETE {folder}\r\n".encode())
+        time.sleep(0.3)
+        # As after a timeout, the client's kernel forgets the connection, and the node hears nothing.
+        router.run(f"ip link set {sender.host.cable} down")
+        leaver.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        leaver.close()
+        router.run(f"ip link set {sender.host.cable} up")
+        # Longer than a command may run without its client being asked for.
+        time.sleep(2.5)
+        owner.ok(f"APPEND {folder}", mail.message("saved"))
+        sender.resume()
+        time.sleep(4)
+        return "[NONEXISTENT]" in owner.run(f"STATUS {folder} (MESSAGES)").text
+
+    def test_a_command_whose_client_left_unseen_deletes_no_later_mail(self):
+        # A node that is slow to get its links back asks for its client anyway, so there are several tries.
+        self.assertFalse(any(self.loses_mail(f"Work{number}") for number in range(5)))

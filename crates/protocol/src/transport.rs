@@ -1,6 +1,7 @@
 //! What a session knows of the connection beneath it.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream, Join};
 
@@ -23,6 +24,11 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
     /// not hide that.
     fn has_hung_up(&self) -> bool {
         false
+    }
+
+    /// How long ago the other end was last heard. A process that was paused can't tell that itself.
+    fn silence(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Sends a line of a few bytes, and succeeds once the other end has taken some of it. An end

@@ -3,15 +3,18 @@
 //! TCP hides most losses within a round trip or two, and stalls for 200 ms on the few others.
 //! So pings take seconds to show what the count of retransmissions shows at once.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use candor_replica::PacketCounts;
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 
-/// Linux's `struct tcp_info` as of 4.19, and the places of three of its fields.
+/// Linux's `struct tcp_info` as of 4.19, and the places of five of its fields.
 type Words = [u32; 56];
+const LAST_DATA_RECV: usize = 13;
+const LAST_ACK_RECV: usize = 14;
 const TOTAL_RETRANS: usize = 25;
 const DATA_SEGS_OUT: usize = 39;
 const DSACK_DUPS: usize = 54;
@@ -35,6 +38,13 @@ pub fn count_packets(sockets: &[OwnedFd]) -> Option<PacketCounts> {
         counts.lost = counts.lost.wrapping_add(lost);
     }
     Some(counts)
+}
+
+/// How long ago the kernel last heard from the other end, whether or not this process was running.
+pub fn silence_of(socket: &impl AsFd) -> Option<Duration> {
+    let info = HAS_ALL_FIELDS.then(|| getsockopt(socket, TcpInfo))?.ok()?;
+    let ms = info[LAST_DATA_RECV].min(info[LAST_ACK_RECV]);
+    Some(Duration::from_millis(ms.into()))
 }
 
 #[cfg(test)]

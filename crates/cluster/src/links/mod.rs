@@ -8,7 +8,7 @@ pub(crate) mod credentials;
 pub(crate) mod framing;
 pub(crate) mod handshake;
 mod lane;
-mod losses;
+pub(crate) mod losses;
 mod peer;
 mod queue;
 #[cfg(test)]

@@ -67,6 +67,11 @@ impl Transport for ClientStream {
         !events.is_ok_and(|events| events.is_empty())
     }
 
+    fn silence(&self) -> Duration {
+        let silence = self.socket().ok().and_then(candor_cluster::silence_of);
+        silence.unwrap_or_default()
+    }
+
     /// Nagle's algorithm keeps the line's end back until its start has been acknowledged. So that
     /// shows the acknowledgement, which otherwise only an unsafe call could read.
     async fn probe(&mut self, line: &[u8]) -> io::Result<()> {

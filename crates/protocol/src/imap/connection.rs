@@ -308,7 +308,8 @@ impl<T: Transport> Connection<T> {
 /// same as leaving, until the server writes something.
 impl<T: Transport> Caller for Connection<T> {
     async fn still_waits(&mut self) -> bool {
-        if !self.stream.has_hung_up() && self.command_began.elapsed() < PROBE_AFTER_WAIT {
+        let waited = self.command_began.elapsed().max(self.stream.silence());
+        if !self.stream.has_hung_up() && waited < PROBE_AFTER_WAIT {
             return true;
         }
         let asked = Instant::now();
