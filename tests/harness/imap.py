@@ -3,7 +3,7 @@
 import re
 from dataclasses import dataclass
 
-from .system import connect
+from .system import awaiting_greeting, connect
 
 LITERAL = re.compile(rb"\{(\d+)\}\r\n$")
 TOKEN = re.compile(rb'[()]|"(?:[^"\\]|\\.)*"|~?\{\d+\}\r\n|(?:[^ ()\[\r\n]|\[[^\]]*\])+')
@@ -81,7 +81,8 @@ class Imap:
         self.socket = connect(address, timeout)
         self.input = self.socket.makefile("rb")
         self.tags = 0
-        self.greeting = self.line()
+        with awaiting_greeting(self.socket):
+            self.greeting = self.line()
 
     def close(self):
         self.input.close()

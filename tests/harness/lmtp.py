@@ -1,6 +1,6 @@
 """An LMTP client that hides nothing of the dialogue."""
 
-from .system import connect
+from .system import awaiting_greeting, connect
 
 
 def stuffed(message):
@@ -19,7 +19,8 @@ class Lmtp:
     def __init__(self, address, timeout=90, connect=connect):
         self.socket = connect(address, timeout)
         self.input = self.socket.makefile("rb")
-        self.expect(220)
+        with awaiting_greeting(self.socket):
+            self.expect(220)
         self.send(b"LHLO client.test\r\n")
         self.extensions = self.expect(250).splitlines()[1:]
 

@@ -1,5 +1,6 @@
 """Ports, processes and waiting."""
 
+import contextlib
 import random
 import socket
 import time
@@ -33,6 +34,18 @@ def connect(address, timeout):
     connection = socket.create_connection((host, int(port)), timeout)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return connection
+
+
+@contextlib.contextmanager
+def awaiting_greeting(connection):
+    """Linux may drop a handshake without a reset as its listener closes. A keepalive then gets one."""
+    if connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE):
+        yield
+        return
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    yield
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
 
 
 def wait_until(condition, what, seconds=60, pause=0.02):
