@@ -226,12 +226,16 @@ impl Cluster {
         }
         let last = std::mem::replace(&mut self.moves.latest, new.placement());
         if let Some(&joining) = new.copies.iter().find(|it| !last.copies.contains(it)) {
+            let leaving = last.copies.iter().find(|it| !new.copies.contains(it));
+            let leaving = *leaving.expect("one has left");
             for (page, version) in self.moves.owed.remove(&joining).unwrap_or_default() {
-                assert!(
-                    self.sources.has_seen_right(joining, page, version)
-                        || self.moves.lost.contains(&page),
-                    "unverified copy: node {joining} replaces another, and never read page {page} right"
-                );
+                if !self.sources.has_seen_right(joining, page, version) {
+                    assert!(
+                        self.moves.lost.contains(&page),
+                        "unverified copy: node {joining} replaces another, and never read page {page} right"
+                    );
+                    (self.sources).note_came_without(joining, page, version, leaving);
+                }
             }
             // A page that has been repaired since is no excuse in the next move.
             let copies = (MACHINES.iter()).filter_map(|&node| self.nodes[node].replica());
@@ -241,8 +245,7 @@ impl Cluster {
             self.totals
                 .add(Path::RebuiltFromActiveAlone, is_alone.into());
             if !self.swarm.harms.is_empty() && self.random.random_bool(0.1) {
-                let leaving = last.copies.iter().find(|it| !new.copies.contains(it));
-                self.leave_last_source(*leaving.expect("one has left"));
+                self.leave_last_source(leaving);
             }
             self.moves.closed.push(last);
         } else if last.closing.is_some() {

@@ -46,6 +46,9 @@ struct Holdings {
     was_out_of_room: bool,
     /// Forcing made it a copy in this epoch. Earlier log was given up without regard to it.
     forced_in: Epoch,
+    /// Versions that no copy could give it in its move, with the copy that it replaced. Their log
+    /// may have been given up while that one still counted.
+    came_without: FxHashMap<PageId, (Position, NodeId)>,
 }
 
 #[derive(Default)]
@@ -67,6 +70,10 @@ impl Sources {
         self.0[node].forced_in = epoch;
     }
 
+    pub fn note_came_without(&mut self, node: NodeId, page: PageId, at: Position, old: NodeId) {
+        self.0[node].came_without.insert(page, (at, old));
+    }
+
     /// A clone must keep the log that it was copied with, like the original.
     pub fn note_new_spare(&mut self, node: NodeId, is_clone: bool) {
         let ours = &mut self.0[node];
@@ -84,7 +91,7 @@ impl Sources {
     /// The node has deleted its copy.
     pub fn forget(&mut self, node: NodeId) {
         let ours = &mut self.0[node];
-        (ours.log, ours.seen_by_this_copy) = Default::default();
+        (ours.log, ours.seen_by_this_copy, ours.came_without) = Default::default();
     }
 
     pub fn has_seen_right(&self, node: NodeId, page: PageId, version: Position) -> bool {
@@ -191,11 +198,14 @@ impl Sources {
                 covers(&ours.seen_right) || covers(&ours.saved),
                 "last source given up: node {node} dropped record {record}, and never saw page {page} right"
             );
+            let has_had =
+                |it: &Holdings| it.ever_logged.contains(&record) || covers(&it.seen_right);
             for other in copies.into_iter().filter(|&it| it != node) {
                 let theirs = &self.0[other];
+                let replaced = (theirs.came_without.get(page)).filter(|it| record.position <= it.0);
                 assert!(
-                    theirs.ever_logged.contains(&record)
-                        || covers(&theirs.seen_right)
+                    has_had(theirs)
+                        || replaced.is_some_and(|&(_, old)| has_had(&self.0[old]))
                         || record.epoch < theirs.forced_in
                         || ours.was_out_of_room,
                     "precaution given up: node {node} dropped record {record}, and node {other} never had page {page}"
