@@ -90,26 +90,21 @@ These four mends were made by the one who checked. A third person has since chec
 | Two mends by the one who checked. Before each check at rest the simulator makes the active the preferred copy, so "never quiet" and "an upload stays" have their old text and limits; the preference is put back for the single faults. The storm's ackers get their 50 ms once, and the active must have moved by then | As strict: both verdicts have the text and limits that they had before returns existed, and a preference that does not take fails the run |
 | A change that may have been made is now `InDoubt`, not `Unavailable`. Two tests of quarantine (`a_batch_that_loses_a_page_of_its_spool…`, `a_long_change_that_loses_its_receipt…`) and three of the router expect that. The simulator's history and the outside checker no longer allow a change that was refused outright to take effect | Stricter. Checked by another: each test still demands one exact answer, and the simulator drops just the refused change's own entry. The outside checker does not yet apply the rule to the shared and the raced message |
 | Deleting an account no longer waits for a long change or a quarantine. `nobody_sees_half_a_change…` and `only_the_owner_of_a_lost_page…` list a change of quota in its place. In `a_long_change_happens_once_and_leaks_nothing…`, a change whose account was deleted under it gets `NoSuchAccount` | The promise has changed. The checks for leaks and for the next owner's mail are the same, and now meet a deletion half way through a change. Checked by another: as strict. COPY, MOVE and STORE were not crossed with a deletion, and now are |
-| Runs of `moving` may have several lying disks, and one finished move in ten rots a page on the three copies. Every move must end, and the last checks always run. The new copy need not have read a page for which an active has found no source, and old files may stay while all three copies call a page unrepairable. A dismissed node is given the hint that its watch would give | More faults, and no run is excused any longer. The two exceptions follow from moving without a lost page, which before ended the run unchecked. The draws of each seed differ. Checked by another: it was **looser** in one way, since a page that an active had once lacked was excused in every later move. Mended: the excuse ends with a move unless the page is still lost. The 200 seeds pass |
-| The single fault `FullCoordinator`: if the role was returning to the preferred copy anyway, and that claim took the one write that was left, the coordinator gets room again (`cluster` seed 94, once map read-backs had shifted it). Mail must then flow as before. And only copies that serve or stream note commits, as in the product | Any other claim still fails the run. A claim that cannot be published waits just the same with a dead coordinator. Not yet checked by another |
+| Runs of `moving` may have several lying disks, and one finished move in ten rots a page on the three copies. Every move must end, and the last checks always run. The new copy need not have read a page for which an active has found no source, and old files may stay while all three copies call a page unrepairable. A dismissed node is given the hint that its watch would give | More faults, and no run is excused any longer. The two exceptions follow from moving without a lost page, which before ended the run unchecked. The draws of each seed differ. Checked by another: it was **looser** in one way, since a page that an active had once lacked was excused in every later move. Mended: the excuse ends with a move unless the page is still lost. The 200 seeds pass. A third person read the mend that forgets repaired pages after each move: it only takes excuses away |
+| The single fault `FullCoordinator`: if the role was returning to the preferred copy anyway, and that claim took the one write that was left, the coordinator gets room again (`cluster` seed 94, once map read-backs had shifted it). Mail must then flow as before. And only copies that serve or stream note commits, as in the product | Any other claim still fails the run. A claim that cannot be published waits just the same with a dead coordinator. Checked by another: **looser** in one corner, and not mended. A run in which the preferred copy has claimed the role, for whatever reason, goes on with a working coordinator, and that holds for `DeadCoordinator` too. Every other run is judged as before, with the same limits and draws |
 | A restore of etcd is noticed now. `test_forcing.BrokenPromise` expected the loss after `snapshot restore`: it keeps every assertion, but copies etcd's files back, which nobody can see, and two new tests demand that the snapshot loses nothing. The model's two `not_survived` searches must now hold, and still break with `BelieveRestore`. "A move and a restore" has two changes of ackers again. The simulator lost `may_save`. It makes a restore visible where it used to skip it, or where a deposed active is alive in a run with moves; all others stay hidden. Both passives are lost before one move in five, not ten, since the new restores left only nine lone rebuilds where ten are demanded | Checked by another: no assertion or floor was lowered. The rate was raised to meet a floor, which adds faults. The model no longer demands a lone rebuild after a restore, and drawn runs never hide a restore from a deposed active while copies move: that loss is open, and has its own test |
 | `a_change_that_outlasts_a_call_s_timeout…` demanded that exactly one rename or delete crossed the failover, but other clients count too. It now asserts that its own rename is unanswered when the active dies | Stricter: before, the one could be another client's. Checked by another: as strict, since its own rename must still be answered as done |
 | "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Checked by another: as strict for every other copy, and for that one from the forced epoch on |
-| The store's simulation takes three more causes: pages that a checkpoint for room left pending, pages that were written again after a lost tail, and a lie about the first root that a power cut took off the ledger ([why](bugs/three-false-verdicts-on-the-store.md)) | Each needs that very event first, and the full check must still find every wrong page. Not yet checked by another |
-| Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip. Its clients list UIDs up to 2^24 instead of 2^16 | The product now skips UIDs after an activation that no trusted copy vouches for. Any other gap, and any reuse, still fails, and runs with no such activation are judged as before. Not yet checked by another |
-| `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | It was **looser**: any closed connection passed, a dead node's too. Mended: the test demands the `BYE` of a change in doubt, no tagged answer, and then the end |
-| `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | Not yet checked by another |
 | `believing_a_restored_record_deletes_a_copy_that_is_needed` scripts its fault, where it searched 200 seeds. Its sabotage also skips the wait for two whole copies | With the later checks before a deletion, none of those seeds reached the verdict. The verdict and the control without sabotage are the same, but drawn faults no longer show it. Checked by another: the same verdict for the same sabotage, on one schedule where there were many |
-| "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Not yet checked by another |
 | The store's simulation takes three more causes: pages that a checkpoint for room left pending, pages that were written again after a lost tail, and a lie about the first root that a power cut took off the ledger ([why](bugs/three-false-verdicts-on-the-store.md)) | Mended, not loosened: each excuse needs that very event first, the reports of pages took the first two already, the third needs an entry in the ledger, and the full check must still find just the wrong pages. Only the third has a seed as a test |
-| Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip. Its clients list UIDs up to 2^24 instead of 2^16 | It was **looser**: one message could show two UIDs a skip apart, as a wrong COPYUID would, and UIDs could go back by a skip. Mended: `history::check_skips` demands that a folder's UIDs stay distinct and in order when the skips are taken out. Any other gap, and any reuse, still fails |
+| Once a record has had `skips`, the simulator's judge takes UIDs modulo the size of a skip. Its clients list UIDs up to 2^24 instead of 2^16 | It was **looser**: one message could show two UIDs a skip apart, as a wrong COPYUID would, and UIDs could go back by a skip. Mended: `history::check_skips` demands that a folder's UIDs stay distinct and in order when the skips are taken out. Any other gap, and any reuse, still fails. A third person read that mend: it only adds a demand |
 | `test_salvage` expects the STORE that a lost page stops half way to end its session, where it expected a refusal: [bugs/refused-changes-happened-anyway.md](bugs/refused-changes-happened-anyway.md). What it demands of the salvage is the same | It was **looser**: any closed connection passed, a dead node's too. Mended: the test demands the `BYE` of a change in doubt, no tagged answer, and then the end |
 | `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | As strict: the consent matters only in those rounds, where the test expected the deletions all along. `a_source_without_any_mail_empties_no_account_unless_it_may` demands the refusal |
-| `believing_a_restored_record_deletes_a_copy_that_is_needed` scripts its fault, where it searched 200 seeds. Its sabotage also skips the wait for two whole copies | With the later checks before a deletion, none of those seeds reached the verdict. The verdict and the control without sabotage are the same, but drawn faults no longer show it. Not yet checked by another |
-| `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Not yet checked by another |
 | `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Checked by another: as strict. Only the set-up changed, which also restarts the cluster's etcd while its nodes are paused. On 509fc70 the clone takes the mail, which is the verdict meant |
 | No disk lies beside a visible restore while another copy has never had any log, since two empty copies rightly wait (`cluster` 8100848). `DeleteOnOldRecord` also skips the two new conditions of a deletion | Checked by another: it leaves out only a mix of faults that the runs never had before restores were visible. The sabotage only deletes sooner |
 | UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again |
 | The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Not yet checked by another |
 | The harness's IMAP and LMTP clients turn on TCP keepalives until the greeting. One connected 12 ms into a node's kill and waited 90 s, long after that process was gone. Linux can drop a handshake without a reset as its listener closes: a bare Python listener did so to 3 of 7,924 connections | No limit changed. A live server's kernel answers a keepalive, so one that does not greet still times out. Not yet checked by another |
 | A move may finish without a page that no copy could give. For records up to that version of that page, "precaution given up" now asks whether the new copy or the one that it replaced had the record or the page. In `moving`, seed 9300670 at that time, the log had been released seconds before the move began, while three copies had the page | Not yet checked by another |
+| UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again. A third person read that mend: it only narrows what passes |
+| The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Checked by another: as strict. The same steps run in the same order |

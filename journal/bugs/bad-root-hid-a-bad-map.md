@@ -8,4 +8,4 @@
 
 **Fix.** After a bad root it reads the whole map too, and reports both. That costs one read of the map, then.
 
-**Test.** The one above, but only when the read-back comes before the scrubber.
+**Test.** `a_bad_root_does_not_hide_a_bad_map_from_the_read_back`, in the simulator.

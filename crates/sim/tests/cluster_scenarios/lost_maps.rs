@@ -57,6 +57,20 @@ fn disks_that_never_take_their_map_or_root_keep_the_log_and_start_from_it() {
 }
 
 #[test]
+fn a_bad_root_does_not_hide_a_bad_map_from_the_read_back() {
+    scenario_of(0, |cluster, [_, passive, _]| {
+        let kinds = [FileKind::MapA, FileKind::MapB, FileKind::Root];
+        drop_writes(cluster, &[passive], &kinds, u64::MAX);
+        let found = |it: &Cluster| it.count(Path::FileDamageFound);
+        assert_eq!(found(cluster), 0);
+        cluster.set_load(true);
+        assert!(cluster.run_until(120 * SECOND, |it| found(it) > 0));
+        assert_eq!(found(cluster), 2, "one read-back reports both");
+        cluster.disk(passive).clear_script();
+    });
+}
+
+#[test]
 fn maps_that_two_caches_lose_after_the_read_back_come_from_the_log_kept_for_the_third() {
     let script = |cluster: &mut Cluster, [active, passive, away]: [NodeId; 3]| {
         cluster.set_repair(unscrubbed());
