@@ -127,6 +127,27 @@ async fn a_stall_that_a_deposed_leader_saw_hides_nothing_that_its_successor_save
         .await;
 }
 
+// Known issue, expected to fail: only a later change overrules the stall.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "saved mail is left out")]
+async fn a_stall_that_a_deposed_leader_saw_hides_nothing_though_no_change_follows() {
+    let rig = begun().await;
+    let start = rig.copy.store.lock().end().position;
+    rig.copy.edit(0..8, 1);
+    let (epoch, end, ms) = (Epoch(1), rig.copy.store.lock().end().position, 3_600_000);
+    (rig.copy.stalls_elsewhere.lock()).push(Stall {
+        epoch,
+        start,
+        end,
+        ms,
+    });
+    rig.flush().await;
+    rig.copy.lead(Epoch(2));
+    rig.flush().await;
+    let restored = rig.restore(moment().await).await.unwrap();
+    assert!(restored == rig.copy.contents(), "saved mail is left out");
+}
+
 #[test]
 fn one_wrong_clock_is_outvoted() {
     let agreed = |clocks: &[u64]| agreed_time(&Vec::from_iter(clocks.iter().copied().map(UnixMs)));
