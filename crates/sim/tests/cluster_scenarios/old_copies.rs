@@ -1,0 +1,22 @@
+//! Copies that a move leaves behind.
+
+use candor_sim::cluster::{Cluster, MACHINES, NODES};
+
+use crate::SECOND;
+
+// Known issue, expected to fail: only the joining node has saved that the move was closing, and a
+// restore undoes that. It cannot tell that it has no voice, so it keeps its files.
+#[test]
+#[should_panic(expected = "an old copy stays")]
+fn a_joining_copy_goes_once_a_restore_has_undone_its_closing_move() {
+    let mut cluster = Cluster::calm_with_spare_nodes(0);
+    let active = cluster.active().unwrap();
+    let leaving = NODES.into_iter().find(|&it| it != active).unwrap();
+    cluster.back_up_coordinator();
+    cluster.begin_move(leaving, MACHINES[3]);
+    assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_some()));
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(SECOND);
+    cluster.restore_coordinator();
+    cluster.finish();
+}
