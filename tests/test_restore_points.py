@@ -48,8 +48,9 @@ class StalledUpload(ArchiveCase):
     def test_mail_is_archived_in_time_though_the_uploaders_requests_hang(self):
         self.start(databases=1, users=1).wait_healthy()
         self.flush()
-        wait_until(lambda: len(self.uploaders()) == 1, "one uploader")
-        [node], flows = self.uploaders(), threading.Event()
+        # Just after the start, the active may still be standing in.
+        node, flows = self.cluster.node(self.cluster.databases()[0]["active"] % 3 + 1), threading.Event()
+        wait_until(lambda: self.uploaders() == [node], "the usual uploader")
         relay = Relay(self, f"127.0.0.1:{self.archive.port}")
         relay.note = lambda request: flows.wait() and request
         flows.set()
