@@ -141,10 +141,12 @@ pub(super) async fn follow_partners(host: Host) {
                     partners.standings.insert(node, standing);
                 }
             }
+            // Or the active would upload too, for partners whose copies were only still opening.
+            let is_any_absent = partners.standings.values().any(|it| !it.absent.is_empty());
             (
                 partners.standings.values().any(|it| !it.stuck.is_empty()),
                 partners.standings.values().any(|it| it.hangs),
-                partners.readings.len() < 2 && changed_at.elapsed() < ASK_EVERY,
+                (partners.readings.len() < 2 || is_any_absent) && changed_at.elapsed() < ASK_EVERY,
             )
         };
         let probe = || tokio::time::timeout(PROBE_TIMEOUT, archive.history.began());
