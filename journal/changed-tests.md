@@ -103,9 +103,9 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Checked by another: as strict. Only the set-up changed, which also restarts the cluster's etcd while its nodes are paused. On 509fc70 the clone takes the mail, which is the verdict meant |
 | No disk lies beside a visible restore while another copy has never had any log, since two empty copies rightly wait (`cluster` 8100848). `DeleteOnOldRecord` also skips the two new conditions of a deletion | Checked by another: it leaves out only a mix of faults that the runs never had before restores were visible. The sabotage only deletes sooner |
 | UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again |
-| The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Not yet checked by another |
-| The harness's IMAP and LMTP clients turn on TCP keepalives until the greeting. One connected 12 ms into a node's kill and waited 90 s, long after that process was gone. Linux can drop a handshake without a reset as its listener closes: a bare Python listener did so to 3 of 7,924 connections | No limit changed. A live server's kernel answers a keepalive, so one that does not greet still times out. Not yet checked by another |
-| A move may finish without a page that no copy could give. For records up to that version of that page, "precaution given up" now asks whether the new copy or the one that it replaced had the record or the page. In `moving`, seed 9300670 at that time, the log had been released seconds before the move began, while three copies had the page | Not yet checked by another |
+| The harness's IMAP and LMTP clients turn on TCP keepalives until the greeting. One connected 12 ms into a node's kill and waited 90 s, long after that process was gone. Linux can drop a handshake without a reset as its listener closes: a bare Python listener did so to 3 of 7,924 connections | No limit changed. A live server's kernel answers a keepalive, so one that does not greet still times out. Checked by another: as strict, since only a connection that the server's kernel does not know ends sooner |
+| A move may finish without a page that no copy could give. For records up to that version of that page, "precaution given up" now asks whether the new copy or the one that it replaced had the record or the page. In `moving`, seed 9300670 at that time, the log had been released seconds before the move began, while three copies had the page | Checked by another: narrowly **looser**, since the excuse also covers such log if it is dropped after the move. It needs a page for which an active found no source, and "last source given up" is unchanged |
 | UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again. A third person read that mend: it only narrows what passes |
 | The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Checked by another: as strict. The same steps run in the same order |
 | `test_restore_points.StalledUpload` takes the node after the active for the uploader. Just after the start the active may be standing in, and a like set-up that took it once waited in vain | No limit or assertion changed. It fails without the fix, and passed 5 of 5 with it. Not yet checked by another |
+| `test_restore_points.StalledCommit`, new in this round, kills etcd before it pauses the passives, and so no longer waits for health. It failed 4 runs of 10: the waking passives can take over, and a failover forgets the stall | The same stall and the same assertion. The failover is an open bug, which `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early` now shows every time. Not yet checked by another |

@@ -17,12 +17,16 @@ RESTORE_POINT_SECONDS = 10
 
 
 class StalledCommit(ArchiveCase):
+    uses_etcd = True
+
     def test_a_restore_to_a_time_lacks_mail_that_was_saved_later(self):
         self.start(databases=1, users=1).wait_healthy()
         self.flush()
         active = self.cluster.node(self.cluster.databases()[0]["active"])
         session = active.lmtp()
         session.begin(USER)
+        # Or the passives may take over as they wake, and a failover forgets the stall: a known issue.
+        self.etcd.kill()
         for node in self.cluster.others(active):
             node.pause()
         with ThreadPoolExecutor() as pool:
@@ -34,7 +38,6 @@ class StalledCommit(ArchiveCase):
             for node in self.cluster.others(active):
                 node.resume()
             delivery.result()
-        self.cluster.wait_healthy()
         self.flush()
         self.assertEqual(self.mailbox(USER, self.restore("restored", "--at", then))["INBOX"], {})
 

@@ -107,6 +107,20 @@ async fn a_change_whose_commit_stalls_is_not_restored_too_early() {
         .await;
 }
 
+// Known issue, expected to fail: the stall is forgotten with the epoch.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has a change that was saved later")]
+async fn a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early() {
+    let rig = begun().await;
+    let old = rig.copy.contents();
+    rig.copy.log_without_commit(PageId(0));
+    let then = moment().await;
+    rig.copy.lead(Epoch(2));
+    rig.flush().await;
+    let restored = rig.restore(then).await.unwrap();
+    assert!(restored == old, "it has a change that was saved later");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stall_that_a_deposed_leader_saw_hides_nothing_that_its_successor_saved() {
     let rig = begun().await;
