@@ -34,7 +34,8 @@ fn the_cluster_keeps_its_promises_under_every_fault() {
             | Path::MoveCancelled
             | Path::MoveReopened
             | Path::RebuiltFromActiveAlone
-            | Path::CopyRemoved => 0,
+            | Path::CopyRemoved
+            | Path::LastSourceDismissed => 0,
             // These take several faults at once. Each has a scripted scenario as well.
             Path::PageLostBeyondHelp | Path::OnlyOwnersRefused => 5,
             _ => 20,
