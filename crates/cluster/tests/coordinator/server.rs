@@ -1,7 +1,7 @@
 //! A coordinator in a process of its own, which a test can kill, pause and roll back.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -206,11 +206,13 @@ async fn built_in_process() {
 }
 
 /// On a loopback address of its own, so that nothing takes the port while the server is down.
+/// The port is not found by listening: a child that another test is starting would keep that socket.
 fn free_address() -> SocketAddr {
+    const PORT_BELOW_EPHEMERAL: u16 = 19_379;
     static NEXT: AtomicU8 = AtomicU8::new(2);
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = Ipv4Addr::new(127, high, low, NEXT.fetch_add(1, Ordering::Relaxed));
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+    (host, PORT_BELOW_EPHEMERAL).into()
 }
 
 fn copy(from: &Path, to: &Path) {
