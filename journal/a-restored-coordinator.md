@@ -13,7 +13,7 @@ it was written. Every read or swap of a record fetches that key too, and then as
 
 | how it went back | how that shows |
 |---|---|
-| `snapshot restore` | The raft log begins anew. The key holds an earlier index, which the nodes keep within an eighth of the real one. They fill a young log to 128 entries |
+| `snapshot restore` | The raft log begins anew. The key holds an earlier index, which the nodes keep within an eighth of the real one, as of etcd's last change. They fill a young log to 128 entries |
 | Files copied back, or machines reverted | A running node sees an older revision than it saw before. That fails if all restart, or etcd passes that revision first |
 | Either, or the built-in coordinator's file | `candor coordinator restored` |
 

@@ -113,24 +113,29 @@ impl Coordinator {
 
     /// Never ends. Without it, no raft index is stored.
     pub async fn keep_looking_for_restores(&self) {
+        let mut revision = None;
         loop {
-            if let Err(error) = self.record_raft_index().await {
+            if let Err(error) = self.record_raft_index(&mut revision).await {
                 tracing::debug!(%error, "cannot check the coordinator for a restore");
             }
             sleep(LOOK_EVERY).await;
         }
     }
 
-    /// Keeps the stored index within an eighth of the real one.
-    async fn record_raft_index(&self) -> Result<(), CoordinatorError> {
+    /// Keeps the stored index within an eighth of the real one, as of the last change. Trial writes
+    /// lengthen the raft log too, but an idle cluster must store nothing.
+    async fn record_raft_index(&self, revision: &mut Option<u64>) -> Result<(), CoordinatorError> {
+        let mut is_due = false;
         loop {
             let deadline = Instant::now() + PATIENCE;
             let found = self.look(deadline).await?;
             let (raft_index, stored) = (found.raft_index(), found.generation);
-            if found.progress.is_none() {
+            let Some(progress) = found.progress else {
                 return Ok(());
-            }
-            if stored.is_none_or(|it| raft_index > it.raft_index + it.raft_index / 8 + 8) {
+            };
+            is_due |= *revision != Some(progress.revision) || raft_index < MIN_RAFT_INDEX;
+            let lags = |it: Generation| raft_index > it.raft_index + it.raft_index / 8 + 8;
+            if stored.is_none_or(|it| is_due && lags(it)) {
                 let new = Generation {
                     id: found.id(),
                     nonce: stored.map_or_else(random, |it| it.nonce),
@@ -139,6 +144,7 @@ impl Coordinator {
                 self.replace_generation(found, new, deadline).await?;
             }
             if raft_index >= MIN_RAFT_INDEX {
+                *revision = Some(progress.revision);
                 return Ok(());
             }
             self.write_nothing().await?;
