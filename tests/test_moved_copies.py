@@ -117,7 +117,8 @@ class MovedCopies(Moves, ClusterCase):
         self.assertEqual(removal.returncode, 1)
         self.assertIn("may have a copy of database 0", removal.stderr)
 
-    def test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page(self):
+    def drain_the_dead_holder_of_a_page(self):
+        """The other copies then lose that page, and none has met the loss yet."""
         self.start(nodes=4, databases=1, users=2, cache_mib=4, faulty_disks=True).wait_healthy()
         precious, lmtp = mail.message("precious", 200_000), self.cluster.living().lmtp()
         lmtp.deliver(address(0), precious)
@@ -134,6 +135,32 @@ class MovedCopies(Moves, ClusterCase):
         for node in self.cluster.others(old):
             Pages(node, 0).put({pages[len(pages) // 2]: bytes(16384)})
             node.fault("drop-page-cache")
+        return old
+
+    def test_no_dead_node_is_removed_before_the_pages_of_its_databases_have_been_read(self):
+        old = self.drain_the_dead_holder_of_a_page()
+        self.assertIn("may have an old copy", self.cluster.command("node remove", old.id).stderr)
+        self.assertIn(f"Node {old.id} is down, and may have old copies", self.cluster.command("status").stdout)
+
+    def test_a_drain_lasts_and_the_status_says_so_while_an_old_copy_is_needed(self):
+        self.start(nodes=4, databases=1, users=1, cache_mib=4, faulty_disks=True).wait_healthy()
+        old, (new,) = self.passives()[0], self.strangers()
+        others = [node for node in self.cluster.others(old) if node is not new]
+        old.kill()
+        self.assertEqual(self.cluster.command("node drain", old.id, "--wait").returncode, 0)
+        # One copy alone cannot spare it.
+        for node in others:
+            node.kill()
+        old.start()
+        wait_until(lambda: f"Node {old.id} keeps old copies" in self.cluster.command("status").stdout, "the note")
+        self.assertNotIn("drained", self.cluster.command("fleet").stdout)
+        for node in others:
+            node.start()
+        self.assertIn("has ended", self.cluster.command("node drain", old.id, "--wait").stdout)
+        self.assertEqual(old.status()["nodes"][old.id - 1]["old_copies"], [])
+
+    def test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page(self):
+        old = self.drain_the_dead_holder_of_a_page()
         self.cluster.command("verify")
         wait_until(lambda: self.cluster.quarantine()["mailboxes"], "the quarantine")
         removal = self.cluster.command("node remove", old.id)

@@ -9,4 +9,4 @@ so the node that had the page could never get a link again.
 pages. `--abandon-old-copies` is the operator's consent (`test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page`).
 
 **Cost.** The removal waits up to a minute, and with large databases must be repeated. The request takes an optional body. Nobody knows which old copies a silent
-node has, so any lost page holds it up. Damage that nobody has met yet does not: run `candor verify` before removing a node that could still return.
+node has, so any lost page holds it up. Damage that nobody has met yet is [another bug](dead-node-was-removed-before-any-page-was-read.md).

@@ -115,6 +115,14 @@ impl Assignment {
         self.copies.iter().copied().chain(joining)
     }
 
+    /// Whether `node` may once have had one of the three copies, which began on the nodes `first`.
+    /// Each change of a copy raises the placement's number by two at least. So if the newcomers
+    /// account for all of that, only first nodes have left.
+    pub fn may_have_left(&self, node: NodeId, first: &[NodeId]) -> bool {
+        let newcomers = self.copies.iter().filter(|it| !first.contains(it));
+        first.contains(&node) || self.placement_number > 2 * newcomers.count() as u64
+    }
+
     /// Whether `node` may delete its copy, if the coordinator has just answered with this record.
     /// `saved` is the placement on that node's disk. An older record has been restored from a backup,
     /// so it counts only where the two agree. One that is not published may still need the copy's log.

@@ -84,7 +84,7 @@ pub async fn verify(State(admin): Shared, Path(id): Path<u32>) -> Result<Json<Ve
 }
 
 /// Each reachable copy first catches up with all that the active has applied by now.
-async fn on_every_copy(
+pub(super) async fn on_every_copy(
     host: &Host,
     database: DatabaseId,
     verify: bool,

@@ -36,6 +36,9 @@ pub struct NodeLoad {
     pub draining: bool,
     /// With those that are moving to it.
     pub copies: usize,
+    /// As in the status.
+    #[serde(default)]
+    pub old_copies: Vec<DatabaseId>,
     pub actives: usize,
     /// The databases that are active here when all is well.
     pub preferred: usize,
@@ -78,13 +81,19 @@ pub(super) fn routes() -> Router<std::sync::Arc<Admin>> {
 async fn show(State(admin): Shared) -> Answer<FleetStatus> {
     let orders = admin.coordinator.orders().await?;
     let planner = admin.coordinator.planner_lease().await?.map(|it| it.holder);
-    let Observation { fleet, plan, moves } = admin.overseer.observe(orders).await;
+    let Observation {
+        fleet,
+        plan,
+        moves,
+        old_copies,
+    } = admin.overseer.observe(orders).await;
     let load = |node: &candor_planner::Node| NodeLoad {
         id: node.id,
         rack: admin.overseer.rack_of(node.id),
         up: node.is_up(),
         draining: node.is_draining,
         copies: 0,
+        old_copies: old_copies.get(&node.id).cloned().unwrap_or_default(),
         actives: 0,
         preferred: 0,
     };

@@ -1,28 +1,19 @@
 //! Adds a node to the cluster, or removes one.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_cluster::{Member, Orders};
-use candor_disk::DatabaseId;
-use candor_host::{CopyReport, Host};
 use candor_planner::COPIES;
 use candor_replica::NodeId;
 use candor_store::Epoch;
-use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 
 use super::error::parse_body;
 use super::{ApiError, Shared};
 use crate::config::{check_host_and_port, check_rack_name};
-
-/// Small databases are read through within this, so a removal may follow a drain at once.
-const OLD_COPY_PATIENCE: Duration = Duration::from_secs(60);
-const LOOK_AGAIN_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub struct Added {
@@ -100,7 +91,7 @@ pub(super) async fn remove(
     let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.is_some_and(|it| it.abandon_old_copies) => None,
-        true => needed_old_copy(host, node).await,
+        true => admin.readings.need_of(host, node).await,
         false => Some(format!("node {node} had a copy a moment ago; try again")),
     };
     let change = |orders: &mut Orders| {
@@ -138,40 +129,4 @@ pub(super) async fn remove(
         admin.overseer.learn(&orders.members);
     }
     Ok(Json(orders))
-}
-
-/// A copy that has moved away supplies pages until two others are whole, and a removed node cannot.
-/// A silent node holds up its removal only while a page is known to be lacking.
-async fn needed_old_copy(host: &Host, node: NodeId) -> Option<String> {
-    let deadline = Instant::now() + OLD_COPY_PATIENCE;
-    while let Some(report) = host.report(node).await {
-        let database = *report.copies.keys().next()?;
-        let lacking = lacking_pages(host).await;
-        if let Some(database) = lacking.iter().find(|it| report.copies.contains_key(it)) {
-            return Some(format!(
-                "database {database} lacks pages, and node {node} keeps an old copy of it"
-            ));
-        } else if Instant::now() >= deadline {
-            return Some(format!(
-                "node {node} keeps its old copy of database {database} until two others have read \
-                 all their pages; try again later"
-            ));
-        }
-        sleep(LOOK_AGAIN_DELAY).await;
-    }
-    let database = *lacking_pages(host).await.first()?;
-    Some(format!(
-        "database {database} lacks pages, and node {node} may have an old copy with them; start it"
-    ))
-}
-
-/// The databases of which some copy has found no source for a page.
-async fn lacking_pages(host: &Host) -> Vec<DatabaseId> {
-    let nodes = host.nodes();
-    let reports = join_all(nodes.iter().map(|&node| host.report(node))).await;
-    let copies = reports.into_iter().flatten().flat_map(|it| it.copies);
-    let lacks = |copy: &_| matches!(copy, CopyReport::Open(it) if it.pages_unrepairable > 0);
-    copies
-        .filter_map(|(id, copy)| lacks(&copy).then_some(id))
-        .collect()
 }

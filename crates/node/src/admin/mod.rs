@@ -16,6 +16,7 @@ pub mod members;
 mod metrics;
 pub mod moves;
 pub mod nodes;
+pub mod old_copies;
 pub mod quarantine;
 mod repair;
 pub mod status;
@@ -59,6 +60,7 @@ pub struct Admin {
     /// By protocol.
     pub connections: Vec<(&'static str, Connections)>,
     pub certificates: Certificates,
+    pub readings: old_copies::Readings,
 }
 
 type Shared = State<Arc<Admin>>;
@@ -144,6 +146,7 @@ impl Admin {
                 .map(|&id| NodeStatus {
                     rack: self.overseer.rack_of(id),
                     draining: draining.contains(&id),
+                    old_copies: survey.old_copies(host, id),
                     ..survey.node(id, suspects.remove(&id))
                 })
                 .collect(),

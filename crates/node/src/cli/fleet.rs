@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 use reqwest::Method;
 
@@ -44,12 +45,37 @@ pub async fn show(client: &Client, json: bool) -> anyhow::Result<()> {
         ""
     };
     say(format_args!("\n{rebalancing}{}", progress(&fleet, None)));
+    fleet.nodes.iter().filter_map(old_copies).for_each(say);
     Ok(())
+}
+
+fn old_copies(node: &NodeLoad) -> Option<String> {
+    let is_drained_unseen = node.draining && !node.up && node.copies == 0;
+    tell_of_old_copies(node.id, &node.old_copies, is_drained_unseen)
+}
+
+pub fn tell_of_old_copies(
+    node: NodeId,
+    databases: &[DatabaseId],
+    is_drained_unseen: bool,
+) -> Option<String> {
+    let names = Vec::from_iter(databases.iter().map(ToString::to_string)).join(", ");
+    match databases {
+        [] if is_drained_unseen => Some(format!(
+            "Node {node} is down, and may have old copies that are the last source of a page. \
+             Keep its disk until `candor node remove {node}` succeeds."
+        )),
+        [] => None,
+        _ => Some(format!(
+            "Node {node} keeps old copies (of database {names}), each until two others have read \
+             all their pages right. Keep its disk until then."
+        )),
+    }
 }
 
 fn row(node: &NodeLoad) -> [String; 6] {
     let up = if node.up { "up" } else { "DOWN" };
-    let draining = match (node.draining, node.copies) {
+    let draining = match (node.draining, node.copies + node.old_copies.len()) {
         (false, _) => "",
         (true, 0) => ", drained",
         (true, _) => ", draining",
@@ -95,7 +121,15 @@ impl Order {
             let load = load.context("the node has been removed")?;
             ensure!(load.draining, "the drain was cancelled");
             let (left, progress) = (load.copies, progress(fleet, Some(node)));
-            Ok((left > 0).then(|| format!("Copies left on node {node}: {left}. {progress}")))
+            Ok(match (left, old_copies(load)) {
+                // Nothing tells when those of a dead node can be spared, so they hold up no drain.
+                (0, Some(warning)) if !load.up => {
+                    say(warning);
+                    None
+                }
+                (0, kept) => kept,
+                _ => Some(format!("Copies left on node {node}: {left}. {progress}")),
+            })
         };
         self.give(&path, &format!("The drain of node {node}"), report)
             .await

@@ -54,6 +54,7 @@ pub fn render(status: &ClusterStatus) -> String {
     let mut notes: Vec<_> = status.databases.iter().flat_map(notes).collect();
     notes.extend(super::database::notes(status));
     notes.extend(status.nodes.iter().filter_map(suspicion));
+    notes.extend(status.nodes.iter().filter_map(|it| old_copies(status, it)));
     notes.extend(disks::notes(status));
     notes.extend(super::archive::notes(status));
     notes.extend((status.coordinator_problem.iter()).map(|problem| format!("Warning: {problem}")));
@@ -61,6 +62,12 @@ pub fn render(status: &ClusterStatus) -> String {
         text += &format!("\n\n{}", notes.join("\n"));
     }
     text
+}
+
+fn old_copies(status: &ClusterStatus, node: &NodeStatus) -> Option<String> {
+    let mut copies = status.databases.iter().flat_map(|it| &it.copies);
+    let is_drained_unseen = !node.up && copies.all(|it| it.node != node.id);
+    super::fleet::tell_of_old_copies(node.id, &node.old_copies, is_drained_unseen)
 }
 
 fn suspicion(node: &NodeStatus) -> Option<String> {

@@ -18,6 +18,7 @@ pub struct Observation {
     pub fleet: Fleet,
     pub plan: Plan,
     pub moves: Vec<(DatabaseId, MoveStatus)>,
+    pub old_copies: BTreeMap<NodeId, Vec<DatabaseId>>,
 }
 
 impl Overseer {
@@ -94,7 +95,13 @@ impl Overseer {
         let mut plan = candor_planner::plan(&fleet, &self.policy());
         stalled.retain(|id| !plan.cancel.contains(id));
         plan.cancel.extend(stalled);
-        Observation { fleet, plan, moves }
+        let old_copies = ids.iter().map(|&id| (id, survey.old_copies(host, id)));
+        Observation {
+            fleet,
+            plan,
+            moves,
+            old_copies: old_copies.collect(),
+        }
     }
 
     fn describe_database(&self, survey: &Survey, id: DatabaseId) -> (Database, Option<MoveStatus>) {

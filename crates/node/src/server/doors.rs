@@ -118,6 +118,7 @@ impl Doors {
         let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
 
         let admin = Admin {
+            readings: Default::default(),
             service: service.clone(),
             overseer: overseer.clone(),
             shutdown: shutdown.clone(),

@@ -37,6 +37,10 @@ pub struct NodeStatus {
     pub rack: String,
     /// It is to have no copy. `GET /v1/fleet` shows how far that is.
     pub draining: bool,
+    /// The databases that have moved away, and whose old copies it keeps as sources of pages.
+    /// Known only while it is up.
+    #[serde(default)]
+    pub old_copies: Vec<DatabaseId>,
     /// How reads, and so all checks, reach its disk. Set while it is up.
     pub read_path: Option<ReadPath>,
     /// Absent if the node is down, or its disk does not tell its size.

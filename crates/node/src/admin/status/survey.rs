@@ -44,6 +44,7 @@ impl Survey {
             up,
             rack: String::new(),
             draining: false,
+            old_copies: Vec::new(),
             read_path,
             disk,
             suspected: suspect.map(Into::into),
@@ -52,6 +53,18 @@ impl Survey {
 
     pub fn report(&self, node: NodeId) -> Option<&NodeReport> {
         self.0.get(&node)
+    }
+
+    pub fn old_copies(&self, host: &Host, node: NodeId) -> Vec<DatabaseId> {
+        let has_left = |id: &DatabaseId| {
+            (host.assignment(*id)).is_some_and(|it| it.hosts().all(|host| host != node))
+        };
+        let copies = self
+            .0
+            .get(&node)
+            .into_iter()
+            .flat_map(|it| it.copies.keys());
+        copies.copied().filter(has_left).collect()
     }
 
     pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
