@@ -90,6 +90,8 @@ struct Question<'a> {
     /// Without one, it is enough that there is an entry.
     password: Option<&'a [u8]>,
     was_tried: bool,
+    /// A server was ready for the search, whatever became of that.
+    was_heard: bool,
 }
 
 pub struct Directory {
@@ -99,7 +101,7 @@ pub struct Directory {
     /// The server that answered last is asked first.
     preferred: AtomicUsize,
     turns: Semaphore,
-    /// No server decided the last question.
+    /// No server was ready for the last search. One that then fails may do so for its name alone.
     is_down: AtomicBool,
     /// Users with an app password who were last seen to have no entry.
     gone: Mutex<HashSet<String>>,
@@ -189,35 +191,36 @@ impl Directory {
         // A bind without a password succeeds, as nobody. Some servers end a password at a NUL.
         match password.is_empty() || password.contains(&0) {
             true => Outcome::Wrong,
-            false => self.ask_any(address, Some(password)).await,
+            false => self.ask_any(address, Some(password)).await.0,
         }
     }
 
     /// Whether a user who has proved who they are still has an entry. While the directory is down,
-    /// its last word holds, or else yes. A queue alone is no outage, since anybody can make one.
+    /// its last word holds, or else yes. Neither a queue nor a failed search is an outage, since
+    /// anybody can cause those.
     pub async fn check_entry(&self, address: &str) -> Outcome {
-        let outcome = self.ask_any(address, None).await;
+        let (outcome, is_down) = self.ask_any(address, None).await;
         let mut gone = self.gone.lock();
         match outcome {
             Outcome::Right => _ = gone.remove(address),
             Outcome::Wrong => _ = gone.insert(address.into()),
-            _ if self.is_down.load(Ordering::Relaxed) && !gone.contains(address) => {
-                return Outcome::Right;
-            }
+            _ if is_down && !gone.contains(address) => return Outcome::Right,
             _ => {}
         }
         outcome
     }
 
-    async fn ask_any(&self, address: &str, password: Option<&[u8]>) -> Outcome {
+    /// Also says whether the directory is down.
+    async fn ask_any(&self, address: &str, password: Option<&[u8]>) -> (Outcome, bool) {
         let spellings = spelling::spellings(address);
         let filters = spellings.iter().map(|it| self.settings.filter_for(it));
         let Some(filters) = filters.collect::<Option<Vec<_>>>() else {
-            return Outcome::Wrong;
+            return (Outcome::Wrong, false);
         };
         let was_tried = false;
         let Ok(_turn) = timeout(QUEUE_TIMEOUT, self.turns.acquire()).await else {
-            return Outcome::Undecided { was_tried };
+            let is_down = self.is_down.load(Ordering::Relaxed);
+            return (Outcome::Undecided { was_tried }, is_down);
         };
         let mut question = Question {
             address,
@@ -225,6 +228,7 @@ impl Directory {
             attributes: spelling::compared_attributes(&self.settings.filter),
             password,
             was_tried,
+            was_heard: false,
         };
         let (first, mut failures) = (self.preferred.load(Ordering::Relaxed), Vec::new());
         for number in (first..self.servers.len()).chain(0..first) {
@@ -235,14 +239,12 @@ impl Directory {
             match asking.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(outcome) => {
                     self.preferred.store(number, Ordering::Relaxed);
-                    self.is_down.store(false, Ordering::Relaxed);
-                    return outcome;
+                    return (outcome, false);
                 }
                 Err(error) => failures.push(format!("{}: {error}", self.settings.urls[number])),
             }
         }
-        // One user's bind may fail though the search worked.
-        if !question.was_tried {
+        if !question.was_heard {
             self.is_down.store(true, Ordering::Relaxed);
         }
         if self.warnings.is_due() {
@@ -252,7 +254,7 @@ impl Directory {
             );
         }
         let was_tried = question.was_tried;
-        Outcome::Undecided { was_tried }
+        (Outcome::Undecided { was_tried }, !question.was_heard)
     }
 
     async fn ask(&self, server: &Server, question: &mut Question<'_>) -> io::Result<Outcome> {
@@ -267,6 +269,8 @@ impl Directory {
             Some(connection) => connection,
             None => self.connect(server).await?,
         };
+        question.was_heard = true;
+        self.is_down.store(false, Ordering::Relaxed);
         let outcome = decide(&mut connection, &self.settings.base, question).await?;
         server.idle.lock().push((connection, Instant::now()));
         Ok(outcome)
@@ -350,6 +354,7 @@ pub async fn replay(replies: &[u8]) -> Option<Outcome> {
         attributes: Vec::new(),
         password: Some(b"secret"),
         was_tried: false,
+        was_heard: true,
     };
     decide(&mut connection, "", &mut question).await.ok()
 }

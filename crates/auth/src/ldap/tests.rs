@@ -1,3 +1,6 @@
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
 use super::*;
 
 fn settings(filter: &str) -> Settings {
@@ -72,5 +75,48 @@ fn an_entry_opens_only_the_account_that_it_spells() {
     ] {
         let found = spelling::is_spelled_alike(address, &[value.into()]);
         assert_eq!(found, expected, "{address} {value}");
+    }
+}
+
+/// Takes each bind, and answers each search with "busy".
+async fn fail_searches(listener: TcpListener) {
+    while let Ok((mut socket, _)) = listener.accept().await {
+        for (id, tag, code) in [(1, 0x61, 0), (2, 0x65, 51)] {
+            assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+            let reply = [0x30, 12, 2, 1, id, tag, 7, 10, 1, code, 4, 0, 4, 0];
+            socket.write_all(&reply).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_entry_is_taken_on_trust_only_while_no_server_can_be_reached() {
+    let undecided = Outcome::Undecided { was_tried: false };
+    for (is_up, expected) in [(true, undecided), (false, Outcome::Right)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let settings = Settings {
+            urls: vec![format!("ldap://{}", listener.local_addr().unwrap())],
+            cleartext: true,
+            ..settings("(mail=%u)")
+        };
+        match is_up {
+            true => tokio::spawn(fail_searches(listener)),
+            false => tokio::spawn(async move { while listener.accept().await.is_ok() {} }),
+        };
+        #[allow(deprecated, reason = "no handshake is made")]
+        let provider = rustls::crypto::ring::default_provider().into();
+        let tls = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(rustls::RootCertStore::empty());
+        let directory = Directory::new(settings, tls.with_no_client_auth()).unwrap();
+        assert_eq!(directory.check("twice@b", b"guess").await, undecided);
+
+        let full_queue = directory.turns.acquire_many(MAX_CONNECTIONS as u32).await;
+        tokio::time::pause();
+        assert_eq!(directory.check_entry("gone@b").await, expected);
+        tokio::time::resume();
+        drop(full_queue);
+        assert_eq!(directory.check_entry("gone@b").await, expected);
     }
 }
