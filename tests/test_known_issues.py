@@ -130,8 +130,6 @@ class RemovedNode(Fleet, Moves, ClusterCase):
         self.removed.start()
         self.starting.start()
 
-    # Known issue: its secrets stay good, and a node makes links before it has read who was removed.
-    @unittest.expectedFailure
     def test_it_gets_no_link_to_a_node_that_is_starting(self):
         self.assertFalse(happens(lambda: self.removed.id in linked(self.starting), 20))
 

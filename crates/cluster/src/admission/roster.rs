@@ -53,9 +53,26 @@ struct Shared {
     addresses: Mutex<BTreeMap<NodeId, SocketAddr>>,
     is_listed: AtomicBool,
     removed: watch::Sender<BTreeSet<NodeId>>,
+    lacks_removals: watch::Sender<bool>,
 }
 
 impl Roster {
+    /// No link is made until [`Self::note_removals_read`].
+    pub fn before_reading_removals() -> Self {
+        let roster = Self::default();
+        roster.0.lacks_removals.send_replace(true);
+        roster
+    }
+
+    pub fn note_removals_read(&self) {
+        self.0.lacks_removals.send_replace(false);
+    }
+
+    pub(crate) async fn await_removals_read(&self) {
+        let mut lacks = self.0.lacks_removals.subscribe();
+        drop(lacks.wait_for(|lacks| !lacks).await);
+    }
+
     pub fn is_admitted(&self) -> bool {
         self.own().generation > 0
     }

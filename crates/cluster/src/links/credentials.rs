@@ -31,6 +31,7 @@ pub async fn exchange_credentials(
     roster: &Roster,
     node: NodeId,
 ) -> Result<Terms, HandshakeError> {
+    roster.await_removals_read().await;
     let (own, expected) = (roster.own(), roster.port_key_of(node));
     let words = [own.generation, own.address, own.port_key, expected];
     (stream.write_all(words.map(u64::to_le_bytes).as_flattened())).await?;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use candor_cluster::{CoordinatorError, Member, Membership, Orders};
+use candor_cluster::{CoordinatorError, Member, Membership, Orders, Roster};
 use candor_replica::NodeId;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -40,13 +40,13 @@ impl Overseer {
     }
 
     /// Ends, with the reason, if this node is removed.
-    pub async fn follow_members(&self, folder: PathBuf) -> String {
+    pub async fn follow_members(&self, folder: PathBuf, roster: &Roster) -> String {
         let (me, mut known) = (self.0.host.me(), self.0.membership.subscribe());
         tokio::select! {
             _ = known.wait_for(|it| it.removed.contains(&me)) => {}
             () = self.follow_coordinator() => {}
             () = self.keep_in_coordinator() => {}
-            () = self.keep_in_folder(folder) => {}
+            () = self.keep_in_folder(folder, roster) => {}
         }
         format!(
             "node {me} has been removed from the cluster, and its number is never used again. \
@@ -85,11 +85,12 @@ impl Overseer {
     }
 
     /// On threads, since the disk may hang.
-    async fn keep_in_folder(&self, folder: PathBuf) {
+    async fn keep_in_folder(&self, folder: PathBuf, roster: &Roster) {
         let (path, mut changes) = (folder.clone(), self.0.membership.subscribe());
         let loaded = spawn_blocking(move || DataFolder::load_members(&path)).await;
         let mut saved = loaded.unwrap_or_default();
         self.learn(&saved);
+        roster.note_removals_read();
         loop {
             let known = changes.borrow_and_update().clone();
             if known != saved {

@@ -104,13 +104,21 @@ async fn serve(
     let layout = config.cluster.layout();
     let address = config.cluster.coordinator_address(tls.etcd.clone());
     let coordinator = Coordinator::new(address, layout.clone())?;
-    let roster = Roster::default();
+    let roster = Roster::before_reading_removals();
     let admission = applicant::describe(&config, &folder).run(coordinator.clone(), roster.clone());
     let mut refusal = Box::pin(admission);
     // A wrong layout or a twin is best caught before any copy opens, but a coordinator that is down
     // must not keep a node from passing requests on.
     let early = async {
         layout::check(&coordinator, folder.knows_layout).await?;
+        // The folder lacks those that were removed while this node was away.
+        let removed = coordinator
+            .orders()
+            .await
+            .unwrap_or_default()
+            .members
+            .removed;
+        removed.into_iter().for_each(|it| roster.note_removal(it));
         tokio::select! {
             refusal = &mut refusal => bail!(refusal),
             () = roster.await_admission() => Ok(()),
@@ -171,7 +179,7 @@ async fn serve(
     tokio::select! {
         reason = host.fatal() => bail!(reason),
         refusal = refusal => bail!(refusal),
-        removal = overseer.follow_members(folder.path.clone()) => bail!(removal),
+        removal = overseer.follow_members(folder.path.clone(), &roster) => bail!(removal),
         mismatch = layout::keep(&host, &coordinator, &folder) => Err(mismatch.into()),
     }
 }
