@@ -111,3 +111,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_restore_points.StalledCommit`, new in this round, kills etcd before it pauses the passives, and so no longer waits for health. It failed 4 runs of 10: the waking passives can take over, and a failover forgets the stall | The same stall and the same assertion. The failover is an open bug, which `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early` now shows every time. Checked: narrower by just that failover, which the other test has |
 | `cluster.rs` demands no `LastSourceDismissed`. That path is new and needs a move, and its runs have none | Every earlier path has its least count as before, and `moving.rs` demands the new one. Checked: as strict |
 | `test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page` shares its set-up with a new test | No step or assertion changed. Not yet checked by another |
+| `test_a_session_ends_with_its_token` is no longer expected to fail, and has moved to `test_logins` | The same token, wait and assertion. It now also has an idler, a ManageSieve session, and a token that lasts. Not yet checked by another |

@@ -10,11 +10,8 @@ from harness.case import ClusterCase
 from harness.cluster import address
 from harness.disk import LOG_BYTES
 from harness.fleet import Fleet
-from harness.identity import Issuer, Key
-from harness.imap import ImapError
 from harness.system import claim_ports, is_running, wait_until
 from test_clones import linked
-from test_logins import encode, set_auth
 from test_moves import Moves
 
 USER = address(0)
@@ -132,20 +129,3 @@ class RemovedNode(Fleet, Moves, ClusterCase):
 
     def test_it_gets_no_link_to_a_node_that_is_starting(self):
         self.assertFalse(happens(lambda: self.removed.id in linked(self.starting), 20))
-
-
-class ExpiredToken(ClusterCase):
-    def setUp(self):
-        super().setUp()
-        node, key = self.start(databases=1, users=1).nodes[0], Key(self.folder, "1")
-        set_auth(node, {"oauth": Issuer(self, [key]).table})
-        self.cluster.wait_healthy()
-        self.session, expiry = node.imap(), int(time.time()) + 8
-        self.session.ok("AUTHENTICATE XOAUTH2 " + encode(f"user={USER}\1auth=Bearer {key.token(USER, exp=expiry)}\1\1"))
-        # Clocks may differ by 5 s.
-        time.sleep(max(0, expiry + 7 - time.time()))
-
-    # Known issue: a token is looked at only when logging in.
-    @unittest.expectedFailure
-    def test_a_session_ends_with_its_token(self):
-        self.assertRaises((ImapError, ConnectionError), self.session.ok, "SELECT INBOX")

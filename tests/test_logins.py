@@ -13,7 +13,9 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import PASSWORD, address
 from harness.identity import Issuer, Key, Slapd, self_signed
+from harness.imap import ImapError
 from harness.postfix import Postfix
+from harness.sieve import ManageSieve
 from harness.system import claim_ports, in_parallel
 from test_accounts import WRONG, authenticate, coming_from, reconfigure
 
@@ -308,3 +310,23 @@ class Authorities(LoginCase):
         self.assertEqual(sorted(re.findall(r"Authenticated sender: (\S+)\)", bodies)), [ANN] * 3 + [user] * 2)
         with self.assertRaises(ConnectionResetError):
             coming_from("127.0.0.7")(sasl["listen"], 10).recv(100)
+
+
+class ExpiredToken(ClusterCase):
+    def test_a_session_ends_with_its_token(self):
+        node, key = self.start(databases=1, users=1).nodes[0], Key(self.folder, "1")
+        set_auth(node, {"oauth": Issuer(self, [key]).table})
+        self.cluster.wait_healthy()
+        user, expiry = address(0), int(time.time()) + 8
+        brief, lasting = (encode(f"user={user}\1auth=Bearer {key.token(user, exp=it)}\1\1") for it in (expiry, 1 << 63))
+        session, idler, other, scripts = node.imap(), node.imap(), node.imap(), ManageSieve(node)
+        for it, token in ((session, brief), (idler, brief), (other, lasting)):
+            it.ok("AUTHENTICATE XOAUTH2 " + token)
+        scripts.ok(f'AUTHENTICATE "XOAUTH2" "{brief}"')
+        idler.socket.sendall(b"a SELECT INBOX\r\nb IDLE\r\n")
+        # Clocks may differ by 5 s.
+        time.sleep(max(0, expiry + 7 - time.time()))
+        self.assertRaises((ImapError, ConnectionError), session.ok, "SELECT INBOX")
+        self.assertIn(b"* BYE [EXPIRED]", list(idler.input)[-1])
+        self.assertIn("The token has expired", scripts.response())
+        other.ok("SELECT INBOX")

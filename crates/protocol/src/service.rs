@@ -1,6 +1,8 @@
 use std::net::IpAddr;
+use std::time::Duration;
 
 use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
+use tokio::time::Instant;
 
 /// Dropping it tells the service that an operation has ended.
 pub type Pass = Box<dyn Send + Sync>;
@@ -84,6 +86,21 @@ pub trait Login: Send + Sync + 'static {
         &mut self,
         claim: Claim,
     ) -> impl Future<Output = Result<(Address, Incarnation), Denial>> + Send;
+
+    /// When the token that let the client in expires. No command may begin after that.
+    fn expiry(&self) -> Option<Instant> {
+        None
+    }
+
+    fn has_expired(&self) -> bool {
+        self.expiry().is_some_and(|it| Instant::now() >= it)
+    }
+
+    /// Until when a client that has logged in may stay silent.
+    fn idle_deadline(&self, timeout: Duration) -> Instant {
+        let deadline = Instant::now() + timeout;
+        self.expiry().map_or(deadline, |it| it.min(deadline))
+    }
 
     fn takes_tokens(&self) -> bool {
         false

@@ -8,6 +8,7 @@ pub mod testing;
 mod tests;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Header, Validation};
@@ -49,6 +50,14 @@ pub enum Rejection {
     Undecided,
 }
 
+/// What a good token says.
+#[derive(Debug, PartialEq)]
+pub struct Bearer {
+    pub address: String,
+    /// From now until the token would be refused.
+    pub lifetime: Duration,
+}
+
 pub struct Issuer {
     settings: Settings,
     keys: Keys,
@@ -74,7 +83,7 @@ impl Settings {
         token: &str,
         header: &Header,
         keys: &[Key],
-    ) -> Option<Result<String, Rejection>> {
+    ) -> Option<Result<Bearer, Rejection>> {
         let mut rules = Validation::new(header.alg);
         rules.set_required_spec_claims(&["exp", "iss", "aud"]);
         rules.set_issuer(&[&self.issuer]);
@@ -87,7 +96,7 @@ impl Settings {
         };
         keys.iter().filter(fits).find_map(|key| {
             let error = match jsonwebtoken::decode(token, &key.decoding, &rules) {
-                Ok(token) => return Some(self.address_in(&token.claims)),
+                Ok(token) => return Some(self.bearer_of(&token.claims)),
                 Err(error) => error,
             };
             Some(Err(Rejection::Invalid(match error.kind() {
@@ -101,7 +110,7 @@ impl Settings {
         })
     }
 
-    fn address_in(&self, claims: &Value) -> Result<String, Rejection> {
+    fn bearer_of(&self, claims: &Value) -> Result<Bearer, Rejection> {
         let has = |granted: &Value, wanted: &str| match granted {
             Value::String(scopes) => scopes.split(' ').any(|it| it == wanted),
             Value::Array(scopes) => scopes.iter().any(|it| it == wanted),
@@ -117,7 +126,13 @@ impl Settings {
             return Err(Rejection::Invalid("its address is not verified"));
         }
         let address = claims[&self.address_claim].as_str().map(String::from);
-        address.ok_or(Rejection::Invalid("it names no address"))
+        let expiry = claims["exp"].as_f64().unwrap_or_default() as u64;
+        let seconds = (expiry.saturating_add(CLOCK_LEEWAY_SECONDS))
+            .saturating_sub(jsonwebtoken::get_current_timestamp());
+        Ok(Bearer {
+            address: address.ok_or(Rejection::Invalid("it names no address"))?,
+            lifetime: Duration::from_secs(seconds),
+        })
     }
 }
 
@@ -143,8 +158,7 @@ impl Issuer {
         Self { settings, keys }
     }
 
-    /// Gives the address that the token is for.
-    pub async fn check(&self, token: &str) -> Result<String, Rejection> {
+    pub async fn check(&self, token: &str) -> Result<Bearer, Rejection> {
         let header = read_header(token)?;
         if let Some(outcome) = self.settings.judge(token, &header, &self.keys.current()) {
             return outcome;

@@ -31,6 +31,7 @@ impl Failure {
     pub const EXPUNGED: Self = Self::No("EXPUNGEISSUED", "Some of the messages have been deleted");
     pub const NEEDS_TLS: Self = Self::No("PRIVACYREQUIRED", "A password may be sent only over TLS");
     pub const FOLDER_GONE: Self = Self::Bye("The selected folder has been deleted");
+    pub const TOKEN_EXPIRED: Self = Self::Bye("[EXPIRED] The token has expired; log in again");
 
     /// For an answer of the wrong kind, which only a faulty peer can cause.
     pub fn unexpected(_: Answer) -> Self {

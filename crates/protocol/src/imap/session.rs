@@ -69,7 +69,10 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
         match self.converse().await {
             // No shutdown either: it could wait on a client that has stopped reading.
             Err(Failure::Broken) => return,
-            Err(farewell) => {
+            Err(mut farewell) => {
+                if self.login.has_expired() {
+                    farewell = Failure::TOKEN_EXPIRED;
+                }
                 tracing::debug!(peer = %self.peer, ?farewell, "ending an IMAP session");
                 put_completion(&mut self.connection.out, b"*", &Err(farewell));
             }
@@ -90,6 +93,9 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
             let limits = self.limits();
             self.connection.send().await?;
             let frame = self.connection.read_command(limits).await?;
+            if self.login.has_expired() {
+                return Err(Failure::TOKEN_EXPIRED);
+            }
             self.answer(frame).await?;
             if std::mem::take(&mut self.is_starting_tls) {
                 Box::pin(self.connection.start_tls()).await?;
@@ -145,7 +151,7 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 command_bytes: 256 * 1024,
                 literal_bytes: 64 * 1024,
                 skipped_bytes: settings.max_message_bytes.saturating_mul(2).max(1 << 20),
-                deadline: Instant::now() + settings.idle_timeout,
+                deadline: self.login.idle_deadline(settings.idle_timeout),
             },
         }
     }
@@ -290,7 +296,8 @@ impl<T: Transport, S: Push, L: Login> Session<T, S, L> {
                 Box::pin(append::append(connection, user, view, budget, command)).await
             }
             (Command::Idle, Some(user)) => {
-                Box::pin(idle::idle(connection, user, selected.as_mut())).await
+                let deadline = self.login.idle_deadline(connection.settings.idle_timeout);
+                Box::pin(idle::idle(connection, user, selected.as_mut(), deadline)).await
             }
             (Command::Close, Some(user)) if selected.is_some() => {
                 expunge::close(connection, user, selected).await

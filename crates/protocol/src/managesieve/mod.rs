@@ -62,6 +62,9 @@ pub async fn serve(
     };
     let Err(ending) = session.run().await;
     match ending {
+        Ending::TimedOut if session.login.has_expired() => {
+            (session.connection).put_line("BYE \"The token has expired; log in again\"");
+        }
         Ending::TimedOut => session.connection.put_line("BYE \"Waited too long\""),
         Ending::TooManyErrors => session
             .connection
@@ -92,6 +95,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
                 return Err(Ending::TooManyErrors);
             }
             status = match self.read().await? {
+                _ if self.login.has_expired() => return Err(Ending::TimedOut),
                 Ok(words) => self.command(&words).await?,
                 Err(status) => status,
             };
@@ -100,7 +104,7 @@ impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
 
     async fn read(&mut self) -> Result<Result<Vec<Vec<u8>>, Status>, Ending> {
         let (bytes, deadline) = match self.user {
-            Some(_) => (MAX_SCRIPT_BYTES, Instant::now() + IDLE_TIMEOUT),
+            Some(_) => (MAX_SCRIPT_BYTES, self.login.idle_deadline(IDLE_TIMEOUT)),
             None => (MAX_RESPONSE_BYTES, self.login_deadline),
         };
         tokio::task::coop::consume_budget().await;

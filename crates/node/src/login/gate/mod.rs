@@ -52,6 +52,7 @@ pub struct Visitor<Service> {
     named: Option<IpAddr>,
     standing: Standing,
     master: Master,
+    expiry: Option<Instant>,
 }
 
 enum Standing {
@@ -124,6 +125,7 @@ impl<Service: MailService> Gate<Service> {
             named: None,
             standing,
             master: Master::default(),
+            expiry: None,
         }
     }
 }
@@ -170,7 +172,11 @@ impl<Service: MailService> Login for Visitor<Service> {
         if outcome.is_err() && gate.delays_failures {
             sleep_until(began + FAILURE_TIME).await;
         }
-        let (holder, master) = outcome?;
+        let proof::Entry {
+            holder,
+            master,
+            expiry,
+        } = outcome?;
         if matches!(self.standing, Standing::MailServer) {
             return Ok(holder);
         }
@@ -180,10 +186,15 @@ impl<Service: MailService> Login for Visitor<Service> {
             return Err(Denial::TooManySessions);
         };
         self.standing = Standing::LoggedIn { _seat: seat };
+        self.expiry = expiry;
         if let Some(master) = master {
             self.master.get_or_init(|| master);
         }
         Ok(holder)
+    }
+
+    fn expiry(&self) -> Option<Instant> {
+        self.expiry
     }
 
     fn takes_tokens(&self) -> bool {

@@ -13,13 +13,15 @@ use candor_auth::ldap::Outcome;
 use candor_auth::oauth::Rejection;
 use candor_mail::{Account, Address, Change, Operation, Refusal};
 use candor_protocol::{Claim, Denial, MailService};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Client, Gate, Holder};
 use crate::login::schemes::EXTERNAL;
 use crate::login::{Record, Undecided, Verdict, read_record};
 
 const REHASH_TIMEOUT: Duration = Duration::from_secs(2);
+/// No clock can count to every `exp`.
+const MAX_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 #[derive(PartialEq)]
 enum Proof {
@@ -27,16 +29,18 @@ enum Proof {
     AppPassword,
 }
 
+pub(super) struct Entry {
+    /// Whose mail is opened.
+    pub holder: Holder,
+    pub master: Option<Holder>,
+    pub expiry: Option<Instant>,
+}
+
 impl<Service: MailService> Gate<Service> {
-    /// Gives whose mail is opened, and the master who does that.
-    pub(super) async fn check(
-        &self,
-        client: Client,
-        claim: Claim,
-    ) -> Result<(Holder, Option<Holder>), Denial> {
+    pub(super) async fn check(&self, client: Client, claim: Claim) -> Result<Entry, Denial> {
         let (account, password, acting_as) = match claim {
             Claim::Token { account, token } => {
-                return Ok((self.check_token(client, account, &token).await?, None));
+                return self.check_token(client, account, &token).await;
             }
             Claim::Password {
                 account,
@@ -56,13 +60,18 @@ impl<Service: MailService> Gate<Service> {
         }
         let proof = proof?;
         let holder = self.let_in(client, account, found).await?;
-        match acting_as {
+        let (holder, master) = match acting_as {
             Some(other) => {
                 let opened = self.act_as(client, &holder.0, proof, other).await?;
-                Ok((opened, Some(holder)))
+                (opened, Some(holder))
             }
-            None => Ok((holder, None)),
-        }
+            None => (holder, None),
+        };
+        Ok(Entry {
+            holder,
+            master,
+            expiry: None,
+        })
     }
 
     /// A token cannot be guessed, so it is not throttled: one that has expired must lock nobody out.
@@ -71,23 +80,30 @@ impl<Service: MailService> Gate<Service> {
         client: Client,
         wanted: Option<Address>,
         token: &str,
-    ) -> Result<Holder, Denial> {
+    ) -> Result<Entry, Denial> {
         let refuse = |why: &str| {
             tracing::info!(client = %client.address, why, "an {} login's token was refused", client.protocol);
             Denial::Wrong
         };
         let issuer = self.authorities.issuer.as_ref().ok_or(Denial::Wrong)?;
-        let account: Address = match issuer.check(token).await {
-            Ok(name) => name.parse().map_err(|_| refuse("it names no address"))?,
+        let bearer = match issuer.check(token).await {
+            Ok(bearer) => bearer,
             Err(Rejection::Invalid(why)) => return Err(refuse(why)),
             Err(Rejection::Undecided) => return Err(Denial::Unavailable),
         };
+        let expiry = Instant::now() + bearer.lifetime.min(MAX_TOKEN_LIFETIME);
+        let account: Address =
+            (bearer.address.parse()).map_err(|_| refuse("it names no address"))?;
         if wanted.is_some_and(|wanted| wanted != account) {
             return Err(refuse("it is for another user"));
         }
         match self.find(&account).await? {
             None if !self.authorities.creates_accounts => Err(refuse("its user has no account")),
-            found => self.let_in(client, account, found).await,
+            found => Ok(Entry {
+                holder: self.let_in(client, account, found).await?,
+                master: None,
+                expiry: Some(expiry),
+            }),
         }
     }
 

@@ -18,13 +18,13 @@ const LAST_RETRY: Duration = Duration::from_secs(8);
 /// How long DONE waits for a read that is under way, which may have claimed messages as recent.
 const LAST_READ_PATIENCE: Duration = Duration::from_secs(2);
 
+/// News does not put off the deadline, or a client that has vanished might stay for ever.
 pub async fn idle(
     connection: &mut Connection<impl Transport>,
     user: &User<impl Push>,
     view: Option<&mut View>,
+    deadline: Instant,
 ) -> Outcome {
-    // News does not put off the autologout, or a client that has vanished might stay for ever.
-    let deadline = Instant::now() + connection.settings.idle_timeout;
     connection.out.put("+ Idling\r\n");
     connection.send().await?;
     let line = match view {
