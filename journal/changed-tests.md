@@ -112,3 +112,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `cluster.rs` demands no `LastSourceDismissed`. That path is new and needs a move, and its runs have none | Every earlier path has its least count as before, and `moving.rs` demands the new one. Checked: as strict |
 | `test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page` shares its set-up with a new test | No step or assertion changed. Not yet checked by another |
 | `test_a_session_ends_with_its_token` is no longer expected to fail, and has moved to `test_logins` | The same token, wait and assertion. It now also has an idler, a ManageSieve session, and a token that lasts. Not yet checked by another |
+| The two `lost_frames` scenarios of a leader that closes unheard send one delivery as the frames begin to be lost. They had left the write that meets the disk's fault to the clients, and in one run of a hundred all six were stuck in reads | The same faults, seeds, load and limits. Not yet checked by another |

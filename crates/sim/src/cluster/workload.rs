@@ -101,6 +101,13 @@ impl Cluster {
         Some(self.now - began)
     }
 
+    /// Sends one small message, and runs `script` while that is under way.
+    pub fn deliver_amid(&mut self, through: NodeId, script: impl FnOnce(&mut Self)) {
+        let (mail, marks) = (self.new_mail(1_000), Marks(0));
+        let deed = Deed::Append { mail, marks };
+        self.ask_amid(through, ACCOUNTS - 1, Place::Inbox, deed, script);
+    }
+
     pub fn last_appended_uid(&self, account: usize) -> u32 {
         match &self.workload.accounts[account]
             .history

@@ -184,7 +184,10 @@ impl Cluster {
         Self { shares, ..self }
     }
 
+    /// `CANDOR_SIM_SHIFT` is added to every seed, to show which tests pass only by luck.
     fn new(seed: u64, swarm: fn(&mut Random) -> Swarm) -> Self {
+        let shift = std::env::var("CANDOR_SIM_SHIFT").map_or(Ok(0), |it| it.parse());
+        let seed = seed + shift.expect("the shift is a number");
         let mut random = Random::seed_from_u64(seed);
         let swarm = swarm(&mut random);
         let mut cluster = Self {

@@ -13,14 +13,17 @@ fn close_unheard(
     deaf: &[NodeId],
     is_over: impl Fn(&Cluster) -> bool,
 ) {
-    for &node in deaf {
-        cluster.block(active, node);
-    }
-    assert!(cluster.run_until(SECOND * 3 / 4, is_over));
-    cluster.heal_network();
-    cluster.set_load(false);
-    let is_back = cluster.run_until(2 * SECOND, |it| it.active().is_some());
-    assert!(is_back, "no copy has taken over");
+    // Only a write meets the disk's fault, and the clients may all be stuck in reads.
+    cluster.deliver_amid(active, |cluster| {
+        for &node in deaf {
+            cluster.block(active, node);
+        }
+        assert!(cluster.run_until(SECOND * 3 / 4, is_over));
+        cluster.heal_network();
+        cluster.set_load(false);
+        let is_back = cluster.run_until(2 * SECOND, |it| it.active().is_some());
+        assert!(is_back, "no copy has taken over");
+    });
 }
 
 #[test]
