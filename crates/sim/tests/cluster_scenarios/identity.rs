@@ -93,7 +93,12 @@ fn two_former_folders_wait_if_the_newest_mail_may_be_on_their_successors_alone()
 }
 
 /// Both passives are asked to take over, and a restore between their claims gives them one epoch.
-fn fence_the_active_twice_in_one_epoch(cluster: &mut Cluster, [_, first, second]: [NodeId; 3]) {
+/// The old active hears of the second from its fence, or if it `may_read`, perhaps from the record.
+fn fence_the_active_twice_in_one_epoch(
+    cluster: &mut Cluster,
+    [old, first, second]: [NodeId; 3],
+    may_read: bool,
+) {
     let epoch = cluster.assignment().epoch;
     cluster.back_up_coordinator();
     cluster.cut_off_coordinator(second);
@@ -104,6 +109,9 @@ fn fence_the_active_twice_in_one_epoch(cluster: &mut Cluster, [_, first, second]
     cluster.pause(first);
     cluster.restore_coordinator();
     cluster.reconnect_coordinator();
+    if !may_read {
+        cluster.cut_off_coordinator(old);
+    }
     assert!(cluster.run_until(2 * SECOND, |it| it.assignment().epoch > epoch));
     assert_eq!(cluster.assignment().candidate, second);
     assert_eq!(
@@ -115,7 +123,9 @@ fn fence_the_active_twice_in_one_epoch(cluster: &mut Cluster, [_, first, second]
 
 #[test]
 fn a_copy_obeys_only_the_first_of_two_leaders_of_one_epoch() {
-    scenario(fence_the_active_twice_in_one_epoch);
+    for may_read in [true, false] {
+        scenario(|cluster, nodes| fence_the_active_twice_in_one_epoch(cluster, nodes, may_read));
+    }
 }
 
 #[test]
@@ -125,7 +135,7 @@ fn promising_one_epoch_to_two_leaders_is_seen_in_the_messages() {
         let mut cluster = Cluster::calm(0);
         let mut nodes = NODES;
         nodes.rotate_left(cluster.active().unwrap().0 as usize);
-        fence_the_active_twice_in_one_epoch(&mut cluster, nodes);
+        fence_the_active_twice_in_one_epoch(&mut cluster, nodes, false);
     });
     Sabotage::set(None);
     let verdict = run.unwrap_err().downcast::<String>().unwrap();
