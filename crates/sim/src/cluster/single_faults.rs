@@ -130,15 +130,6 @@ impl Cluster {
         self.run_for(pause);
         self.resume(for_a_while);
         self.kill(for_good);
-        // The role was due to return to the preferred copy, whose claim took the last write. That is a
-        // second fault, and only the write that is needed to publish can end it.
-        let record = self.assignment();
-        let is_returning = record.serving().is_none()
-            && record.candidate == record.preferred()
-            && record.candidate != record.active;
-        if is_returning {
-            self.reconnect_coordinator();
-        }
     }
 
     fn restore_unnoticed(&mut self, passive: NodeId) {
