@@ -115,3 +115,4 @@ These four mends were made by the one who checked. A third person has since chec
 | The two `lost_frames` scenarios of a leader that closes unheard send one delivery as the frames begin to be lost. They had left the write that meets the disk's fault to the clients, and in one run of a hundred all six were stuck in reads | The same faults, seeds, load and limits. Not yet checked by another |
 | `promising_one_epoch_to_two_leaders…` cuts the old active off from the coordinator, so that it hears of the second leader by its fence. On 6 of 20 other seeds the record came first, and the replica's own check gave another verdict | The same sabotage and verdict. The scenario without sabotage runs both as before and with that cut. Not yet checked by another |
 | The excuse under `FullCoordinator` and `DeadCoordinator` for a claim by the preferred copy is gone. A return now begins with a trial write, so none is under way once the record has been still for 2 s | The text of 509fc70 again. Not yet checked by another |
+| `forced`, and the runs of `moving` that have an operator, draw every harm: disks lie about pages, in some runs all at once. So each of those seeds is a different run | More faults, and no new excuse. The seeds and least counts are the same. Not yet checked by another |

@@ -69,20 +69,6 @@ pub(super) enum Harm {
 }
 
 impl Harm {
-    pub fn spoils_pages(self) -> bool {
-        matches!(
-            self,
-            Self::DiskLies
-                | Self::SameWritesLost
-                | Self::SamePageRots
-                | Self::ActiveKeepsRotting
-                | Self::RotAheadOfLaggard
-                | Self::LogHoles
-                | Self::PageNeverTaken
-                | Self::ChangedPageRots
-        )
-    }
-
     /// Disks that lie are what the product is for, so they get more than one turn.
     pub const ALL: [Self; 46] = [
         Self::Kill,

@@ -179,17 +179,14 @@ impl Swarm {
         }
     }
 
-    /// Forcing a database on from a disk that lies can lose pages, which has a scenario of its own.
     pub fn with_operator(mut self) -> Self {
         let is_stormy = !self.harms.is_empty();
-        self.harms.retain(|harm| !harm.spoils_pages());
         if is_stormy {
             let more = self.harms.len().div_ceil(4);
             self.harms.extend(std::iter::repeat_n(Harm::Ambush, more));
         }
         Self {
             has_operator: true,
-            has_several_liars: false,
             fault_ms: self.fault_ms.max(8_000),
             ..self
         }
