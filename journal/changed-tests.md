@@ -116,3 +116,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `promising_one_epoch_to_two_leaders…` cuts the old active off from the coordinator, so that it hears of the second leader by its fence. On 6 of 20 other seeds the record came first, and the replica's own check gave another verdict | The same sabotage and verdict. The scenario without sabotage runs both as before and with that cut. Not yet checked by another |
 | The excuse under `FullCoordinator` and `DeadCoordinator` for a claim by the preferred copy is gone. A return now begins with a trial write, so none is under way once the record has been still for 2 s | The text of 509fc70 again. Not yet checked by another |
 | `forced`, and the runs of `moving` that have an operator, draw every harm: disks lie about pages, in some runs all at once. So each of those seeds is a different run | More faults, and no new excuse. The seeds and least counts are the same. Not yet checked by another |
+| A precaution is waived only for the records that a copy lets go while its alarm for room stands and has a cause: its budget or disk is nearly full, or its last segment failed. A lost page is excused only if its own log went so. The replaced copy counts only for records that were let go before the move finished | Only takes excuses away. `an_alarm_for_room_excuses_no_log…` shows the first. Not yet checked by another |

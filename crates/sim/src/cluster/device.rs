@@ -77,6 +77,7 @@ fn faulty(contents: MemoryDisk, random: &mut Random) -> FaultyDisk<MemoryDisk> {
 
 impl Cluster {
     pub(super) fn submit_io(&mut self, run: Run, id: Option<IoId>, request: Request) {
+        self.sources.note_request(run.node, &request);
         let device = &mut self.nodes[run.node].device;
         let wait = device.slowness + device.throttle.wait(self.now, &mut self.random);
         let delay = micros(&mut self.random, 50, 2_000) + wait;
@@ -113,9 +114,10 @@ impl Cluster {
         };
         let result = request.run(&device.disk);
         let stall = device.disk.take_stall();
-        if let Ok(outcome) = &result {
-            let copies = self.copies();
-            self.sources.note_io(run.node, &request, outcome, copies);
+        let copies = self.copies();
+        match &result {
+            Ok(outcome) => self.sources.note_io(run.node, &request, outcome, copies),
+            Err(_) => self.note_failure_in(run.node, request.file().kind),
         }
         let delay = stall + micros(&mut self.random, 20, 500);
         let next = match then_sync && result.is_ok() {

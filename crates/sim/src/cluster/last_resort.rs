@@ -47,7 +47,7 @@ impl Cluster {
         }
     }
 
-    fn segment_files(&self, node: NodeId) -> impl Iterator<Item = (FileId, u64, u64)> {
+    pub(super) fn segment_files(&self, node: NodeId) -> impl Iterator<Item = (FileId, u64, u64)> {
         let names = self.disk(node).inner().segments(self.swarm.config.database);
         let names = names.expect("memory does not fail").into_iter();
         names.map(|name| (self.file(FileKind::Segment(name)), name.start, name.end))

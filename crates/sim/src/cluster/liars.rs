@@ -91,7 +91,7 @@ impl Cluster {
     /// neither had room to keep its log.
     pub(super) fn is_beyond_help(&self, page: PageId) -> bool {
         let is_harmed = |node| self.harmed_pages(node).contains(&page);
-        let lost_it = |node| is_harmed(node) && self.sources.was_out_of_room(node);
+        let lost_it = |node| is_harmed(node) && self.sources.had_no_room_for(node, page);
         let never_had_it = |&keeper: &NodeId| {
             !is_harmed(keeper) && self.other_copies(keeper).into_iter().all(lost_it)
         };

@@ -17,6 +17,7 @@ use candor_store::{
 use rand::RngExt;
 
 use super::Path;
+use super::room::Room;
 use super::router::{Attempt, Router, Routing};
 use super::swarm::Swarm;
 use super::world::{Cluster, Run};
@@ -69,6 +70,7 @@ pub(super) struct Process {
     pub has_no_copy: bool,
     /// The record that has dismissed its copy, and the end of that copy's log.
     pub dismissal: Option<(Assignment, bool)>,
+    pub room: Room,
     copy: Copy,
     opening_retries: OpeningRetries,
     cache: Arc<PageCache>,
@@ -93,6 +95,7 @@ impl Process {
             requests: 0,
             has_no_copy: false,
             dismissal: None,
+            room: Room::default(),
             copy: Copy::Closed,
             opening_retries: OpeningRetries::default(),
             cache: PageCache::new(swarm.cache_bytes),
@@ -181,6 +184,7 @@ impl Cluster {
                 let gauge = process.pacer.space();
                 gauge.sample(self.disk(node));
                 self.input(node, Input::Patrol);
+                self.review_alarm_for_room(node);
                 if self.swarm.moves_copies {
                     self.follow_record(node);
                 }
@@ -317,7 +321,7 @@ impl Cluster {
             }
         }
         self.announce_role(node);
-        let copies = self.copies();
+        let (copies, is_out_of_room) = (self.copies(), self.is_out_of_room(node));
         let machine = &mut self.nodes[node];
         let process = machine.process.as_mut().expect("it is running");
         let Copy::Open(database) = &process.copy else {
@@ -329,7 +333,7 @@ impl Cluster {
         self.totals.add(Path::MailStateChecked, checks);
         let store = database.replica().store();
         self.logs.inspect(node, database.replica(), self.now);
-        self.sources.inspect(node, store, copies);
+        self.sources.inspect(node, store, copies, is_out_of_room);
         store.check_invariants();
         machine.logged_version = store.applied().mark;
         machine.lacked_pages = store.is_seeding() || !store.pending().is_empty();
@@ -414,14 +418,17 @@ impl Cluster {
             Notice::MoveCancelled(_) => Path::MoveCancelled,
             Notice::KeepingLog => Path::LogKept,
             Notice::KeptLog(KeptLogAlarm::OutOfRoom) => {
-                self.sources.note_out_of_room(node);
+                self.process(node).room.is_alarmed = true;
                 Path::KeptLogGivenUp
             }
             Notice::Fault(_) => {
                 self.report_storm(node);
                 Path::PageFaultFound
             }
-            Notice::Finding(_) => Path::FileDamageFound,
+            Notice::Finding(finding) => {
+                self.note_failure_in(node, finding.file.kind);
+                Path::FileDamageFound
+            }
             _ => return,
         };
         self.totals.hit(path);

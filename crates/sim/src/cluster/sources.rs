@@ -2,7 +2,7 @@
 //!
 //! A copy may give up a record only if, for each page that it changes, the copy has read that page
 //! right or saved its image, and each other copy has had the record or the page. The second part
-//! is waived for a copy that has raised the alarm that it is out of room.
+//! is waived for the log that a copy lets go while it is out of room (`room.rs`).
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -18,6 +18,9 @@ use crate::store::format::whole_page;
 struct Entry {
     lsn: Lsn,
     pages: Vec<PageId>,
+    /// Who the copies were when this one decided that it need not keep the record.
+    let_go_among: Option<[NodeId; 3]>,
+    was_let_go_for_room: bool,
 }
 
 /// The log on one disk.
@@ -29,6 +32,10 @@ struct Log {
     /// The records that only segments have.
     beyond_ring: Vec<Entry>,
     segments: BTreeSet<SegmentName>,
+    /// The ring may reuse what lies before this.
+    released: Position,
+    /// Segments whose removal the copy has just asked for.
+    doomed: Vec<SegmentName>,
 }
 
 #[derive(Default)]
@@ -43,11 +50,12 @@ struct Holdings {
     seen_by_this_copy: FxHashMap<PageId, Position>,
     /// The same, in a segment of images.
     saved: FxHashMap<PageId, Position>,
-    was_out_of_room: bool,
+    /// The pages of the records that it has let go for room.
+    had_no_room_for: FxHashSet<PageId>,
     /// Forcing made it a copy in this epoch. Earlier log was given up without regard to it.
     forced_in: Epoch,
     /// Versions that no copy could give it in its move, with the copy that it replaced. Their log
-    /// may have been given up while that one still counted.
+    /// may have been let go while that one still counted.
     came_without: FxHashMap<PageId, (Position, NodeId)>,
 }
 
@@ -56,14 +64,47 @@ pub(super) struct Sources(PerNode<Holdings>);
 
 impl Holdings {
     fn has_segment_of(&self, record: Lsn) -> bool {
-        let holds = |name: &SegmentName| (name.start..name.end).contains(&record.position.0);
-        self.log.segments.iter().any(holds)
+        self.log.segments.iter().any(|name| holds(name, record))
+    }
+
+    /// A record goes from the disk long after the decision, which is what has to be right.
+    fn note_decisions(&mut self, store: &Store, copies: [NodeId; 3], is_out_of_room: bool) {
+        let log = &mut self.log;
+        let doomed = std::mem::take(&mut log.doomed);
+        let released = match store.is_seeding() {
+            true => Position(u64::MAX),
+            false => store.read_back_from(),
+        };
+        let newly = std::mem::replace(&mut log.released, released)..released;
+        if newly.is_empty() && doomed.is_empty() {
+            return;
+        }
+        for entry in log.ring.iter_mut().chain(&mut log.beyond_ring) {
+            let holds_it = |name: &SegmentName| holds(name, entry.lsn);
+            let is_let_go = match log.segments.iter().any(holds_it) {
+                true => doomed.iter().any(holds_it),
+                false => newly.contains(&entry.lsn.position),
+            };
+            if is_let_go {
+                entry.let_go_among.get_or_insert(copies);
+            }
+            if is_let_go && is_out_of_room {
+                entry.was_let_go_for_room = true;
+                self.had_no_room_for.extend(&entry.pages);
+            }
+        }
     }
 }
 
+fn holds(segment: &SegmentName, record: Lsn) -> bool {
+    (segment.start..segment.end).contains(&record.position.0)
+}
+
 impl Sources {
-    pub fn note_out_of_room(&mut self, node: NodeId) {
-        self.0[node].was_out_of_room = true;
+    pub fn note_request(&mut self, node: NodeId, request: &Request) {
+        if let (Request::Remove { .. }, FileKind::Segment(name)) = (request, request.file().kind) {
+            self.0[node].log.doomed.push(name);
+        }
     }
 
     pub fn note_forced_in(&mut self, node: NodeId, epoch: Epoch) {
@@ -98,13 +139,20 @@ impl Sources {
         self.0[node].seen_by_this_copy.get(&page) >= Some(&version)
     }
 
-    pub fn was_out_of_room(&self, node: NodeId) -> bool {
-        self.0[node].was_out_of_room
+    pub fn had_no_room_for(&self, node: NodeId, page: PageId) -> bool {
+        self.0[node].had_no_room_for.contains(&page)
     }
 
     /// Called whenever the store may have changed.
-    pub fn inspect(&mut self, node: NodeId, store: &Store, copies: [NodeId; 3]) {
+    pub fn inspect(
+        &mut self,
+        node: NodeId,
+        store: &Store,
+        copies: [NodeId; 3],
+        is_out_of_room: bool,
+    ) {
         let (ours, end) = (&mut self.0[node], store.end());
+        ours.note_decisions(store, copies, is_out_of_room);
         if store.is_seeding() {
             // A scenario shows what a seed must keep.
             ours.log.ring.clear();
@@ -132,7 +180,12 @@ impl Sources {
         for record in store.recent_records(from).into_iter().flatten() {
             let (lsn, pages) = (record.lsn(), record.pages().collect());
             ours.ever_logged.insert(lsn);
-            ours.log.ring.push_back(Entry { lsn, pages });
+            ours.log.ring.push_back(Entry {
+                lsn,
+                pages,
+                let_go_among: None,
+                was_let_go_for_room: false,
+            });
         }
 
         let config = store.config();
@@ -202,12 +255,14 @@ impl Sources {
                 |it: &Holdings| it.ever_logged.contains(&record) || covers(&it.seen_right);
             for other in copies.into_iter().filter(|&it| it != node) {
                 let theirs = &self.0[other];
-                let replaced = (theirs.came_without.get(page)).filter(|it| record.position <= it.0);
+                let came_later = entry.let_go_among.is_some_and(|it| !it.contains(&other));
+                let replaced = (theirs.came_without.get(page))
+                    .filter(|it| came_later && record.position <= it.0);
                 assert!(
                     has_had(theirs)
                         || replaced.is_some_and(|&(_, old)| has_had(&self.0[old]))
                         || record.epoch < theirs.forced_in
-                        || ours.was_out_of_room,
+                        || entry.was_let_go_for_room,
                     "precaution given up: node {node} dropped record {record}, and node {other} never had page {page}"
                 );
             }

@@ -1,8 +1,11 @@
 //! A copy never gives up the last source of a page (I9).
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use candor_disk::{Fault, FaultRates, FileKind, Filter, Rule};
 use candor_replica::{KeptLogAlarm, NodeId, RepairSettings};
 use candor_sim::cluster::{Cluster, NODES, Path};
+use candor_store::sabotage::Sabotage;
 use candor_store::{MIN_LOG_BYTES, PageId};
 
 use crate::damage::*;
@@ -178,6 +181,26 @@ fn with_a_node_down_for_good_the_log_is_kept_within_its_share_and_no_writer_wait
             kept_bytes(it, active) == 0 && alarm(it, active).is_none()
         }));
     });
+}
+
+#[test]
+fn an_alarm_for_room_excuses_no_log_that_goes_once_there_is_room_again() {
+    let mut cluster = Cluster::calm(0);
+    let active = cluster.active().unwrap();
+    stop_clients(&mut cluster);
+    set_budget(&mut cluster, 2 * MIN_LOG_BYTES);
+    cluster.kill(NODES.into_iter().find(|&it| it != active).unwrap());
+    add_log(&mut cluster, 4 * MIN_LOG_BYTES);
+    set_budget(&mut cluster, 100 * MIN_LOG_BYTES);
+    lap_the_ring(&mut cluster);
+    assert_eq!(alarm(&cluster, active), Some(KeptLogAlarm::OutOfRoom));
+    Sabotage::set(Some(Sabotage::NoPrecaution));
+    let run = catch_unwind(AssertUnwindSafe(|| {
+        add_log(&mut cluster, 2 * MIN_LOG_BYTES)
+    }));
+    Sabotage::set(None);
+    let verdict = run.unwrap_err().downcast::<String>().unwrap();
+    assert!(verdict.starts_with("precaution given up"), "{verdict}");
 }
 
 #[test]

@@ -208,7 +208,7 @@ impl Store {
     }
 
     /// Where the log begins whose pages have not all been read back.
-    pub(super) fn read_back_from(&self) -> Position {
+    pub fn read_back_from(&self) -> Position {
         (self.read_back.oldest()).unwrap_or(self.checkpoint().position)
     }
 }
