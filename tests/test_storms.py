@@ -3,13 +3,45 @@
 import time
 from collections import Counter
 
-from harness.disk import Pages
+from harness import mail
+from harness.case import ClusterCase
+from harness.cluster import address
+from harness.disk import PAGE_BYTES, Pages, holding
 from harness.lying import LyingCase
 from harness.system import wait_until
 
 LIES = ("drop", "misdirect", "reorder", "tear", "flip-bit")
 ALL_FILES = ("pages", "log", "map", "root")
 LEAST_STORM_PAGES = 1000
+# Lies that are found within 5 s of each other count as one.
+EPISODE_SECONDS = 5.5
+
+
+class FewLies(ClusterCase):
+    def test_a_disk_that_loses_one_page_three_times_loses_its_active(self):
+        """Far too few for a storm, so only `disk_lies` can move it."""
+        self.start(databases=1, users=1, cache_mib=4).wait_healthy()
+        liar = self.cluster.node(self.cluster.databases()[0]["active"])
+        pages = Pages(liar, 0)
+        for episode in range(3):
+            time.sleep(EPISODE_SECONDS * bool(episode))
+            message = mail.message(f"episode {episode}", 50_000)
+            liar.lmtp().deliver(address(0), message)
+            self.cluster.verify(0)
+            # On a busy machine it may have been taken for slow meanwhile.
+            if not self.cluster.active_on(liar):
+                self.cluster.switch_over(0, liar)
+                self.cluster.wait_healthy()
+            self.assertEqual(liar.count("disk_lies"), 0)
+            pages.put({max(holding(pages.all(), [message])): bytes(PAGE_BYTES)})
+            # The handover may interrupt it.
+            self.cluster.command("verify", 0)
+            wait_until(lambda: liar.count("pages_detected") > episode, "the lost page to be found")
+        wait_until(lambda: liar.count("disk_lies"), "the disk to be known as a liar")
+        wait_until(lambda: not self.cluster.active_on(liar), "the active to leave the liar")
+        self.assertEqual(liar.count("pages_detected"), 3)
+        self.assertEqual(len(liar.imap(address(0)).bodies()), 3)
+        self.assert_copies_identical()
 
 
 class RandomLies(LyingCase):
