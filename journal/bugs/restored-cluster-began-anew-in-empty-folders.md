@@ -6,9 +6,8 @@ came online empty and mail bounced.
 **Cause.** Three empty copies and no record in the coordinator are what a new database looks like.
 
 **Fix.** A restore writes a log for every database, and its cluster id shows that it was restored. In such a cluster, a first
-activation that hears three empty copies waits, and `candor status` says why. The model and the simulator have no restored
-cluster, so they never meet this wait.
+activation that hears three empty copies waits, and `candor status` says why.
 
-**Test.** `test_archive_hosts`.
+**Test.** `test_archive_hosts`. The model and the simulator (`from_archive`) each meet this wait, and fail without it.
 
 **Cost.** One more reason to wait, in the status. Clusters that earlier versions restored are not recognised.

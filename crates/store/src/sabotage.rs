@@ -71,6 +71,8 @@ pub enum Sabotage {
     IdentifyByName,
     /// A failover takes the answers of two new data folders like any others.
     IgnoreNewFolders,
+    /// A cluster from an archive takes three empty folders for a new database.
+    BeginRestoredAnew,
     /// A copy promises an epoch to each leader that asks for it.
     PromiseTwice,
     /// The first log write after a start reads its first block, and takes a failed read for zeros.

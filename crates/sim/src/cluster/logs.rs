@@ -49,6 +49,19 @@ impl Logs {
         }
     }
 
+    /// A restore has put the record that ends at `end` on every disk, after `parent`.
+    pub fn note_restored(&mut self, parent: LogPoint, end: LogPoint, written: Duration) {
+        self.timelines.accept(parent.last.epoch, parent.position);
+        let synced_on = PerNode([true; _]);
+        let logged = Logged {
+            end,
+            parent,
+            synced_on,
+            written,
+        };
+        self.logged.entry(end.position).or_default().push(logged);
+    }
+
     pub fn committed(&self) -> Position {
         self.tip.position
     }

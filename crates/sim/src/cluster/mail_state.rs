@@ -15,6 +15,8 @@ const RECORDS_BETWEEN_CHECKS: usize = 16;
 pub(super) struct MailState {
     /// Every record that a copy has logged, by where it ends, each with the point before it.
     records: BTreeMap<Position, Vec<(Record, LogPoint)>>,
+    /// The end of the empty record that a restore wrote, and the point before it.
+    restored: Option<(LogPoint, LogPoint)>,
     pages: Pages,
     /// Where `pages` are in the log.
     point: LogPoint,
@@ -38,6 +40,7 @@ impl MailState {
     pub fn new() -> Self {
         Self {
             records: BTreeMap::new(),
+            restored: None,
             pages: Pages::default(),
             point: LogPoint::GENESIS,
             unchecked_records: 0,
@@ -48,6 +51,10 @@ impl MailState {
 
     pub fn stop(&mut self) {
         self.is_stopped = true;
+    }
+
+    pub fn note_restored(&mut self, parent: LogPoint, end: LogPoint) {
+        self.restored = Some((end, parent));
     }
 
     pub fn allow_leaks(&mut self) {
@@ -128,6 +135,7 @@ impl MailState {
     }
 
     fn find(&self, end: LogPoint) -> Option<&(Record, LogPoint)> {
+        let end = (self.restored.filter(|it| it.0 == end)).map_or(end, |it| it.1);
         let ending_here = self.records.get(&end.position)?;
         ending_here.iter().find(|(record, _)| record.end() == end)
     }

@@ -46,6 +46,7 @@ mod quarantine;
 mod read_errors;
 mod repairs;
 mod reshaping;
+mod restored;
 mod room;
 mod router;
 mod single_faults;

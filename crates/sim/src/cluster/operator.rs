@@ -34,7 +34,7 @@ impl Cluster {
         assert!(self.swarm.has_operator, "this cluster has no operator");
         self.story(format_args!("forced: {loss:?}"));
         self.totals.hit(Path::Forced);
-        self.logs.timelines.accept(loss);
+        self.logs.timelines.accept(loss.kept_epoch, loss.kept);
         for &node in &loss.answering {
             let order = loss.accept(self.nodes[node].clock.read(self.now).unix_seconds);
             let delay = millis(&mut self.random, 1, 8);

@@ -238,6 +238,7 @@ impl Cluster {
                 let pacer = self.process(node).pacer.clone();
                 let folder = self.nodes[node].device.folder;
                 let mut replica = Replica::new(node, folder, store, pacer, self.random.random());
+                replica.set_restored(self.was_restored && !Sabotage::BeginRestoredAnew.is_on());
                 let saved = self.nodes[node].device.placement.clone();
                 replica.handle(now, Input::PlacementSaved(saved));
                 let shares = self.shares.get(node.0 as usize).cloned();

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use candor_mail::{Answer, FolderId};
-use candor_replica::Loss;
 use candor_store::{Epoch, LogPoint, Position};
 
 use super::history::Entry;
@@ -41,8 +40,8 @@ pub(super) struct Timelines {
 }
 
 impl Timelines {
-    pub fn accept(&mut self, loss: &Loss) {
-        self.accepted.push((loss.kept_epoch, loss.kept));
+    pub fn accept(&mut self, kept_epoch: Epoch, kept: Position) {
+        self.accepted.push((kept_epoch, kept));
     }
 
     pub fn note_call(&mut self, errand: u64, epoch: Epoch) {

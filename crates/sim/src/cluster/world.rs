@@ -96,6 +96,7 @@ pub struct Cluster {
     pub(super) moves: Moves,
     pub(super) sources: Sources,
     pub(super) archive: Option<super::archive::Archive>,
+    pub(super) was_restored: bool,
     pub(super) incidents: Vec<(NodeId, Incident)>,
     pub(super) totals: Totals,
     /// By node. Without these, each opening of a copy has the usual ones.
@@ -212,6 +213,7 @@ impl Cluster {
             moves: Moves::new(),
             sources: Sources::default(),
             archive: None,
+            was_restored: false,
             incidents: Vec::new(),
             totals: Totals::default(),
             shares: Vec::new(),
