@@ -55,6 +55,7 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a full coordinator and a liar (c) | 226,000 |
 | twins and a failover (c, i) | 382,000 |
 | two new folders, and one return (c, i) | 788,000 |
+| a cluster from an archive, three new folders and one return (c, i) | 8,700 |
 | a move and a liar (c) | 329,000 |
 | a move, mail and a liar (c) | 468,000 |
 | a move and a restore (c) | 14.6 M |
@@ -86,12 +87,13 @@ were searched later, and took 13 minutes on four cores:
 | two restores, two failovers and a restart (c) | 30.6 M |
 | a restore and three failovers (c) | 9.6 M |
 | a move, a noticed restore and a liar at once (c, i), searched later | 39.8 M |
+| a cluster from an archive, a failover, three new folders and one return (c, i), searched later | 11.5 M |
 
 **The search can fail.** Each of the rules in `Mutation` is broken in a test, and must give a
 counterexample. One says less than expected: with honest disks, ignoring a restore lost no mail within
 these bounds, since two of three still meet. It only left the coordinator's record wrong for good.
 
-## Two small models of storage
+## Small models of storage
 
 They stand apart from the one above, restate the product's rules, and take about 25 CPU-seconds (`tests/storage.rs`).
 
@@ -101,6 +103,12 @@ They stand apart from the one above, restate the product's rules, and take about
   (3.7 M states), and two changes for 16 steps (3.6 M). Recycling after some tries, keeping no precaution, and not reading a seed
   back each lose the page. **It found a bug:** a seed discarded log that was never read back, unless the leader knew of a loss.
   That is the fourth broken rule. Failover, restarts and damage to segments are left to the simulation.
+- **`lost_maps` (I9)** follows the flush map on one disk that may drop any of its writes, and lose those that were read back while the
+  third copy is away (5,500 states). A start always finds a map and all the log after it. It does not without the read-back,
+  if log is recycled after some tries, or if recovery ignores the segments.
+- **`moved_copy` (I9)** follows one page whose log is gone, from the dismissal of the old copy, with one later fault (5,900 states).
+  The page is lost if a copy calls itself whole without reading, or if one copy's word is enough. It is never mended if repair does not
+  ask the old copy, and that stays for good if it waits for a dead one.
 - **`hostile_bodies` (I10)** scans a ring with any holes, whose bodies a client chose (9,000 states). No body passes for a
   record. One does without the secret, or if a tag does not cover its place. The MAC is taken to be perfect.
 
@@ -120,6 +128,6 @@ until the database is healthy. Everything above holds while one of those four is
 
 - What is on its way to a process dies with it. Repeated messages are left to the simulation.
 - Service resumes under one fair schedule. That the timers find one is for the simulation to show.
-- A disk that loses log under a running copy is not modelled. Pages, seeding and recycling are only in `kept_log`.
+- A disk that loses log under a running copy is not modelled. Pages, seeding and recycling are only in the small models.
   A cut takes effect on disk at once.
 - A search stops where no claim is left and the one active has no rival.

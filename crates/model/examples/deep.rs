@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use candor_model::Sight::*;
+use candor_model::scenarios::FROM_ARCHIVE_AND_NEW_FOLDERS;
 use candor_model::{Budget, Promise, Scenario};
 
 #[global_allocator]
@@ -244,6 +245,14 @@ const DEEP: &[Scenario] = &[
         tells_instances_apart: true,
         sights: &[DoubtedClaimOpens],
         ..Scenario::PLAIN
+    },
+    Scenario {
+        name: "a cluster from an archive, a failover, three new folders and one return",
+        budget: Budget {
+            claims: 2,
+            ..FROM_ARCHIVE_AND_NEW_FOLDERS.budget
+        },
+        ..FROM_ARCHIVE_AND_NEW_FOLDERS
     },
 ];
 

@@ -3,7 +3,7 @@
 //! Who may activate, which log wins, where two logs part and what a claim says are decided by the
 //! product's own functions (`product`). The exchanges around them are restated, function by
 //! function, from `candor-replica`. There is no clock: any timeout may strike at any moment.
-//! [`kept_log`] and [`hostile_bodies`] are two small models of storage, apart from that one.
+//! [`kept_log`], [`lost_maps`], [`moved_copy`] and [`hostile_bodies`] are small models of storage.
 //! `journal/model.md` lists what is assumed, and the results.
 
 mod ackers;
@@ -17,6 +17,8 @@ mod identity;
 pub mod kept_log;
 mod log;
 mod lost_frames;
+pub mod lost_maps;
+pub mod moved_copy;
 mod moving;
 mod network;
 mod product;
@@ -25,6 +27,7 @@ mod read_errors;
 mod record;
 mod reduction;
 mod replication;
+mod restored;
 mod resumption;
 mod scenario;
 pub mod scenarios;

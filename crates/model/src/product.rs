@@ -68,6 +68,9 @@ impl Scenario {
         heard: &[(Node, Standing)],
         dead_ends: &[(u8, u8)],
     ) -> Option<Permit> {
+        if self.misses_restored_folders(claim, heard) {
+            return None;
+        }
         let mut heard: Heard = (heard.iter())
             .map(|(node, its)| (id(*node), self.standing(its)))
             .collect();
@@ -89,6 +92,10 @@ impl Scenario {
             noted_commit
         };
         let mut assignment = assignment(claim);
+        if self.is_from_archive && claim.published == 0 {
+            // No record has named a folder yet.
+            assignment.members.clear();
+        }
         if !self.has(Mutation::IgnoreCommitAtDrop) {
             assignment.commit_at_drop = Some(NotedCommit {
                 position: self.position(claim.commit_at_drop),

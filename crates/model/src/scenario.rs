@@ -80,6 +80,8 @@ pub struct Scenario {
     pub loses_frames: bool,
     /// At any moment the coordinator may stop taking writes, and go on answering reads.
     pub coordinator_fills: bool,
+    /// The search starts before the first activation of a cluster that was restored from an archive.
+    pub is_from_archive: bool,
     pub mutation: Option<Mutation>,
     /// What the search must come across, or it has shown nothing.
     pub sights: &'static [Sight],
@@ -145,6 +147,8 @@ pub enum Mutation {
     IgnoreNewFolders,
     /// A log ends where it cannot be read.
     IgnoreReadErrors,
+    /// A restored cluster takes three empty folders for a new database.
+    BeginRestoredAnew,
 }
 
 impl Scenario {
@@ -164,6 +168,7 @@ impl Scenario {
         swaps_outlive_restores: false,
         loses_frames: false,
         coordinator_fills: false,
+        is_from_archive: false,
         mutation: None,
         sights: &[],
     };

@@ -371,3 +371,19 @@ pub const READ_ERRORS_TWICE: Scenario = Scenario {
     sights: &[MailOutlivesItsActive],
     ..Scenario::PLAIN
 };
+
+pub const FROM_ARCHIVE_AND_NEW_FOLDERS: Scenario = Scenario {
+    name: "a cluster from an archive, three new folders and one return",
+    budget: Budget {
+        deliveries: 1,
+        claims: 1,
+        new_folders: 3,
+        remounts: 1,
+        ..Budget::NONE
+    },
+    is_coarse: true,
+    tells_instances_apart: true,
+    is_from_archive: true,
+    sights: &[MailOutlivesItsActive, NewFolderServes],
+    ..Scenario::PLAIN
+};

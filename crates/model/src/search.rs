@@ -45,9 +45,12 @@ impl Model for Search {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let mut healthy = World::healthy(&self.scenario);
-        healthy.compress(&self.scenario);
-        vec![healthy]
+        let mut first = match self.scenario.is_from_archive {
+            true => World::restored(&self.scenario),
+            false => World::healthy(&self.scenario),
+        };
+        first.compress(&self.scenario);
+        vec![first]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {

@@ -367,3 +367,12 @@ fn putting_a_record_back_without_proof_loses_mail() {
         assert_breaks(OneHistory, scenario.mutated(PutBackWithoutProof));
     }
 }
+
+#[test]
+fn a_cluster_from_an_archive_does_not_begin_anew_in_empty_folders() {
+    assert_holds(FROM_ARCHIVE_AND_NEW_FOLDERS);
+    assert_breaks(
+        OneHistory,
+        FROM_ARCHIVE_AND_NEW_FOLDERS.mutated(BeginRestoredAnew),
+    );
+}

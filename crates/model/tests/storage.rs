@@ -1,10 +1,12 @@
-//! The two small models of storage: each promise holds, and each broken rule breaks it.
+//! The small models of storage: each promise holds, and each broken rule breaks it.
 
 use std::fmt::Debug;
 use std::hash::Hash;
 
 use candor_model::hostile_bodies::{self, HostileBodies, NO_BODY_IS_A_RECORD};
 use candor_model::kept_log::{self, KeptLog, PAGE_HAS_A_SOURCE};
+use candor_model::lost_maps::{self, A_START_FINDS_ALL, LostMaps};
+use candor_model::moved_copy::{self, ALL_IS_MENDED, MovedCopy, PAGE_OUTLIVES_THE_OLD_COPY};
 use stateright::{Checker, HasDiscoveries, Model};
 
 #[global_allocator]
@@ -103,6 +105,27 @@ fn not_reading_a_seed_back_loses_a_page() {
 #[test]
 fn discarding_the_ring_for_a_seed_loses_a_page() {
     assert_loses_a_page(AMPLE_BUDGET, kept_log::Mutation::SeedDiscardsRing);
+}
+
+#[test]
+fn a_start_finds_every_record_whichever_writes_of_the_map_are_lost() {
+    use lost_maps::Mutation::*;
+    assert_holds(LostMaps { mutation: None });
+    for mutation in [NoMapReadBack, RecycleAfterTries, NoRollingThroughSegments].map(Some) {
+        assert_breaks(A_START_FINDS_ALL, LostMaps { mutation });
+    }
+}
+
+#[test]
+fn a_moved_copy_supplies_its_page_and_goes_once_two_others_have_read_it() {
+    use moved_copy::Mutation::*;
+    assert_holds(MovedCopy { mutation: None });
+    for mutation in [NothingPendingMeansWhole, OneWholeCopyIsEnough].map(Some) {
+        assert_breaks(PAGE_OUTLIVES_THE_OLD_COPY, MovedCopy { mutation });
+    }
+    for mutation in [OldCopyIsNotAsked, WaitForEveryCopy].map(Some) {
+        assert_breaks(ALL_IS_MENDED, MovedCopy { mutation });
+    }
 }
 
 #[test]
