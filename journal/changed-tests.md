@@ -21,7 +21,7 @@ These four mends were made by the one who checked. A third person has since chec
 
 | What changed, and why | What the check found |
 |---|---|
-| A page that all copies lost is excused only if `last_resort.rs` cannot rebuild it from all three disks. The excuse for a seeded third copy needs the alarm for room. `sources.rs` checks I9, and no segment may be left at the end. Any lost page used to pass if several disks had lied | Stricter. `has_no_chores` skips a node that is down, where it panicked; at the verdict all are up. `sources.rs` leaves what a seed discards to scenarios, and one alarm for room waives a node's precautions for the rest of the run |
+| A page that all copies lost is excused only if `last_resort.rs` cannot rebuild it from all three disks. The excuse for a seeded third copy needs the alarm for room. `sources.rs` checks I9, and no segment may be left at the end. Any lost page used to pass if several disks had lied | Stricter. `has_no_chores` skips a node that is down, where it panicked; at the verdict all are up. `sources.rs` leaves what a seed discards to scenarios, and one alarm for room waived a node's precautions for the rest of the run, which is mended in a later row |
 | A destructive change that was given up may not follow a saved change that began later (I11), in `history.rs` and `register.py`. `test_checker` had accepted such a history, and now expects the violation | Stricter: fewer histories pass, and no new ones |
 | Logs and histories are judged for each timeline, since a forced activation rightly forks the log. A change that was given up ends with its timeline | The same without an operator: a new timeline fails as `greater loss`, and a diverged copy as `false alarm`. `forced.rs` demands the three paths that `cluster.rs` does not |
 | `greater loss` counts commits. An ordinary activation had overtaken a forced one, and cut bytes that were shown as kept but never committed | Narrower, and rightly so: the test was wrong. One lost commit still fails it |
@@ -85,13 +85,14 @@ These four mends were made by the one who checked. A third person has since chec
 | A quarter of the stormy runs also draw slow links and throttled disks. Every run now has the judging of slow nodes | Old harms are drawn somewhat less often in those runs. The seeds and least counts are the same |
 | `a_sound_database_has_the_published_shape` expects the new field `preferred` | Still compared whole |
 | The same runs: a move may finish under a lower number than a reopening that a restore has undone for good. The check of deletions took that reopening for the truth, and blamed a right deletion (seed 805) | Right: it applies only to the swap that finishes a closing move from the same copies, and that move's pages are now checked too |
-| A storm now costs a disk its actives at once. `one_find_gets_a_whole_storm_repaired_while_mail_flows` demands exactly one takeover and then the return, where it demanded no move; after the takeover the ackers get 50 ms to be listed. `test_one_disk_lies_in_every_way_and_loses_its_actives` waits for `disk_lies` after the actives have left, and checks again that they are away | The new promise is the stricter. But the scenario was **looser**: the 50 ms were given again at every turn after the takeover. Mended in the last row. The outside test no longer shows that `disk_lies` alone moves actives; the simulation's `HandedOverLyingDisk` does |
+| A storm now costs a disk its actives at once. `one_find_gets_a_whole_storm_repaired_while_mail_flows` demands exactly one takeover and then the return, where it demanded no move; after the takeover the ackers get 50 ms to be listed. `test_one_disk_lies_in_every_way_and_loses_its_actives` waits for `disk_lies` after the actives have left, and checks again that they are away | The new promise is the stricter. But the scenario was **looser**: the 50 ms were given again at every turn after the takeover. Mended in the last row. The outside test no longer shows that `disk_lies` alone moves actives; `test_storms.FewLies` now does |
 | † The published shape has `hedged_reads` and `hedged_pages`. The rigs of logins take a `Claim`, and a fingerprint has 16 bytes. The harness claims ports by the number of nodes, and Dovecot's takes more settings. The fuzzers' rig of tampering is shared with that of segments. The simulator sets an alarm again if it is earlier, as the host does | No assertion, limit or default changed |
 | Two mends by the one who checked. Before each check at rest the simulator makes the active the preferred copy, so "never quiet" and "an upload stays" have their old text and limits; the preference is put back for the single faults. The storm's ackers get their 50 ms once, and the active must have moved by then | As strict: both verdicts have the text and limits that they had before returns existed, and a preference that does not take fails the run |
 | A change that may have been made is now `InDoubt`, not `Unavailable`. Two tests of quarantine (`a_batch_that_loses_a_page_of_its_spool…`, `a_long_change_that_loses_its_receipt…`) and three of the router expect that. The simulator's history and the outside checker no longer allow a change that was refused outright to take effect | Stricter. Checked by another: each test still demands one exact answer, and the simulator drops just the refused change's own entry. The outside checker does not yet apply the rule to the shared and the raced message |
 | Deleting an account no longer waits for a long change or a quarantine. `nobody_sees_half_a_change…` and `only_the_owner_of_a_lost_page…` list a change of quota in its place. In `a_long_change_happens_once_and_leaks_nothing…`, a change whose account was deleted under it gets `NoSuchAccount` | The promise has changed. The checks for leaks and for the next owner's mail are the same, and now meet a deletion half way through a change. Checked by another: as strict. COPY, MOVE and STORE were not crossed with a deletion, and now are |
 | Runs of `moving` may have several lying disks, and one finished move in ten rots a page on the three copies. Every move must end, and the last checks always run. The new copy need not have read a page for which an active has found no source, and old files may stay while all three copies call a page unrepairable. A dismissed node is given the hint that its watch would give | More faults, and no run is excused any longer. The two exceptions follow from moving without a lost page, which before ended the run unchecked. The draws of each seed differ. Checked by another: it was **looser** in one way, since a page that an active had once lacked was excused in every later move. Mended: the excuse ends with a move unless the page is still lost. The 200 seeds pass. A third person read the mend that forgets repaired pages after each move: it only takes excuses away |
-| The single fault `FullCoordinator`: if the role was returning to the preferred copy anyway, and that claim took the one write that was left, the coordinator gets room again (`cluster` seed 94, once map read-backs had shifted it). Mail must then flow as before. And only copies that serve or stream note commits, as in the product | Any other claim still fails the run. A claim that cannot be published waits just the same with a dead coordinator. Checked by another: **looser** in one corner, and not mended. A run in which the preferred copy has claimed the role, for whatever reason, goes on with a working coordinator, and that holds for `DeadCoordinator` too. Every other run is judged as before, with the same limits and draws |
+| † The simulator's `await_move` no longer returns early for a move that waits for a page beyond help, since a copy now joins without it. Its callers lost their branch for that | Stricter, as another has checked: the same 60 s, and a move that does not end always fails the run |
+| The single fault `FullCoordinator`: if the role was returning to the preferred copy anyway, and that claim took the one write that was left, the coordinator gets room again (`cluster` seed 94, once map read-backs had shifted it). Mail must then flow as before. And only copies that serve or stream note commits, as in the product | Any other claim still fails the run. A claim that cannot be published waits just the same with a dead coordinator. Checked by another: **looser** in one corner, and mended in a later row. A run in which the preferred copy has claimed the role, for whatever reason, goes on with a working coordinator, and that holds for `DeadCoordinator` too. Every other run is judged as before, with the same limits and draws |
 | A restore of etcd is noticed now. `test_forcing.BrokenPromise` expected the loss after `snapshot restore`: it keeps every assertion, but copies etcd's files back, which nobody can see, and two new tests demand that the snapshot loses nothing. The model's two `not_survived` searches must now hold, and still break with `BelieveRestore`. "A move and a restore" has two changes of ackers again. The simulator lost `may_save`. It makes a restore visible where it used to skip it, or where a deposed active is alive in a run with moves; all others stay hidden. Both passives are lost before one move in five, not ten, since the new restores left only nine lone rebuilds where ten are demanded | Checked by another: no assertion or floor was lowered. The rate was raised to meet a floor, which adds faults. The model no longer demands a lone rebuild after a restore, and drawn runs never hide a restore from a deposed active while copies move: that loss is open, and has its own test |
 | `a_change_that_outlasts_a_call_s_timeout…` demanded that exactly one rename or delete crossed the failover, but other clients count too. It now asserts that its own rename is unanswered when the active dies | Stricter: before, the one could be another client's. Checked by another: as strict, since its own rename must still be answered as done |
 | "Precaution given up" passes over a copy that forcing has brought in, for the log of earlier epochs | That copy had no voice when the others chose what log to keep, and could not be forced in before. Seed 711 of `moving` showed it. Checked by another: as strict for every other copy, and for that one from the forced epoch on |
@@ -102,9 +103,8 @@ These four mends were made by the one who checked. A third person has since chec
 | `wherever_a_pass_dies_folders_are_whole_or_closed…` allows deletions in the rounds in which the source has no mail at all, since a pass now refuses that: [bugs/unmarked-cut-over-lost-mail.md](bugs/unmarked-cut-over-lost-mail.md). Its cases and assertions are the same | As strict: the consent matters only in those rounds, where the test expected the deletions all along. `a_source_without_any_mail_empties_no_account_unless_it_may` demands the refusal |
 | `test_clones`' `…none_to_a_clone`, new in this round, gives the clone a copy of etcd's files in place of a restored snapshot. A restore is now seen, so the clone waited for its third node, and the test never reached its fault | The same assertions, and it still fails on 509fc70. Checked by another: as strict. Only the set-up changed, which also restarts the cluster's etcd while its nodes are paused. On 509fc70 the clone takes the mail, which is the verdict meant |
 | No disk lies beside a visible restore while another copy has never had any log, since two empty copies rightly wait (`cluster` 8100848). `DeleteOnOldRecord` also skips the two new conditions of a deletion | Checked by another: it leaves out only a mix of faults that the runs never had before restores were visible. The sabotage only deletes sooner |
-| UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again |
 | The harness's IMAP and LMTP clients turn on TCP keepalives until the greeting. One connected 12 ms into a node's kill and waited 90 s, long after that process was gone. Linux can drop a handshake without a reset as its listener closes: a bare Python listener did so to 3 of 7,924 connections | No limit changed. A live server's kernel answers a keepalive, so one that does not greet still times out. Checked by another: as strict, since only a connection that the server's kernel does not know ends sooner |
-| A move may finish without a page that no copy could give. For records up to that version of that page, "precaution given up" now asks whether the new copy or the one that it replaced had the record or the page. In `moving`, seed 9300670 at that time, the log had been released seconds before the move began, while three copies had the page | Checked by another: narrowly **looser**, since the excuse also covers such log if it is dropped after the move. It needs a page for which an active found no source, and "last source given up" is unchanged |
+| A move may finish without a page that no copy could give. For records up to that version of that page, "precaution given up" now asks whether the new copy or the one that it replaced had the record or the page. In `moving`, seed 9300670 at that time, the log had been released seconds before the move began, while three copies had the page | Checked by another: narrowly **looser**, since the excuse also covers such log if it is dropped after the move. It needs a page for which an active found no source, and "last source given up" is unchanged. Mended in a later row |
 | UIDs may be skipped after a restart of all nodes. The harness's racers ask for their message's UID, where they took it to be 1: with seed 5 of `test_mixed` they stored to no message, and all "won". The tests of quarantine read a UID modulo the size of a skip. A long change that finds no room gets `FoundNoRoom` from the model | Checked by another. The racers are as strict: they race for the folder's only message, and `MODIFIED` must name its UID. `FoundNoRoom` is still one exact answer. The tests of quarantine were **looser**: mail from before any restart could have changed its UID by a skip. The checker mended that: only the four reads of folders with later mail take the UID modulo a skip, and all others are exact again. A third person read that mend: it only narrows what passes |
 | The set-up of `return_with_the_last_good_page` is a function of its own, which a test of a known issue shares | No step, limit or assertion changed. Checked by another: as strict. The same steps run in the same order |
 | `test_restore_points.StalledUpload` takes the node after the active for the uploader. Just after the start the active may be standing in, and a like set-up that took it once waited in vain | No limit or assertion changed. It fails without the fix, and passed 5 of 5 with it. Checked by another: as strict, since only the choice of the node in the set-up changed |
