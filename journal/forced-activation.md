@@ -42,4 +42,4 @@ and copying 200 GB needs room that they may not have. They save their log, and j
 
 **Checks.** `--example forced` is the cluster simulation with a hasty operator. Each timeline's clients are judged
 together with the calls that were answered before the first commit beyond its fork, and the fork may lie no earlier than
-was shown. It leaves out disks that lie about pages, which have scenarios. The exhaustive model has no forced activation.
+was shown. Its disks lie as in any other run. The exhaustive model has no forced activation.
