@@ -117,3 +117,5 @@ These four mends were made by the one who checked. A third person has since chec
 | The excuse under `FullCoordinator` and `DeadCoordinator` for a claim by the preferred copy is gone. A return now begins with a trial write, so none is under way once the record has been still for 2 s | The text of 509fc70 again. Not yet checked by another |
 | `forced`, and the runs of `moving` that have an operator, draw every harm: disks lie about pages, in some runs all at once. So each of those seeds is a different run | More faults, and no new excuse. The seeds and least counts are the same. Not yet checked by another |
 | A precaution is waived only for the records that a copy lets go while its alarm for room stands and has a cause: its budget or disk is nearly full, or its last segment failed. A lost page is excused only if its own log went so. The replaced copy counts only for records that were let go before the move finished | Only takes excuses away. `an_alarm_for_room_excuses_no_log…` shows the first. Not yet checked by another |
+| `two_liars` takes the reason for the wait from the second liar if the first gives none, and now also demands that no copy is active. Either may have claimed the epoch, and on 10 of 20 other seeds it was the second | The same faults, time and reason. Not yet checked by another |
+| `a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch` also runs with the passive's first segment refused, and demands the newer patch there. On 3 of 20 other seeds the segment let the log pass before the patch came, which was then an exact one | The same 2 s to catch up, and every other assertion, in both runs. Not yet checked by another |

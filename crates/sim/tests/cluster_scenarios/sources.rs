@@ -72,7 +72,7 @@ fn newer_patches_alone_repair_a_lagging_passive() {
 /// The read-back holds up the log until a bad page is repaired, and this patch needs that log.
 #[test]
 fn a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch() {
-    scenario(|cluster, [active, passive, _]| {
+    let script = |cluster: &mut Cluster, [active, passive, _]: [NodeId; 3], is_held_up| {
         cluster.set_repair(unscrubbed());
         stop_clients(cluster);
         cluster.deliver_to(active, COLD, 1_000).unwrap();
@@ -92,14 +92,20 @@ fn a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch() {
         add_log(cluster, MIN_LOG_BYTES * 9 / 16);
         cluster.deliver_to(active, COLD, 1_000).unwrap();
 
+        // A segment lets the log pass, and at its first try may do so before the patch comes.
+        cluster.refuse_segments(passive, is_held_up);
         cluster.start(passive);
-        assert!(cluster.run_until(2 * SECOND, |it| {
-            it.status(passive).is_some_and(|it| it.caught_up)
-        }));
+        let is_caught_up = |it: &Cluster| it.status(passive).is_some_and(|it| it.caught_up);
+        cluster.run_until(SECOND / 2, is_caught_up);
+        cluster.refuse_segments(passive, false);
+        assert!(cluster.run_until(SECOND * 3 / 2, is_caught_up));
         assert_eq!(cluster.count(Path::Seeding), 0);
         assert_mended_within(cluster, &[passive], 2 * SECOND);
-        assert!(counts(cluster, passive).from_newer_patches > 0);
-    });
+        assert!(counts(cluster, passive).from_newer_patches > 0 || !is_held_up);
+    };
+    for is_held_up in [true, false] {
+        scenario(|cluster, nodes| script(cluster, nodes, is_held_up));
+    }
 }
 
 #[test]

@@ -23,8 +23,13 @@ fn assert_waits_for_lost_log(cluster: &mut Cluster, liars: [NodeId; 2]) {
         cluster.start(node);
     }
     cluster.run_for(5 * SECOND);
-    let waiting = cluster.status(liars[0]).unwrap().waiting;
-    assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::LostLog));
+    // If one of them has claimed an epoch, the other follows it, and only the first says why.
+    let mut waiting = liars.iter().filter_map(|&it| cluster.status(it)?.waiting);
+    assert_eq!(
+        waiting.next().map(|it| it.reason),
+        Some(WaitReason::LostLog)
+    );
+    assert_eq!(cluster.active(), None);
 }
 
 fn bring_back(cluster: &mut Cluster, liars: [NodeId; 2]) {
