@@ -19,15 +19,16 @@ RESTORE_POINT_SECONDS = 10
 class StalledCommit(ArchiveCase):
     uses_etcd = True
 
-    def test_a_restore_to_a_time_lacks_mail_that_was_saved_later(self):
+    def stall(self, kills_active=False, may_fail_over=True):
+        """Logs a delivery while both passives are paused. Returns the INBOX as it was in that pause."""
         self.start(databases=1, users=1).wait_healthy()
         self.flush()
         active = self.cluster.node(self.cluster.databases()[0]["active"])
-        session = active.lmtp()
+        session, passives = active.lmtp(), self.cluster.others(active)
         session.begin(USER)
-        # Or the passives may take over as they wake, and a failover forgets the stall: a known issue.
-        self.etcd.kill()
-        for node in self.cluster.others(active):
+        if not may_fail_over:
+            self.etcd.kill()
+        for node in passives:
             node.pause()
         with ThreadPoolExecutor() as pool:
             delivery = pool.submit(session.finish, mail.message("saved-later"))
@@ -35,11 +36,23 @@ class StalledCommit(ArchiveCase):
             wait_until(lambda: b"saved-later" in log.read_bytes(), "the record")
             then = moment()
             self.assertFalse(delivery.done())
-            for node in self.cluster.others(active):
+            for node in passives:
                 node.resume()
             delivery.result()
+        if kills_active:
+            active.kill()
+        self.assertEqual(len(self.mailbox(USER)["INBOX"]), 1)
         self.flush()
-        self.assertEqual(self.mailbox(USER, self.restore("restored", "--at", then))["INBOX"], {})
+        return self.mailbox(USER, self.restore("restored", "--at", then))["INBOX"]
+
+    def test_a_restore_to_a_time_lacks_mail_that_was_saved_later(self):
+        self.assertEqual(self.stall(may_fail_over=False), {})
+
+    def test_also_if_the_passives_may_take_over_as_they_wake(self):
+        self.assertEqual(self.stall(), {})
+
+    def test_also_if_the_active_dies_before_the_upload(self):
+        self.assertEqual(self.stall(kills_active=True), {})
 
 
 class StalledUpload(ArchiveCase):

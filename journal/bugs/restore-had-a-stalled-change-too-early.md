@@ -14,9 +14,6 @@ and `StalledCommit` in `tests/test_restore_points.py`.
 **Cost.** One question to the active for each segment, in a new frame. Trailers grow by a list, most often one byte; older ones are
 still read. A change that stalled may be left out for 200 ms after its confirmation, not 100.
 
-**What remains.** Stalls are in the active's memory, and it looks every 100 ms. If it restarts, is replaced or does not answer before
-the upload, or is itself what hangs, or the commit takes under 200 ms, the change counts from its logging.
-The other way round: if a deposed leader gets its acks late, and no change follows before T, its stall stands, and mail that its
-successor confirmed is left out until the stall's end. `a_stall_that_a_deposed_leader_saw_hides_nothing_though_no_change_follows` shows that.
+Failovers needed more: [failover-misdated-a-stalled-change.md](failover-misdated-a-stalled-change.md).
 
 **Wrong guesses.** That the uploader's own marks would do. A passive that is behind sees the same as one whose active waits.

@@ -23,10 +23,10 @@ pub use bucket::{Bucket, Traffic};
 pub use error::{ArchiveError, Damaged, Flaw, Obstacle};
 #[cfg(feature = "fuzzing")]
 pub use format::fuzzing;
-pub use format::{Description, Key, Stall, UnixMs};
+pub use format::{Description, Key, UnixMs};
 pub use history::History;
 pub use read::{Audit, Restored, Snapshot};
-pub use rules::{agreed_time, uploader};
+pub use rules::{Timings, agreed_time, uploader};
 pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};
 
 type Result<T> = std::result::Result<T, ArchiveError>;

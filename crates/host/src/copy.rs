@@ -273,6 +273,7 @@ impl HostedCopy {
                 let asker = open.askers.remove(&ticket);
                 (outgoing.responses).extend(asker.map(|asker| (asker, response)));
             }
+            host.note_commits(self.id, open.database.replica().store(), now.monotonic);
             self.notice_changes(host, open);
         }
         drop(state);

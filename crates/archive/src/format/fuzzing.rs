@@ -58,7 +58,7 @@ pub fn samples(records: &[Record]) -> Vec<Vec<u8>> {
     let trailer = encode(&Trailer {
         end,
         marks,
-        stalls: Vec::new(),
+        delays: Vec::new(),
     });
     let samples = [
         set_name().to_string().into_bytes(),

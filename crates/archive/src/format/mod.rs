@@ -24,8 +24,7 @@ pub use names::UnixMs;
 pub(crate) use names::{PackName, SegmentName, SetKind, SetName, shard_of};
 pub(crate) use page_set::{Index, Location, Manifest, PAGE_BLOCK_BYTES, Pack, RANGE_PAGES, Stored};
 pub(crate) use seal::Seal;
-pub use segment::Stall;
-pub(crate) use segment::{LOG_BLOCK_BYTES, Mark, Segment, Trailer};
+pub(crate) use segment::{Delay, LOG_BLOCK_BYTES, Mark, Segment, Trailer};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

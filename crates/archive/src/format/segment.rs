@@ -2,7 +2,7 @@
 //! says which blocks to read. The last block is the trailer.
 
 use bytes::Bytes;
-use candor_store::{Epoch, Identity, LogPoint, Position, Record};
+use candor_store::{Identity, LogPoint, Position, Record};
 use serde::{Deserialize, Serialize};
 
 use super::seal::OVERHEAD_BYTES;
@@ -10,8 +10,6 @@ use super::{Seal, SegmentName, UnixMs};
 use crate::Flaw;
 
 pub(crate) const LOG_BLOCK_BYTES: u64 = 256 << 10;
-/// A stall is seen to begin late and to end early. A record's own time allows for as much again.
-const UNSEEN_STALL_MS: u64 = 100;
 
 /// At that time, the log was known to be committed that far. It stands in for a record's own time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,27 +18,26 @@ pub(crate) struct Mark {
     pub position: Position,
 }
 
-/// The leader of that epoch saw its records in that part of the log wait so long for their commit.
+/// The changes in that part of the log were not saved until then, whatever their own times say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stall {
-    pub(crate) epoch: Epoch,
-    pub(crate) start: Position,
-    pub(crate) end: Position,
-    pub(crate) ms: u64,
+pub(crate) struct Delay {
+    pub start: Position,
+    pub end: Position,
+    pub until: UnixMs,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Trailer {
     pub end: LogPoint,
     pub marks: Vec<Mark>,
-    pub stalls: Vec<Stall>,
+    pub delays: Vec<Delay>,
 }
 
 pub(crate) struct Segment {
     /// Not empty, and each follows the one before.
     pub records: Vec<Record>,
     pub marks: Vec<Mark>,
-    pub stalls: Vec<Stall>,
+    pub delays: Vec<Delay>,
 }
 
 impl SegmentName {
@@ -63,7 +60,7 @@ impl SegmentName {
 impl Trailer {
     pub fn decode(block: &[u8], name: SegmentName, seal: &Seal) -> Result<Self, Flaw> {
         let content = seal.open_last(block, name.trailer_offset())?;
-        // Earlier programs wrote no list of stalls. An empty one is a zero.
+        // Earlier programs wrote no list of delays. An empty one is a zero.
         let earlier = |_| super::decode(&[&content[..], &[0]].concat());
         let trailer: Self = super::decode(&content).or_else(earlier)?;
         let is_within = |mark: &Mark| name.start < mark.position && mark.position <= name.end;
@@ -81,13 +78,11 @@ impl Segment {
         Some(time.unwrap_or(name.time).min(name.time))
     }
 
-    /// How much later than its own time says the record was committed.
-    pub fn delay_ms(&self, record: &Record) -> u64 {
-        let holds = |it: &&Stall| {
-            it.epoch == record.lsn().epoch && (it.start..it.end).contains(&record.position())
-        };
-        let stall = record.time().and(self.stalls.iter().find(holds));
-        stall.map_or(0, |it| it.ms.saturating_add(UNSEEN_STALL_MS))
+    pub fn is_saved_after(&self, record: &Record, at: UnixMs) -> bool {
+        let first = self
+            .delays
+            .partition_point(|it| it.end <= record.position());
+        (self.delays.get(first)).is_some_and(|it| it.start <= record.position() && it.until > at)
     }
 
     pub fn encode(self, seal: &Seal) -> Bytes {
@@ -99,7 +94,7 @@ impl Segment {
         let trailer = Trailer {
             end: self.records.last().expect("a segment has records").end(),
             marks: self.marks,
-            stalls: self.stalls,
+            delays: self.delays,
         };
         seal.append(&mut object, &super::encode(&trailer));
         object.into()
@@ -116,7 +111,7 @@ impl Segment {
         for (offset, length) in (0..name.blocks()).map(|number| name.block(number)) {
             log.extend(seal.open_exact(from(offset)?, offset, length)?);
         }
-        let Trailer { end, marks, stalls } =
+        let Trailer { end, marks, delays } =
             Trailer::decode(from(name.trailer_offset())?, name, seal)?;
         let (mut log, mut records) = (Bytes::from(log), Vec::<Record>::new());
         while !log.is_empty() {
@@ -131,7 +126,7 @@ impl Segment {
         (ends_right.then_some(Self {
             records,
             marks,
-            stalls,
+            delays,
         }))
         .ok_or(Flaw::Inconsistent)
     }
@@ -142,7 +137,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_trailer_from_before_stalls_is_read() {
+    fn a_trailer_from_before_delays_is_read() {
         let (end, time) = (LogPoint::GENESIS, UnixMs(1));
         let name = SegmentName {
             start: Position(0),
@@ -160,6 +155,6 @@ mod tests {
         let mut object = vec![0; offset];
         seal.append(&mut object, &crate::format::encode(&(end, &marks)));
         let trailer = Trailer::decode(&object[offset..], name, &seal).unwrap();
-        assert_eq!((trailer.marks, trailer.stalls), (marks, Vec::new()));
+        assert_eq!((trailer.marks, trailer.delays), (marks, Vec::new()));
     }
 }

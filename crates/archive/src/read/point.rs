@@ -302,8 +302,8 @@ impl Point {
                         .iter()
                         .try_for_each(&mut *take)?;
                 }
-                let committed = UnixMs(time.0.saturating_add(segment.delay_ms(record)));
-                let is_late = committed > self.at && record.position() >= self.set.through;
+                let is_late = segment.is_saved_after(record, self.at)
+                    && record.position() >= self.set.through;
                 if is_late || held.after.is_some() {
                     held.after.get_or_insert(reached.point);
                     held.records.push(record.clone());

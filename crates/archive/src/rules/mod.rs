@@ -11,7 +11,10 @@ pub(crate) use chain::Chain;
 pub(crate) use marks::Marks;
 pub(crate) use progress::Progress;
 pub(crate) use retention::anchors;
-pub(crate) use stalls::Stalls;
+#[cfg(test)]
+pub(crate) use stalls::Stall;
+pub use stalls::Timings;
+pub(crate) use stalls::{Stalls, delays};
 pub use times::agreed_time;
 pub(crate) use times::{doubt_about, is_clearly_after};
 

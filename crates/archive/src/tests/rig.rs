@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use crate::timeline::Timeline;
-use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Stall, UnixMs};
+use crate::{Archiver, Bucket, Description, History, Key, LiveCopy, Settings, Timings, UnixMs};
 
 pub const DATABASE: DatabaseId = DatabaseId(0);
 pub const IDENTITY: Identity = Identity([1; 16]);
@@ -37,7 +37,7 @@ pub struct Lone {
     /// Whether other nodes' clocks say so.
     pub has_other_clocks: AtomicBool,
     pub began_elsewhere: Mutex<Option<UnixMs>>,
-    pub stalls_elsewhere: Mutex<Vec<Stall>>,
+    pub timings_elsewhere: Mutex<Vec<Timings>>,
     dice: Mutex<u64>,
 }
 
@@ -87,7 +87,7 @@ impl Lone {
             clock_error: AtomicI64::new(0),
             has_other_clocks: AtomicBool::new(false),
             began_elsewhere: Mutex::default(),
-            stalls_elsewhere: Mutex::default(),
+            timings_elsewhere: Mutex::default(),
             dice: Mutex::new(1),
         }
     }
@@ -198,10 +198,6 @@ impl LiveCopy for Arc<Lone> {
         true
     }
 
-    fn serves(&self, _: Epoch) -> bool {
-        true
-    }
-
     fn latest_time(&self) -> Option<UnixMs> {
         self.has_other_clocks
             .load(Ordering::Relaxed)
@@ -212,8 +208,8 @@ impl LiveCopy for Arc<Lone> {
         *self.began_elsewhere.lock()
     }
 
-    async fn stalls_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Stall> {
-        self.stalls_elsewhere.lock().clone()
+    async fn timings_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Timings> {
+        self.timings_elsewhere.lock().clone()
     }
 
     async fn read_log(&self, _: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

@@ -6,8 +6,9 @@ use std::time::Duration;
 use candor_store::{Epoch, PageId};
 
 use super::rig::*;
-use crate::format::SetName;
-use crate::{ArchiveError, LiveCopy, Obstacle, Stall, UnixMs, agreed_time};
+use crate::format::{Mark, SetName};
+use crate::rules::Stall;
+use crate::{ArchiveError, LiveCopy, Obstacle, Timings, UnixMs, agreed_time};
 
 const HOUR_SECONDS: i64 = 3600;
 
@@ -107,9 +108,7 @@ async fn a_change_whose_commit_stalls_is_not_restored_too_early() {
         .await;
 }
 
-// Known issue, expected to fail: the stall is forgotten with the epoch.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has a change that was saved later")]
 async fn a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early() {
     let rig = begun().await;
     let old = rig.copy.contents();
@@ -127,11 +126,15 @@ async fn a_stall_that_a_deposed_leader_saw_hides_nothing_that_its_successor_save
     let start = rig.copy.store.lock().end().position;
     rig.copy.edit(0..8, 1);
     let (epoch, end, ms) = (Epoch(1), rig.copy.store.lock().end().position, 3_600_000);
-    (rig.copy.stalls_elsewhere.lock()).push(Stall {
+    let stall = Stall {
         epoch,
         start,
         end,
         ms,
+    };
+    (rig.copy.timings_elsewhere.lock()).push(Timings {
+        stalls: vec![stall],
+        ..Timings::default()
     });
     rig.flush().await;
     rig.copy.lead(Epoch(2));
@@ -141,25 +144,72 @@ async fn a_stall_that_a_deposed_leader_saw_hides_nothing_that_its_successor_save
         .await;
 }
 
-// Known issue, expected to fail: only a later change overrules the stall.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "saved mail is left out")]
 async fn a_stall_that_a_deposed_leader_saw_hides_nothing_though_no_change_follows() {
     let rig = begun().await;
     let start = rig.copy.store.lock().end().position;
     rig.copy.edit(0..8, 1);
     let (epoch, end, ms) = (Epoch(1), rig.copy.store.lock().end().position, 3_600_000);
-    (rig.copy.stalls_elsewhere.lock()).push(Stall {
+    let stall = Stall {
         epoch,
         start,
         end,
         ms,
+    };
+    (rig.copy.timings_elsewhere.lock()).push(Timings {
+        stalls: vec![stall],
+        ..Timings::default()
     });
     rig.flush().await;
     rig.copy.lead(Epoch(2));
     rig.flush().await;
     let restored = rig.restore(moment().await).await.unwrap();
     assert!(restored == rig.copy.contents(), "saved mail is left out");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_that_uploads_late_goes_by_its_successor() {
+    let rig = begun().await;
+    rig.copy.log_without_commit(PageId(0));
+    let (time, position) = (moment().await, rig.copy.store.lock().end().position);
+    (rig.copy.timings_elsewhere.lock()).push(Timings {
+        openings: vec![Mark { time, position }],
+        ..Timings::default()
+    });
+    let then = moment().await;
+    rig.copy.lead(Epoch(2));
+    rig.flush().await;
+    rig.assert_restores(then, &rig.copy.contents()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_leaders_change_counts_from_when_another_copy_got_it() {
+    // Unless a second copy has forgotten too: that one may have had it at once.
+    for (forgetful, is_late) in [(1, true), (2, false)] {
+        let (leader, mut rig) = (Rig::new(), Rig::new());
+        rig.stop();
+        let append_news = async |rig: &Rig| {
+            let from = rig.copy.store.lock().end().position;
+            for record in leader.copy.read_log(Epoch(0), from, 1 << 20).await {
+                rig.copy.append(record);
+            }
+        };
+        leader.copy.fill(0..8);
+        append_news(&rig).await;
+        rig.start();
+        rig.flush().await;
+        let old = rig.copy.contents();
+        *rig.copy.timings_elsewhere.lock() = vec![Timings::default(); forgetful];
+        std::thread::sleep(Duration::from_millis(2));
+        leader.copy.edit(0..8, 1);
+        std::thread::sleep(Duration::from_millis(100));
+        let then = moment().await;
+        append_news(&rig).await;
+        rig.flush().await;
+        let new = rig.copy.contents();
+        (rig.assert_restores(then, if is_late { &old } else { &new })).await;
+        rig.assert_restores(moment().await, &new).await;
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::{LiveCopy, Settings, Status};
 use crate::format::{PackName, SetKind};
 use crate::rules::{Marks, Progress, Stalls};
 use crate::timeline::Timeline;
-use crate::{ArchiveError, History, Result, Stall, UnixMs};
+use crate::{ArchiveError, History, Result, Timings, UnixMs};
 
 /// How often the copy is looked at.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -35,6 +35,8 @@ pub struct Archiver<C> {
     pub(super) copy: C,
     pub(super) settings: Settings,
     pub(super) state: Mutex<State>,
+    /// It is taken under the copy's lock.
+    stalls: Mutex<Stalls>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +51,6 @@ pub(super) struct State {
     /// The marks and the session are of this one.
     timeline: Epoch,
     pub marks: Marks,
-    stalls: Stalls,
     /// The time of the last change in the archived log.
     pub last_change: UnixMs,
     /// Set while the log waits for the archive to answer.
@@ -100,6 +101,7 @@ impl<C: LiveCopy> Archiver<C> {
             copy,
             settings,
             state: Mutex::default(),
+            stalls: Mutex::default(),
         }
     }
 
@@ -144,16 +146,10 @@ impl<C: LiveCopy> Archiver<C> {
     /// Notes the time. Returns the timeline that this copy is to upload, if any.
     pub(super) fn look(&self) -> Option<Epoch> {
         let look = |store: &Store| {
-            let (end, timeline) = (store.end(), store.applied_timeline());
-            let open = (
-                Instant::now(),
-                end.last.epoch,
-                store.committed()..end.position,
-            );
-            (timeline, store.applied(), store.has_pages(), open)
+            self.note_commits(store, Duration::ZERO);
+            (store.applied_timeline(), store.applied(), store.has_pages())
         };
-        let (timeline, applied, has_pages, (now, epoch, open)) = self.copy.inspect(look)?;
-        let leads = self.copy.serves(epoch);
+        let (timeline, applied, has_pages) = self.copy.inspect(look)?;
         let mut state = self.state.lock();
         if state.timeline != timeline {
             *state = State {
@@ -162,9 +158,6 @@ impl<C: LiveCopy> Archiver<C> {
             };
         }
         state.marks.note(UnixMs::now(), applied.position);
-        if leads {
-            state.stalls.note(now, epoch, open);
-        }
         if let Some(restorable) = state.progress.as_ref().and_then(Progress::restorable) {
             state.restorable = Some(restorable);
         }
@@ -173,10 +166,18 @@ impl<C: LiveCopy> Archiver<C> {
         (has_begun && self.copy.is_uploader()).then_some(timeline)
     }
 
-    /// The commits in that part of the log that this copy, as the active, had to wait for.
-    pub fn stalls(&self, log: Range<Position>) -> Vec<Stall> {
-        self.look();
-        self.state.lock().stalls.within(log)
+    /// Call it whenever the copy has worked, for `took`, and before its answers leave. Otherwise a
+    /// stall is seen only roughly, and not at all if the whole node hangs.
+    pub fn note_commits(&self, store: &Store, took: Duration) {
+        let began = Instant::now()
+            .checked_sub(took)
+            .unwrap_or_else(Instant::now);
+        (self.stalls.lock()).note(store, began, || self.copy.latest_time());
+    }
+
+    pub fn timings(&self, log: Range<Position>) -> Timings {
+        let time = self.copy.latest_time().unwrap_or_else(UnixMs::now);
+        self.stalls.lock().within(log, time)
     }
 
     /// Fails if the copy is closed, or has left the timeline.

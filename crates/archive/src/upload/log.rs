@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use super::archiver::{LOOK_EVERY, RETRY_AFTER, Task};
 use super::{Archiver, LiveCopy};
 use crate::format::{Segment, SegmentName, shard_of};
-use crate::rules::is_clearly_after;
+use crate::rules::{delays, is_clearly_after};
 use crate::timeline::Timeline;
 use crate::{ArchiveError, Result, UnixMs};
 
@@ -164,13 +164,20 @@ impl<C: LiveCopy> Archiver<C> {
             end: end.position,
             time,
         };
-        let marks = self.state.lock().marks.within(start, name.end);
-        let mut stalls = self.stalls(start..name.end);
-        stalls.extend(self.copy.stalls_elsewhere(start..name.end).await);
+        let mut timings = self.copy.timings_elsewhere(start..name.end).await;
+        timings.push(self.timings(start..name.end));
+        // The marks are by this node's clock, which may be outvoted.
+        let agreed = self.copy.latest_time();
+        let error = agreed.map_or(0, |it| it.0.wrapping_sub(UnixMs::now().0) as i64);
+        let seen = |position| {
+            let time = self.state.lock().marks.passed(position)?;
+            Some(UnixMs(time.0.saturating_add_signed(error)))
+        };
+        let delays = delays(&records, &timings, seen);
         let segment = Segment {
             records,
-            marks,
-            stalls,
+            marks: self.state.lock().marks.within(start, name.end),
+            delays,
         };
         self.check_mount().await?;
         timeline.put_segment(name, segment).await?;

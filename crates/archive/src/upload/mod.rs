@@ -18,7 +18,7 @@ use tokio::time::Instant;
 pub use archiver::Archiver;
 pub use upkeep::Verification;
 
-use crate::{Stall, UnixMs};
+use crate::{Timings, UnixMs};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Settings {
@@ -53,17 +53,14 @@ pub trait LiveCopy: Send + Sync + 'static {
 
     fn is_uploader(&self) -> bool;
 
-    /// Whether it is the active of that epoch.
-    fn serves(&self, epoch: Epoch) -> bool;
-
     /// No change so far can rightly have a later time, if two nodes' clocks agree on that.
     fn latest_time(&self) -> Option<UnixMs>;
 
     /// The earliest [`crate::History::began`] that the nodes of the other copies see.
     fn began_elsewhere(&self) -> impl Future<Output = Option<UnixMs>> + Send;
 
-    /// The [`Archiver::stalls`] of the active, if that is another copy, and answers.
-    fn stalls_elsewhere(&self, log: Range<Position>) -> impl Future<Output = Vec<Stall>> + Send;
+    /// The [`Archiver::timings`] of each other copy.
+    fn timings_elsewhere(&self, log: Range<Position>) -> impl Future<Output = Vec<Timings>> + Send;
 
     /// About `max_bytes` of that timeline's committed log, from this copy or another.
     fn read_log(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_archive::{LiveCopy, Stall, UnixMs};
+use candor_archive::{LiveCopy, Timings, UnixMs};
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Interrupt, JobId, PageId, Position, Record, Step, Store, VerifiedPage};
 use futures_util::future::join_all;
@@ -92,13 +92,6 @@ impl LiveCopy for Live {
         self.host.is_uploader(self.database)
     }
 
-    fn serves(&self, epoch: Epoch) -> bool {
-        let serving = self
-            .copy()
-            .and_then(|copy| copy.inspect(|it| it.replica().serving()).ok());
-        serving == Some(Some(epoch))
-    }
-
     fn latest_time(&self) -> Option<UnixMs> {
         self.host.0.archive.get()?.latest_time()
     }
@@ -116,16 +109,19 @@ impl LiveCopy for Live {
             .min()
     }
 
-    async fn stalls_elsewhere(&self, log: Range<Position>) -> Vec<Stall> {
-        let active = self.host.assignment(self.database).map(|it| it.active);
-        let Some(active) = active.filter(|&it| it != self.host.me() && self.host.is_up(it)) else {
-            return Vec::new();
+    async fn timings_elsewhere(&self, log: Range<Position>) -> Vec<Timings> {
+        let ask = async |node| {
+            let ask = Ask::Timings(self.database, log.start, log.end);
+            if self.host.is_up(node)
+                && let Some(Told::Timings(it)) =
+                    self.host.ask_archiver(node, ask, PEER_TIMEOUT).await
+            {
+                return it;
+            }
+            Timings::default()
         };
-        let ask = Ask::Stalls(self.database, log.start, log.end);
-        match self.host.ask_archiver(active, ask, PEER_TIMEOUT).await {
-            Some(Told::Stalls(stalls)) => stalls,
-            _ => Vec::new(),
-        }
+        let copies = self.host.copies(self.database).into_iter();
+        join_all(copies.filter(|&it| it != self.host.me()).map(ask)).await
     }
 
     async fn read_log(&self, timeline: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

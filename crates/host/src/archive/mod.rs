@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_archive::{
-    ArchiveError, Archiver, History, Settings, Stall, Status, UnixMs, Verification,
+    ArchiveError, Archiver, History, Settings, Status, Timings, UnixMs, Verification,
 };
 use candor_disk::DatabaseId;
 use candor_replica::{Input, NodeId};
-use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId};
+use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId, Store};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle};
@@ -61,7 +61,7 @@ pub(crate) enum Ask {
     Standing,
     /// When this cluster's history began, by the archive that the node sees.
     Began,
-    Stalls(DatabaseId, Position, Position),
+    Timings(DatabaseId, Position, Position),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +73,7 @@ pub(crate) enum Told {
     Failed(String),
     Standing(Standing),
     Began(Option<UnixMs>),
-    Stalls(Vec<Stall>),
+    Timings(Timings),
 }
 
 impl Host {
@@ -111,6 +111,14 @@ impl Host {
 
     pub fn identity(&self, database: DatabaseId) -> Identity {
         self.0.storage_secret.identity(self.layout(), database)
+    }
+
+    /// The copy has been at work since `began`.
+    pub(crate) fn note_commits(&self, database: DatabaseId, store: &Store, began: Duration) {
+        let archive = self.0.archive.get();
+        if let Some(archiver) = archive.and_then(|it| it.archivers.lock().get(&database).cloned()) {
+            archiver.note_commits(store, self.now().monotonic.saturating_sub(began));
+        }
     }
 
     /// Of the databases that this node uploads.
@@ -193,7 +201,7 @@ impl Host {
                 }
                 flushed.map(|()| Told::Flushed)
             }
-            Ask::Stalls(id, start, end) => Ok(Told::Stalls(archiver(id)?.stalls(start..end))),
+            Ask::Timings(id, start, end) => Ok(Told::Timings(archiver(id)?.timings(start..end))),
             Ask::Verify(id) => archiver(id)?.verify().await.map(Told::Verified),
             Ask::Log(id, timeline, from) => {
                 let records = Live::new(self, id).lend_log(timeline, from).await;

@@ -90,6 +90,10 @@ impl Store {
         Ok(())
     }
 
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
     /// Stops leading. The uncommitted records stay in the log, to be committed or cut.
     pub fn follow(&mut self) {
         if self.leader.take().is_some() {

@@ -1,0 +1,23 @@
+# A failover misdated a stalled change
+
+**What broke.** If a stall ended in a failover, or the active hung or died in it, `restore --at` had the change before it was saved.
+And a deposed active that got its acks late reported a stall that was none, so mail that its successor had confirmed was left out.
+
+**Cause.** Only the present active was asked, it forgot its stalls with the epoch, and it looked only every 100 ms.
+
+**Fix.** Each copy takes notes whenever it has worked, and the uploader asks them all (`rules::stalls`). A stall outlasts its epoch,
+and ends no later than any copy saw the change committed. If the copy that logged a change is gone, the change counts from when the first
+other copy got it. The trailer holds the times that follow from this.
+
+**Tests.** In `crates/archive/src/tests/times.rs`, the four on a deposed or dead leader, and `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early`.
+`StalledCommit` in `tests/test_restore_points.py`.
+
+**Cost.** With an archive, two more locks whenever a copy works, and up to about 0.5 MiB of notes a copy. Two questions for each segment, not one, in
+changed frames. The trailer's list has another form; no release had the first.
+
+**What can't be known.** An active that dies just before its `250`, and one that dies just after, leave the same log on the other disks.
+One group can hold both kinds, and then no part of the log is what the clients were told. So such a change counts from when two copies had it.
+If two copies restart between a stall and its upload, nobody remembers the stall, and the change counts from its logging.
+
+**Wrong guesses.** Giving the record that opens an epoch a time: two copies may open one epoch, and their records must be equal.
+Refusing each time at which the end of an epoch is in doubt: that would be every moment of every outage.
