@@ -161,6 +161,7 @@ fn transfer() -> impl Iterator<Item = Change> {
             seen: None,
             uid_validity: UidValidity(folder.0 - 1),
             is_validity_shared: true,
+            is_vouched_for: false,
         },
         Step::Add {
             folder,

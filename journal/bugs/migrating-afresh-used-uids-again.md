@@ -15,4 +15,4 @@ gives the same UIDs to its late mail. Spending every value at a deletion would m
 **A miss.** The first fix forgot a folder that is deleted after a forced activation (`a_validity_from_before_a_forced_activation_does_not_come_back`).
 
 **Cost.** Apps fetch such a folder again. A trailing field in the folder's record, and changed calls. Deleting an account reads its
-folders' records. Older data stays readable, but what an earlier build deleted is not remembered.
+folders' records. Older data stays readable, but what an earlier build deleted is not remembered: [forgotten-migrations-used-uids-again.md](forgotten-migrations-used-uids-again.md).

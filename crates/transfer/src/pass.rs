@@ -20,6 +20,8 @@ pub struct Pass<'p> {
     pub may_replace: bool,
     /// Mail may go although this may be its only copy, as after the cut-over.
     pub may_delete: bool,
+    /// No app has used the account on this cluster, though no record may show that.
+    pub is_vouched_for: bool,
     /// For a source without MODSEQs. Clients may remember some from that server all the same, so this
     /// should be above any that it can have given: the time in milliseconds is.
     pub first_modseq: ModSeq,
@@ -358,6 +360,7 @@ async fn begin<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result
         seen,
         uid_validity: folder.source.uid_validity,
         is_validity_shared: folder.is_validity_shared,
+        is_vouched_for: folder.is_vouched_for,
     };
     let Answer::Origins(mut origins) = steps.take(step).await? else {
         return Err(NOT_BEGUN);

@@ -33,6 +33,7 @@ pub(crate) struct Planned {
     /// The source no longer means the same by its UIDs. It is known only before a discard.
     pub is_diverged: bool,
     pub is_validity_shared: bool,
+    pub is_vouched_for: bool,
 }
 
 pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Result<Plan> {
@@ -90,6 +91,7 @@ pub(crate) fn plan(survey: &Survey, here: Vec<FolderOrigin>, pass: &Pass) -> Res
         must_discard: (here.as_ref()).is_some_and(|here| judge(here, Some(source))),
         is_diverged: false,
         is_validity_shared: sharers[&source.uid_validity.0] > 1,
+        is_vouched_for: pass.is_vouched_for,
         source: source.clone(),
         here,
     });

@@ -31,6 +31,8 @@ pub enum Step {
         uid_validity: UidValidity,
         /// Another of the account's folders has the same UIDVALIDITY.
         is_validity_shared: bool,
+        /// An operator says that this cluster has given out no UIDs under it, where no record can tell.
+        is_vouched_for: bool,
     },
     /// `Done`. Closes a folder that a transfer filled, so that it can be emptied and begun afresh.
     /// Refused while it holds mail of its own.

@@ -35,11 +35,7 @@ pub(super) fn create(
     }
     misses.wait()?;
 
-    // The clock only makes it unlikely that another server has used the number for this address.
-    let inbox = super::folders::id_after(graveyard::highest_folder(pages)?)?;
-    let seed = now.unix_seconds.min(MAX_SEED) as u32;
-    // An earlier timeline may have had an account of this name.
-    let inbox = FolderId(inbox.0.max(seed).max(now.timeline.0));
+    let inbox = next_inbox(pages, now)?;
     let mut created = 0;
     for (address, account) in new {
         if directory::find(pages, address)?.is_none() {
@@ -56,6 +52,14 @@ pub(super) fn create(
         }
     }
     Ok(created)
+}
+
+pub(super) fn next_inbox(pages: &mut dyn ReadPages, now: Time) -> Result<FolderId> {
+    // The clock only makes it unlikely that another server has used the number for this address.
+    let inbox = super::folders::id_after(graveyard::highest_folder(pages)?)?;
+    let seed = now.unix_seconds.min(MAX_SEED) as u32;
+    // An earlier timeline may have had an account of this name.
+    Ok(FolderId(inbox.0.max(seed).max(now.timeline.0)))
 }
 
 pub(super) fn set_password(

@@ -5,16 +5,42 @@
 
 use candor_store::{Epoch, ReadPages, WritePages};
 
+use super::directory::Listing;
 use super::receipts::{CONFIRMED, TREE};
-use super::{Result, Stop, records};
-use crate::{Answer, Refusal};
+use super::{Result, Stop, Time, accounts, graveyard, records};
+use crate::{Answer, FolderId, Refusal};
 
-pub(super) fn are_confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
-    Ok(timeline == Epoch(0) || records::get(pages, TREE, CONFIRMED)? == Some(timeline))
+/// If the accounts are confirmed: those that were made since have a higher INBOX than this.
+fn confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<Option<FolderId>> {
+    if timeline == Epoch(0) {
+        return Ok(Some(FolderId(0)));
+    }
+    let word: Option<(Epoch, FolderId)> = records::get(pages, TREE, CONFIRMED)?;
+    Ok(word.filter(|it| it.0 == timeline).map(|it| it.1))
 }
 
-pub(super) fn confirm(pages: &mut dyn WritePages, timeline: Epoch) -> Result<()> {
-    records::put(pages, TREE, CONFIRMED, &timeline)
+pub(super) fn are_confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
+    Ok(confirmed(pages, timeline)?.is_some())
+}
+
+pub(super) fn confirm(pages: &mut dyn WritePages, now: Time) -> Result<()> {
+    if are_confirmed(pages, now.timeline)? {
+        return Ok(());
+    }
+    let last = accounts::next_inbox(pages, now)?;
+    graveyard::bury(pages, None, last)?;
+    records::put(pages, TREE, CONFIRMED, &(now.timeline, last))
+}
+
+/// Whether apps may know this account from a timeline that was given up: it is older than this one,
+/// or was made before the accounts were confirmed, as one that was undone would be.
+pub(super) fn may_lack_history(
+    pages: &mut dyn ReadPages,
+    listing: &Listing,
+    timeline: Epoch,
+) -> Result<bool> {
+    let is_early = |last: FolderId| listing.inbox.0 <= last.0;
+    Ok(listing.timeline != timeline || confirmed(pages, timeline)?.is_none_or(is_early))
 }
 
 pub(super) fn unless_in_doubt(

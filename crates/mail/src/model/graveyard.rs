@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! key            value
-//! 0              the highest FolderId that any of them had
+//! 0              the highest FolderId that any of them had, and any that `former` does not know
 //! 1, root u32    (empty) a tree that is still to be freed
 //! 2, address     what `former` remembers of the last of that address
 //! ```
@@ -10,8 +10,10 @@
 use candor_store::{Interrupt, PageId, ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{KeyRange, Progress, Tree, TreeError};
+use serde::{Deserialize, Serialize};
 
 use super::meter::WriteMeter;
+use super::origin::trailing;
 use super::{Result, Stop, keys, records};
 use crate::{Address, FolderId};
 
@@ -23,8 +25,22 @@ const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;
 
+#[derive(Serialize, Deserialize)]
+struct Highest {
+    folder: FolderId,
+    /// Absent if an earlier release wrote this, which remembered nothing else of an account.
+    #[serde(with = "trailing")]
+    forgotten: Option<FolderId>,
+}
+
 pub(super) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
     Ok(records::get(pages, TREE, HIGHEST_FOLDER)?.unwrap_or(FolderId(0)))
+}
+
+/// Any address may have had UIDVALIDITYs up to this one, without `former` knowing.
+pub(super) fn highest_forgotten(pages: &mut dyn ReadPages) -> Result<FolderId> {
+    let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
+    Ok(highest.map_or(FolderId(0), |it| it.forgotten.unwrap_or(it.folder)))
 }
 
 pub(super) fn bury(
@@ -33,7 +49,11 @@ pub(super) fn bury(
     last_folder: FolderId,
 ) -> Result<()> {
     if last_folder.0 > highest_folder(pages)?.0 {
-        records::put(pages, TREE, HIGHEST_FOLDER, &last_folder)?;
+        let highest = Highest {
+            folder: last_folder,
+            forgotten: Some(highest_forgotten(pages)?),
+        };
+        records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
     }
     if let Some(tree) = tree {
         TREE.put(pages, &grave_key(tree), &[])?;

@@ -320,7 +320,7 @@ fn apply(
             let created = accounts::create(pages, new, now)?;
             return Ok(Some(Answer::Created(created)));
         }
-        Change::ConfirmAccounts => doubt::confirm(pages, now.timeline)?,
+        Change::ConfirmAccounts => doubt::confirm(pages, now)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
         Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,

@@ -2,6 +2,7 @@
 //!
 //! A source's UIDVALIDITY is *spent* once a UID under it may have named other mail here than it does
 //! at the source. Apps remember that, so a folder that is filled afresh then gets another.
+//! Where the record of that may be missing, it is *doubtful*, and only an operator can say that it is not spent.
 
 use candor_store::{Epoch, Interrupt, ReadPages, WritePages};
 use candor_tree::Tree;
@@ -10,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::directory::Listing;
 use super::folders::FolderState;
 use super::names::MAX_NAMES;
-use super::{Result, Stop, keys, records, validity};
+use super::origin::Origin;
+use super::stop::unless_damaged;
+use super::{Result, Stop, doubt, keys, records, validity};
 use crate::{Phase, TransferId, Uid, UidValidity};
 
 /// Keeps the record small. Beyond it, all count as spent.
@@ -33,6 +36,8 @@ pub(super) struct Past {
 pub(super) struct Spent {
     listed: Vec<UidValidity>,
     is_all: bool,
+    /// An account's history may have been given up, and its UIDs with it.
+    pub is_doubtful: bool,
 }
 
 impl Spent {
@@ -55,6 +60,9 @@ impl Spent {
         listing: &Listing,
         timeline: Epoch,
     ) -> Result<()> {
+        // If that word is lost, the doubt only returns.
+        let is_doubtful = unless_damaged(doubt::may_lack_history(pages, listing, timeline))?;
+        self.is_doubtful |= is_doubtful.unwrap_or(true);
         let Some(tree) = listing.root.map(Tree::at) else {
             return Ok(());
         };
@@ -64,8 +72,10 @@ impl Spent {
             spent.listed.into_iter().for_each(|it| self.insert(it));
             for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
                 let folder: FolderState = records::require(pages, tree, &key)?;
+                let is_shifted =
+                    |it: Origin| it.renumbered_from().is_none() && it.is_shifted(listing, timeline);
                 match folder.origin {
-                    Some(it) if folder.has_given_uids() || it.is_shifted(listing, timeline) => {
+                    Some(it) if folder.has_given_uids() || is_shifted(it) => {
                         self.insert(it.source_validity());
                     }
                     None if folder.uid_next > Uid(1) => {}
@@ -121,13 +131,15 @@ pub(super) fn note_parting(
     tree: Tree,
     folder: &FolderState,
 ) -> Result<()> {
-    let Some(origin) = folder.origin else {
+    if folder.origin.is_none() && folder.uid_next == Uid(1) {
         return Ok(());
-    };
+    }
     Past::edit(pages, tree, |past| {
-        past.has_parted = true;
-        if folder.has_given_uids() {
-            past.spent.insert(origin.source_validity());
+        past.has_parted |= folder.origin.is_some();
+        if folder.origin.is_none() || folder.has_given_uids() {
+            // An export has the folder's own.
+            past.spent.insert(validity::original(folder));
+            (folder.origin.into_iter()).for_each(|it| past.spent.insert(it.source_validity()));
         }
     })
 }

@@ -14,7 +14,7 @@ use super::mailbox::{Entry, Mailbox};
 use super::origin::{Origin, SourceValidity};
 use super::past_transfers::Past;
 use super::{Result, Stop, append, directory, disk_space, expunges, flags, keys, names};
-use super::{folders, former, records, stored};
+use super::{doubt, folders, former, graveyard, records, stored};
 use crate::{
     Address, Answer, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
 };
@@ -44,8 +44,10 @@ impl Transfer<'_, '_> {
                 seen,
                 uid_validity,
                 is_validity_shared,
+                is_vouched_for,
             } => {
-                self.begin(pages, name, seen, uid_validity, is_validity_shared)?;
+                let traits = (is_validity_shared, is_vouched_for);
+                self.begin(pages, name, seen, uid_validity, traits)?;
                 let origins = self.mailbox.origins(pages, std::slice::from_ref(name))?;
                 return Ok(Outcome::Answered(Answer::Origins(origins).into()));
             }
@@ -104,7 +106,7 @@ impl Transfer<'_, '_> {
         name: &str,
         seen: Option<TransferId>,
         shown: UidValidity,
-        is_validity_shared: bool,
+        (is_validity_shared, is_vouched_for): (bool, bool),
     ) -> Result<()> {
         if shown.0 == 0 {
             return Err(Stop::invalid("a UIDVALIDITY is not 0"));
@@ -157,7 +159,7 @@ impl Transfer<'_, '_> {
             it.is_cut_over |= before.origin.is_some_and(|it| it.may_hide_cut_over());
         })?;
         // Sessions have seen none of its UIDs, so it is filled afresh.
-        if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown)? {
+        if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown, is_vouched_for)? {
             let last = &mut self.mailbox.header.last_folder;
             *last = folders::id_after(*last)?;
             (validity, is_kept) = (UidValidity(last.0), false);
@@ -183,9 +185,19 @@ impl Transfer<'_, '_> {
         self.save(pages, &before, &folder)
     }
 
-    fn is_spent(&self, pages: &mut dyn ReadPages, validity: UidValidity) -> Result<bool> {
+    fn is_spent(
+        &self,
+        pages: &mut dyn ReadPages,
+        validity: UidValidity,
+        is_vouched_for: bool,
+    ) -> Result<bool> {
         let own = Past::read(pages, self.mailbox.tree()?)?.spent_in(self.timeline);
-        Ok(own.contains(validity) || former::spent(pages, self.address)?.contains(validity))
+        let former = former::spent(pages, self.address)?;
+        let listing = directory::require(pages, self.address)?;
+        let is_doubtful = former.is_doubtful
+            || validity.0 <= graveyard::highest_forgotten(pages)?.0
+            || doubt::may_lack_history(pages, &listing, self.timeline)?;
+        Ok(own.contains(validity) || former.contains(validity) || (is_doubtful && !is_vouched_for))
     }
 
     fn discard(

@@ -173,6 +173,7 @@ async fn pass_with(source: &mut impl Source, target: &Store, may_delete: bool) -
     let pass = Pass {
         may_replace: true,
         may_delete,
+        is_vouched_for: false,
         first_modseq: ModSeq(1 << 40),
         progress: &Progress::default(),
     };

@@ -28,6 +28,7 @@ impl Lone {
             seen: (transfer == SECOND).then_some(FIRST),
             uid_validity,
             is_validity_shared: name.starts_with("Shared"),
+            is_vouched_for: name.starts_with("Vouched"),
         };
         match self.step(transfer, step)? {
             Answer::Origins(origins) => Ok(origins[0].folder.id),
@@ -239,8 +240,8 @@ fn a_forced_activation_raises_kept_validities_but_not_those_brought_later() {
     let shifted = [INBOX, "Work"].map(|name| lone.validity(name).0 - Epoch::TIMELINE_GAP);
     assert_eq!(shifted, [KEPT.0, KEPT.0 + 1]);
     assert!(is_invalid(lone.begin(SECOND, INBOX, KEPT)));
-    lone.transfer("Later", UidValidity(7));
-    assert_eq!(lone.validity("Later"), UidValidity(7));
+    lone.transfer("Vouched", UidValidity(7));
+    assert_eq!(lone.validity("Vouched"), UidValidity(7));
 }
 
 #[test]
@@ -310,17 +311,65 @@ fn an_old_export_of_a_deleted_account_does_not_bring_its_validity_back() {
     bring_an_old_export_back(false);
 }
 
-// Known issue, expected to fail: a folder that no transfer filled leaves no record when it is deleted.
 #[test]
-#[should_panic(expected = "the UIDVALIDITY is back")]
 fn an_old_export_of_a_deleted_folder_does_not_bring_its_validity_back() {
     bring_an_old_export_back(true);
 }
 
-// Known issue, expected to fail: nothing tells of a migration that a forced activation has undone
-// entirely, so the next one brings back a UIDVALIDITY under which UIDs may have been given out.
 #[test]
-#[should_panic(expected = "the UIDVALIDITY is back")]
+fn nor_does_it_in_the_same_account_or_after_a_rename() {
+    for parting in [delete_folder("Work"), rename("Work", "Play")] {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        lone.must(ANN, create_folder("Work"));
+        let (exported, folder, message) = (lone.validity("Work"), "Work".into(), message(10));
+        lone.must(ANN, Change::Append { folder, message });
+        lone.must(ANN, parting);
+        lone.transfer("Work", exported);
+        assert_ne!(lone.validity("Work"), exported);
+    }
+}
+
+#[test]
+fn an_account_that_an_earlier_release_deleted_does_not_get_its_validity_back() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    let graveyard = model::graveyard::TREE;
+    (lone.write(|pages| model::records::put(pages, graveyard, &[0], &inbox))).unwrap();
+    for _ in 0..2 {
+        lone.transfer("Work", KEPT);
+        assert_ne!(lone.validity("Work"), KEPT);
+        lone.transfer("Vouched", KEPT);
+        assert_eq!(lone.validity("Vouched"), KEPT);
+        lone.must(ANN, Change::DeleteAccount);
+        lone.must(ANN, create_accounts([ANN]));
+    }
+}
+
+#[test]
+fn after_forcing_only_an_account_that_is_new_since_the_confirmation_keeps_validities() {
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    let keeps = |lone: &mut Lone, name: &str| {
+        lone.transfer(name, KEPT);
+        lone.validity(name) == KEPT
+    };
+    lone.must(ANN, Change::DeleteAccount);
+    lone.lead_in(Epoch(inbox.0 + Epoch::TIMELINE_GAP));
+    lone.must(ANN, create_accounts([ANN]));
+    assert!(!keeps(&mut lone, "Before"));
+    lone.must(ANN, Change::ConfirmAccounts);
+    assert!(!keeps(&mut lone, "After"));
+    lone.must(ANN, Change::DeleteAccount);
+    lone.must(ANN, create_accounts([ANN]));
+    assert!(!keeps(&mut lone, "Afresh"));
+
+    let (mut lone, inbox) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, Change::DeleteAccount);
+    lone.lead_in(Epoch(inbox.0 + Epoch::TIMELINE_GAP));
+    lone.must(ANN, Change::ConfirmAccounts);
+    lone.must(ANN, create_accounts([ANN]));
+    assert!(keeps(&mut lone, "New"));
+}
+
+#[test]
 fn a_migration_that_forcing_has_undone_does_not_bring_its_validity_back() {
     let (mut given_up, inbox) = Lone::with_accounts(CACHE_BYTES);
     given_up.transfer(INBOX, KEPT);

@@ -83,6 +83,9 @@ pub struct Options {
     /// After --final, or if the source is empty: expunge and delete here what the source lacks, though it may be the only copy
     #[arg(long)]
     allow_deletions: bool,
+    /// No mail app has used these accounts here. Say so to keep UIDVALIDITYs after a forced activation, a restore, or deletions by an earlier release
+    #[arg(long)]
+    never_served: bool,
     /// Compare every byte at the end, not only UIDs, flags, dates and sizes
     #[arg(long)]
     compare_content: bool,
@@ -242,6 +245,7 @@ impl Migration {
         let pass = Pass {
             may_replace: self.options.replace,
             may_delete: self.options.allow_deletions,
+            is_vouched_for: self.options.never_served,
             first_modseq: ModSeq(now.as_millis() as u64),
             progress: &self.progress,
         };
