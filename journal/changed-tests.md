@@ -121,3 +121,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch` also runs with the passive's first segment refused, and demands the newer patch there. On 3 of 20 other seeds the segment let the log pass before the patch came, which was then an exact one | The same 2 s to catch up, and every other assertion, in both runs. Not yet checked by another |
 | `test_restore_points.StalledCommit` shares its set-up with two new cases, which allow and force a failover, and reads the mailbox before the flush. The two Rust tests of a deposed leader inject their stall in the new form of the answer | The same stall and the same assertions. Not yet checked by another |
 | `a_deleted_folder_leaves_no_key_behind` deletes one folder before it counts, since the first deletion now makes one record in the account. `a_forced_activation_raises_kept_validities_but_not_those_brought_later` vouches for its later folder: without that, it demanded the very bug of a migration that forcing has undone | The same assertions. Not yet checked by another |
+| Where a mixed run takes a node's `log` away, it takes the new hard link `ring` too | Else the start would put the log back, and the fault would be none. Not yet checked by another |

@@ -24,7 +24,7 @@ those before it from any peer. Only if no peer has those older ones are they zer
 |---|---|
 | As much as any (before) | With one emptied disk, mail is lost silently. The model finds it, and so does `test_read_errors` on 78fa4cc |
 | Nothing | One bad sector and a power cut stop a database until an operator comes, though one bad disk is what we promise to survive |
-| **It is the one bad disk** | If the other copy of its pair also cannot read, has a new folder, or lacks the published epoch, the database waits. Errors that outlast 20 s *and* a disk that went back within one epoch can still lose the mail of the last seconds |
+| **It is the one bad disk** | If the other copy of its pair also cannot read, has a new folder, or lacks the published epoch, the database waits. Errors that outlast 20 s *and* a disk that went back within one epoch can still lose the mail of the last seconds: [why](what-no-design-keeps.md) |
 
 **Proof.** With the old writer put back (`ZeroUnreadableBlock`), 2 of 250 seeds fail. With errors at a start taken for the
 end of the log (`ReadErrorMeansGone`), 6 of 250. The first is rare because the peers must not have fetched the records yet.

@@ -1,9 +1,11 @@
 """An operator removes files from data folders, or mounts disks under nodes that are running."""
 
+import os
 import shutil
 import signal
 import subprocess
 import time
+import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -129,6 +131,14 @@ class RemovedFiles(FolderCase):
         self.cluster.wait_healthy()
         self.assert_has_all_mail()
 
+    def test_logs_removed_on_all_nodes_outlast_a_crash(self):
+        self.deliver()
+        self.remove_logs()
+        self.deliver()
+        self.reboot_all()
+        self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+
     def test_folders_emptied_in_turn_under_running_nodes_are_not_new_at_the_next_boot(self):
         for node in (self.b, self.c):
             node.pause()
@@ -138,6 +148,43 @@ class RemovedFiles(FolderCase):
             self.cluster.wait_healthy()
         self.reboot_all()
         self.assert_copies_identical()
+        self.assert_has_all_mail()
+
+
+class TruncatedLogs(FolderCase):
+    def truncate_logs(self):
+        for node in self.cluster.nodes:
+            os.truncate(node.data / "db0/log", 0)
+
+    def test_the_next_mail_is_confirmed_only_once_all_is_saved_again(self):
+        self.deliver()
+        self.truncate_logs()
+        self.deliver()
+        self.reboot_all()
+        self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+
+    def test_their_mail_is_saved_when_the_nodes_stop(self):
+        self.deliver()
+        self.truncate_logs()
+        for node in self.cluster.nodes:
+            node.signal(signal.SIGTERM)
+        for node in self.cluster.nodes:
+            node.await_death()
+        in_parallel(Node.start, self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+
+    # Known issue: only memory had that mail.
+    @unittest.expectedFailure
+    def test_their_mail_outlasts_a_crash_before_anyone_has_looked(self):
+        self.deliver()
+        for node in self.cluster.nodes:
+            node.pause()
+        self.truncate_logs()
+        for node in self.cluster.nodes:
+            node.kill()
+        in_parallel(Node.start, self.cluster.nodes)
         self.assert_has_all_mail()
 
 

@@ -12,6 +12,6 @@ while the page file is still in place.
 
 **Cost.** A few `stat` calls a copy every 5 s. A stop waits 1 s for a disk that hangs, and up to a minute for each copy that has a file to put back.
 
-**Left.** A crash before the file is back. Looking more often narrows that, but cannot close it: the deletion alone takes what was saved before it.
+**Left.** A crash before the file is back: see [the sequel](harmed-logs-ended-with-a-crash.md).
 
 **Tests.** `test_data_folders.RemovedFiles.test_logs_removed_...`, and `a_log_that_was_rotated_away_is_put_back`.

@@ -1,5 +1,7 @@
 //! Puts back a log, map or root that was deleted or rotated away while it was open. A clean-up job
 //! may do that on every node, and then the descriptors hold the last copies of the newest mail.
+//!
+//! A crash would take those too, so the log has a second name, where the file system has hard links.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -10,6 +12,31 @@ use crate::handle::Handle;
 use crate::{BLOCK_BYTES, Buffer};
 
 const PIECE_BYTES: usize = 1 << 20;
+/// No pattern that is meant for log files matches it.
+const SECOND_NAME: &str = "ring";
+
+/// Without it the log still works, so a failure is passed over.
+pub(crate) fn give_second_name(log: &Handle, path: &Path) {
+    let second = path.with_file_name(SECOND_NAME);
+    if log.is_at(&second).is_ok_and(|is_at| !is_at) && log.is_at(path).unwrap_or(false) {
+        _ = fs::remove_file(&second);
+        _ = fs::hard_link(path, second);
+    }
+}
+
+/// For a log that is about to be opened.
+pub(crate) fn restore_first_name(path: &Path) -> io::Result<()> {
+    let has_bytes = |path| match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        named => named.map(|it| it.len() > 0),
+    };
+    let second = path.with_file_name(SECOND_NAME);
+    if !has_bytes(path)? && has_bytes(&second)? {
+        replace(path, |draft| fs::hard_link(&second, draft))?;
+        tracing::error!("{} was deleted, and has been put back", path.display());
+    }
+    Ok(())
+}
 
 /// Whether the file has lost its name, and nothing but an empty file has taken that.
 pub(crate) fn is_missed(handle: &Handle, path: &Path) -> bool {
@@ -21,10 +48,18 @@ pub(crate) fn is_missed(handle: &Handle, path: &Path) -> bool {
 
 /// Nothing may write to it meanwhile.
 pub(crate) fn put_back(handle: &Handle, path: &Path) -> io::Result<()> {
+    let second = path.with_file_name(SECOND_NAME);
+    replace(path, |draft| match handle.is_at(&second)? {
+        true => fs::hard_link(&second, draft),
+        false => copy(handle, draft),
+    })
+}
+
+fn replace(path: &Path, make: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
     _ = fs::remove_file(&draft);
-    let copied = copy(handle, &draft).and_then(|()| fs::rename(&draft, path));
-    copied.inspect_err(|_| _ = fs::remove_file(&draft))?;
+    let made = make(&draft).and_then(|()| fs::rename(&draft, path));
+    made.inspect_err(|_| _ = fs::remove_file(&draft))?;
     fs::File::open(path.with_file_name(""))?.sync_all()
 }
 

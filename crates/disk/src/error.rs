@@ -38,6 +38,9 @@ pub enum Cause {
     NoSpace,
     #[error("the device reported an I/O error")]
     Device,
+    /// Only a write of the log tells so, and only once.
+    #[error("it was truncated while in use")]
+    Truncated,
     #[error("{0}")]
     Other(String),
 }

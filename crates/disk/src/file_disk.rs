@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 
 use crate::block::Span;
 use crate::deleted;
-use crate::handle::Handle;
+use crate::handle::{Handle, Harm};
 use crate::open_file::{OpenFile, OpenFiles};
 use crate::{
-    Buffer, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, ReadPath, Request,
-    SegmentName, Shortcut,
+    Buffer, Cause, DatabaseId, Disk, DiskError, DiskSpace, FileId, FileKind, Operation, ReadPath,
+    Request, SegmentName, Shortcut,
 };
 
 /// Real files below one folder, with direct I/O where the file system allows it.
@@ -76,6 +76,26 @@ impl FileDisk {
         !self.missed_files(database).is_empty()
     }
 
+    /// Whether its log has been truncated, and no write has told of that yet.
+    pub fn has_truncated_log(&self, database: DatabaseId) -> bool {
+        let kind = FileKind::Log;
+        (self.files.get(FileId { database, kind }))
+            .is_some_and(|log| matches!(log.handle.harm(), Ok(Some(Harm::Truncated { .. }))))
+    }
+
+    /// Records beyond a hole are of no use, so the store must hear of one before it writes on.
+    fn expect_whole_log(&self, file: FileId) -> Result<(), DiskError> {
+        if file.kind == FileKind::Log
+            && let Some(log) = self.files.get(file)
+            && let Ok(Some(Harm::Truncated { length })) = log.handle.harm()
+        {
+            tracing::error!("{file} was truncated while in use; its mail is saved from memory");
+            log.handle.accept_length(length);
+            return Err(DiskError::new(file, Operation::Write, Cause::Truncated));
+        }
+        Ok(())
+    }
+
     /// The page file is too large to copy, and the peers have its pages. While it is in place, the
     /// folder is still the one in which the others were opened.
     fn missed_files(&self, database: DatabaseId) -> Vec<FileId> {
@@ -133,6 +153,9 @@ impl FileDisk {
         if create && let Some(parent) = path.parent() {
             fs::create_dir_all(parent)?;
         }
+        if file.kind == FileKind::Log {
+            deleted::restore_first_name(&path)?;
+        }
         let open = OpenFile::new(Handle::open(&path, create)?);
         // A disk may hold more segments than a process can keep open.
         Ok(match file.kind.is_segment() {
@@ -178,6 +201,24 @@ impl FileDisk {
         Err(io::Error::other(problem))
     }
 
+    /// After a sync of `file`. Commits wait for the log's syncs, so those look for no name.
+    fn expect_names(&self, file: FileId, open: &OpenFile) -> io::Result<()> {
+        let kind = FileKind::Log;
+        let log = FileId { kind, ..file };
+        if file != log {
+            self.expect_in_place(file, open)?;
+            if let Some(open) = self.files.get(log) {
+                self.expect_in_place(log, &open)?;
+                deleted::give_second_name(&open.handle, &self.path(log));
+            }
+        } else if open.handle.harm()? == Some(Harm::Deleted) {
+            self.expect_in_place(log, open)?;
+        } else if !open.was_ever_synced() {
+            deleted::give_second_name(&open.handle, &self.path(log));
+        }
+        Ok(())
+    }
+
     fn sync_entries(&self, file: FileId) -> io::Result<()> {
         let path = self.path(file);
         for folder in path
@@ -213,6 +254,7 @@ impl Disk for FileDisk {
 
     fn write(&self, file: FileId, offset: u64, from: &[Arc<Buffer>]) -> Result<(), DiskError> {
         let span = Span::of_write(file, offset, from)?;
+        self.expect_whole_log(file)?;
         self.run(file, Operation::Write, |open| {
             // The others are small, and seldom written.
             if matches!(file.kind, FileKind::Pages | FileKind::Log) {
@@ -228,16 +270,7 @@ impl Disk for FileDisk {
         let synced = self.run(file, Operation::Sync, |open| {
             let writes = open.writes();
             open.handle.sync()?;
-            // Commits wait for the log's syncs, so the log is looked for with the other files.
-            if file.kind != FileKind::Log {
-                self.expect_in_place(file, open)?;
-                let log = FileId {
-                    kind: FileKind::Log,
-                    ..file
-                };
-                let open_log = self.files.get(log);
-                open_log.map_or(Ok(()), |open| self.expect_in_place(log, &open))?;
-            }
+            self.expect_names(file, open)?;
             if !open.was_ever_synced() {
                 self.sync_entries(file)?;
             }

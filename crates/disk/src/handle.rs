@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use rustix::fs::{FallocateFlags, FlockOperation, Mode, OFlags};
+use rustix::fs::{AtFlags, FallocateFlags, FlockOperation, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, retry_on_intr};
 
 use crate::page_cache::{self, EXT4, Evictor, ReadPath, XFS};
@@ -29,8 +29,18 @@ pub(crate) struct Handle {
     evictor: OnceLock<Evictor>,
     /// If so, the handle holds a shared lock on the file, for [`Handle::is_in_use`].
     on_plain_file_system: bool,
-    /// The file's length, as far as this handle knows. It only chooses between ways of doing I/O.
+    /// The file's length, as far as this handle knows. Only another program can make it shorter.
     known_length: AtomicU64,
+}
+
+/// What another program has done to an open file.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Harm {
+    /// It has no name left.
+    Deleted,
+    Truncated {
+        length: u64,
+    },
 }
 
 impl Handle {
@@ -171,6 +181,23 @@ impl Handle {
             named => (self.file.metadata()?, named?),
         };
         Ok((open.dev(), open.ino()) == (named.dev(), named.ino()))
+    }
+
+    pub fn harm(&self) -> io::Result<Option<Harm>> {
+        let known_length = self.known_length.load(Ordering::Acquire);
+        // Asking for its times too would make the next write wait for a finer time stamp.
+        let wanted = StatxFlags::NLINK | StatxFlags::SIZE;
+        let (names, length) = match rustix::fs::statx(&self.file, "", AtFlags::EMPTY_PATH, wanted) {
+            Ok(found) => (found.stx_nlink.into(), found.stx_size),
+            Err(_) => self.file.metadata().map(|it| (it.nlink(), it.len()))?,
+        };
+        Ok((length < known_length)
+            .then_some(Harm::Truncated { length })
+            .or((names == 0).then_some(Harm::Deleted)))
+    }
+
+    pub fn accept_length(&self, length: u64) {
+        self.known_length.store(length, Ordering::Release);
     }
 
     pub fn length(&self) -> io::Result<u64> {

@@ -57,6 +57,8 @@ impl Shortcut {
             (Request::Write { sync, .. }, Ok(written)) if written == request.bytes() => {
                 if !sync {
                     self.open.note_write();
+                } else if !matches!(self.open.handle.harm(), Ok(None)) {
+                    return None;
                 }
                 Some(Ok(Outcome::Done))
             }

@@ -39,7 +39,9 @@ def put_back(stage, node, old, pattern="*"):
     stage.note(f"  {pattern} of {node.id} is {'old' if old else 'gone'}")
     with stage.ground.disk_taken_out(node) as files:
         for path in list(files.glob(pattern)):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
+            shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
+            if path.name == "log":
+                path.with_name("ring").unlink(missing_ok=True)
         for path in old.glob(pattern) if old else ():
             target = files / path.relative_to(old)
             target.parent.mkdir(exist_ok=True)

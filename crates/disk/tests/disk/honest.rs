@@ -188,6 +188,34 @@ fn a_log_that_was_rotated_away_is_put_back() {
 }
 
 #[test]
+fn a_deleted_log_outlasts_a_crash() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(LOG.to_string());
+    for (number, is_rotated) in [(0, false), (1, true)] {
+        let disk = FileDisk::open(folder.path()).unwrap();
+        put(&disk, LOG, number, 7);
+        disk.sync(LOG).unwrap();
+        fs::remove_file(&path).unwrap();
+        if is_rotated {
+            fs::write(&path, "").unwrap();
+        }
+    }
+    let disk = FileDisk::open(folder.path()).unwrap();
+    assert_eq!([0, 1].map(|at| get(&disk, LOG, at)), [page(7), page(7)]);
+}
+
+#[test]
+fn a_log_that_has_no_name_left_does_not_pass_for_synced() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    put(&disk, LOG, 0, 7);
+    disk.sync(LOG).unwrap();
+    fs::remove_dir_all(folder.path().join("db1")).unwrap();
+    put(&disk, LOG, 0, 8);
+    assert_eq!(disk.sync(LOG).unwrap_err().operation, Operation::Sync);
+}
+
+#[test]
 fn a_cloned_memory_disk_is_independent() {
     let disk = MemoryDisk::new();
     put(&disk, PAGES, 0, 1);

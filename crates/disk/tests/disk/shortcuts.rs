@@ -104,6 +104,23 @@ fn a_shortcut_that_falls_short_is_run_again_but_a_failed_sync_never_is() {
 }
 
 #[test]
+fn a_commit_to_a_deleted_or_truncated_log_is_run_again_and_fails() {
+    for operation in [Operation::Sync, Operation::Write] {
+        let Some((folder, disk)) = plain_disk() else {
+            return;
+        };
+        disk.sync(LOG).unwrap();
+        match operation {
+            Operation::Sync => std::fs::remove_dir_all(folder.path().join("db1")).unwrap(),
+            _ => std::fs::write(folder.path().join(LOG.to_string()), "").unwrap(),
+        }
+        let commit = writing(LOG, 0, true);
+        assert!(conclude(&disk, &commit, Ok(PAGE_BYTES)).is_none());
+        assert_eq!(commit.run(&disk).unwrap_err().operation, operation);
+    }
+}
+
+#[test]
 fn a_new_process_waits_for_the_writes_of_the_last() {
     let Some((folder, old)) = plain_disk() else {
         return;

@@ -1,4 +1,5 @@
-//! A log that has been deleted lasts only as long as the process, so it is put back soon, and at a stop.
+//! A deleted file may last only as long as the process, and the mail of a truncated log does. So both
+//! are looked for often, and at a stop.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -25,19 +26,25 @@ impl DeletedFiles {
         (self.databases.iter().copied()).filter(|&it| self.disk.misses_files(it))
     }
 
-    /// Never returns. A checkpoint misses the file, and the copy gets it back as it opens again.
+    /// Never returns. A checkpoint misses a deleted file, and the copy gets it back as it opens again.
     pub async fn keep_looking(self, host: Host) {
-        let checkpoint = Chore {
-            through: Position(0),
-            verify: false,
-        };
+        let is_harmed = |disk: &FileDisk, it| disk.misses_files(it) || disk.has_truncated_log(it);
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let files = self.clone();
-            let look = tokio::task::spawn_blocking(move || Vec::from_iter(files.affected()));
-            let affected = look.await.into_iter().flatten();
-            join_all(affected.map(|it| host.chore(host.me(), it, checkpoint))).await;
+            checkpoint(&host, self.find(is_harmed).await).await;
         }
+    }
+
+    /// For a process that is about to end.
+    pub async fn save_truncated(&self, host: &Host) {
+        let look = tokio::time::timeout(LOOK_TIMEOUT, self.find(FileDisk::has_truncated_log));
+        checkpoint(host, look.await.unwrap_or_default()).await;
+    }
+
+    async fn find(&self, is_wanted: fn(&FileDisk, DatabaseId) -> bool) -> Vec<DatabaseId> {
+        let Self { disk, databases } = self.clone();
+        let look = move || Vec::from_iter(databases.into_iter().filter(|&it| is_wanted(&disk, it)));
+        tokio::task::spawn_blocking(look).await.unwrap_or_default()
     }
 
     /// For a process that acknowledges no more mail.
@@ -54,4 +61,12 @@ impl DeletedFiles {
             patience = PUT_BACK_TIMEOUT;
         }
     }
+}
+
+async fn checkpoint(host: &Host, databases: Vec<DatabaseId>) {
+    let chore = Chore {
+        through: Position(0),
+        verify: false,
+    };
+    join_all((databases.into_iter()).map(|it| host.chore(host.me(), it, chore))).await;
 }

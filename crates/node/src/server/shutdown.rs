@@ -1,11 +1,12 @@
 //! SIGTERM stops a node once it has handed over its actives and finished its deliveries. SIGINT, or
-//! a second signal, stops it at once. Saved mail depends on neither, unless its log has been deleted.
+//! a second signal, stops it at once. Saved mail depends on neither, unless its log has been harmed.
 
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use candor_host::Host;
 use candor_protocol::lmtp;
+use futures_util::future::OptionFuture;
 use tokio::signal::unix::SignalKind;
 use tokio::time::sleep;
 
@@ -35,7 +36,9 @@ impl Shutdown {
         else {
             return;
         };
-        let hand_over = async { tokio::join!(self.lmtp.finish_deliveries(), host.step_down()) };
+        let save = OptionFuture::from(self.files.get().map(|it| it.save_truncated(host)));
+        let hand_over =
+            async { tokio::join!(self.lmtp.finish_deliveries(), host.step_down(), save) };
         tokio::select! {
             _ = hand_over => {}
             () = signals.received() => {}

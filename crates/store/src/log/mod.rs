@@ -146,6 +146,7 @@ impl Log {
 
     /// Frees the memory of records that end at or before `position`.
     pub fn release(&mut self, position: Position) {
+        let position = position.min(self.writer.flushed);
         while let Some(record) = (self.tail).pop_front_if(|first| first.end_position() <= position)
         {
             let block = record.end_position().block_start();

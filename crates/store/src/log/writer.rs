@@ -28,6 +28,8 @@ pub(super) struct Writer {
     target: Position,
     /// The last block that was read to keep its end, and its content unless the read failed.
     last_read: Option<(Position, Option<Buffer>)>,
+    /// The file was truncated, and lacks what lies before this.
+    gone_before: Position,
     /// Where the log ended at start. Only [`Sabotage::ZeroUnreadableBlock`] needs it.
     started_at: Position,
 }
@@ -39,6 +41,7 @@ impl Writer {
             busy: false,
             target: end,
             last_read: None,
+            gone_before: Position::START,
             started_at: end,
         }
     }
@@ -132,6 +135,16 @@ impl Log {
         }
     }
 
+    /// The file was truncated. The records from `start` on are in memory, and are written again.
+    pub fn write_again_from(&mut self, start: Position) {
+        self.writer.cut(start);
+        self.writer.gone_before = start;
+    }
+
+    pub fn gone_before(&self) -> Position {
+        self.writer.gone_before
+    }
+
     pub fn is_writing(&self) -> bool {
         self.writer.busy
     }
@@ -144,6 +157,6 @@ impl Log {
     pub fn written(&mut self) {
         self.writer.busy = false;
         self.writer.flushed = self.writer.target;
-        self.durable = self.boundary(self.writer.flushed).position;
+        self.durable = (self.durable).max(self.boundary(self.writer.flushed).position);
     }
 }

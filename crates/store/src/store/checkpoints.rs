@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use candor_disk::{Cause, DiskError};
+
 use super::{Finished, Store};
 use crate::checkpoint::{self, Plan};
 use crate::outbox::Event;
@@ -112,6 +114,21 @@ impl Store {
             } else {
                 2
             }
+    }
+
+    /// If the log was truncated, a checkpoint saves what is applied, and the rest is written again.
+    pub(super) fn write_refused(&mut self, error: &DiskError) {
+        if error.cause == Cause::Truncated && self.failure.is_none() {
+            self.log.write_again_from(self.applied().position);
+            self.request_checkpoint();
+            self.out.retry_refused();
+        }
+    }
+
+    /// Until then no restart would find new records. A copy that can make no checkpoint yet needs them first.
+    pub(super) fn awaits_checkpoint_past_hole(&self) -> bool {
+        self.checkpoint().position < self.log.gone_before()
+            && !(self.is_recovering() || self.holds_checkpoints())
     }
 
     pub(super) fn checkpoint_if_old(&mut self, now: Duration) {

@@ -190,7 +190,7 @@ impl Store {
             return;
         }
         self.start_mend();
-        if self.log.durable() < self.write_through {
+        if self.log.durable() < self.write_through && !self.awaits_checkpoint_past_hole() {
             self.log.write(&self.config, &mut self.out);
         }
         let kept = self.config.max_record_bytes();
@@ -218,7 +218,7 @@ impl Store {
 
     pub fn complete(&mut self, id: IoId, result: Result<Outcome, DiskError>) {
         let Some(then) = self.out.complete(id, &result) else {
-            return;
+            return result.err().iter().for_each(|it| self.write_refused(it));
         };
         if let Err(error) = &result
             && error.operation == Operation::Sync

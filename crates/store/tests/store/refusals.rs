@@ -92,6 +92,28 @@ fn a_refused_write_to_any_file_is_named_and_tried_again() {
 }
 
 #[test]
+fn a_truncated_log_takes_no_record_until_a_restart_would_find_it() {
+    let mut node = Node::leader();
+    node.edit(3, 1);
+    node.propose_edit(4, 2);
+    node.settle();
+    let durable = node.durable();
+    node.truncate(FileKind::Log, 0);
+    node.propose_edit(5, 3);
+    let (write, _) = node.settle_but(|it| it.file().kind == FileKind::Log)[0];
+    let told = error(FileKind::Log, Operation::Write, Cause::Truncated);
+    node.complete(write, Err(told));
+    let held = node.settle_but(|it| it.file().kind == FileKind::Root);
+    assert_eq!(node.durable(), durable);
+    node.release(held);
+    node.settle();
+    let end = node.end().position;
+    assert_eq!((node.durable(), node.refused_write()), (end, None));
+    node.restart();
+    node.assert_serves_all_but(&[]);
+}
+
+#[test]
 fn a_copy_cannot_be_created_on_a_full_disk_but_can_afterwards() {
     let (disk, cache) = (new_disk(0), PageCache::new(CACHE_BYTES));
     disk.inner().full(true);
