@@ -122,3 +122,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_restore_points.StalledCommit` shares its set-up with two new cases, which allow and force a failover, and reads the mailbox before the flush. The two Rust tests of a deposed leader inject their stall in the new form of the answer | The same stall and the same assertions. Not yet checked by another |
 | `a_deleted_folder_leaves_no_key_behind` deletes one folder before it counts, since the first deletion now makes one record in the account. `a_forced_activation_raises_kept_validities_but_not_those_brought_later` vouches for its later folder: without that, it demanded the very bug of a migration that forcing has undone | The same assertions. Not yet checked by another |
 | Where a mixed run takes a node's `log` away, it takes the new hard link `ring` too | Else the start would put the log back, and the fault would be none. Not yet checked by another |
+| `test_a_node_that_keeps_crashing_is_rebuilt` lets the crashes go on until the rebuild has ended, where it asked after four whether one had begun | The same outages and wait. The old form passed with the fix too, but left the planner about a second, and skipped itself on a slow machine. Not yet checked by another |

@@ -1,8 +1,11 @@
-"""A rebuild gets past a disk that takes no writes."""
+"""A rebuild gets past a disk that takes no writes, and a node that keeps returning."""
+
+import time
 
 from harness import small_disks
 from harness.case import ClusterCase
 from harness.system import wait_until
+from test_clones import linked
 from test_moves import Moves
 
 
@@ -27,3 +30,23 @@ class StuckRebuilds(Moves, ClusterCase):
         self.start_on_small_disks(4)
         small_disks.fill(self.passives()[0])
         self.assert_rebuilds()
+
+
+class CrashingNode(Moves, ClusterCase):
+    def test_a_node_that_keeps_crashing_is_rebuilt(self):
+        rebuild_after, down_seconds = 8, 2.5
+        self.start(nodes=4, databases=1, users=1, rebuild_after=rebuild_after).wait_healthy()
+        victim = self.passives()[1]
+        others = self.cluster.others(victim)
+
+        def is_rebuilt_after_a_crash():
+            victim.kill()
+            time.sleep(down_seconds)
+            victim.start()
+            wait_until(lambda: all(victim.id in linked(node) for node in others), "its links")
+            for node in others:
+                # This makes the node look at its links.
+                node.admin("GET", "/v1/fleet")
+            return victim.id not in self.holders()
+
+        wait_until(is_rebuilt_after_a_crash, "the rebuild")

@@ -40,7 +40,7 @@ pub enum Health {
     /// It runs, but its disk keeps lying or does not work.
     BadDisk(Duration),
     Down(Duration),
-    /// It runs, but could not start a copy of late. It keeps its own, and gets no more.
+    /// It runs, but of late could not start a copy, or kept crashing. It keeps its own, and gets no more.
     Stalled,
 }
 

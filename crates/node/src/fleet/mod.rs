@@ -3,6 +3,7 @@
 mod duty;
 mod members;
 mod observe;
+mod outages;
 mod stalls;
 mod stopping;
 
@@ -29,7 +30,7 @@ struct Shared {
     coordinator: Coordinator,
     cluster: Cluster,
     membership: watch::Sender<Membership>,
-    down_since: Mutex<BTreeMap<NodeId, Instant>>,
+    outages: Mutex<BTreeMap<NodeId, outages::Outages>>,
     bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
     stalls: Mutex<stalls::Stalls>,
 }
@@ -47,7 +48,7 @@ impl Overseer {
             coordinator,
             cluster,
             membership: watch::Sender::new(membership),
-            down_since: Mutex::default(),
+            outages: Mutex::default(),
             bad_disk_since: Mutex::default(),
             stalls: Mutex::default(),
         }));

@@ -12,6 +12,7 @@ use candor_store::PAGE_BYTES;
 use parking_lot::Mutex;
 
 use super::Overseer;
+use super::outages::Outages;
 use crate::admin::status::{CopyState, MoveStatus, Survey};
 
 pub struct Observation {
@@ -37,7 +38,15 @@ impl Overseer {
 
     pub(super) fn note_links(&self) {
         for &node in self.0.host.nodes().iter() {
-            note(&self.0.down_since, node, !self.0.host.is_up(node));
+            let is_up = self.0.host.is_up(node);
+            let mut all = self.0.outages.lock();
+            let noted = Outages::note(
+                all.remove(&node),
+                is_up,
+                Instant::now(),
+                self.rebuild_after(),
+            );
+            all.extend(noted.map(|it| (node, it)));
         }
     }
 
@@ -46,7 +55,8 @@ impl Overseer {
             return Health::Down(Duration::MAX);
         }
         let lasted = |since: &Mutex<BTreeMap<_, Instant>>| Some(since.lock().get(&node)?.elapsed());
-        let down = lasted(&self.0.down_since).map(Health::Down);
+        let down = (self.0.outages.lock().get(&node))
+            .and_then(|it| it.health(Instant::now(), self.rebuild_after()));
         let bad_disk = || lasted(&self.0.bad_disk_since).map(Health::BadDisk);
         let stalled = || (self.0.stalls.lock().shuns(node)).then_some(Health::Stalled);
         down.or_else(bad_disk)
