@@ -29,8 +29,7 @@ Wrong guesses:
 - Checking each change by itself was enough: [bugs/overfilled-disks.md](bugs/overfilled-disks.md).
 - A refusal with "try again" needs no receipt. In the middle of a long change it would have left the mailbox closed.
 
-Rings count for three quarters of a disk at most, so that a disk that is too small for them takes mail at first. It stops
-for good once they have filled it, and must be enlarged.
+Rings count in full, so a disk that is too small for them [says so at once](bugs/small-disk-took-mail-and-then-none.md).
 
 ## The account
 

@@ -8,7 +8,8 @@ import unittest
 
 from harness import mail, small_disks
 from harness.case import ClusterCase
-from harness.cluster import address
+from harness.cluster import PASSWORD, address
+from harness.disk import LOG_BYTES
 from harness.lmtp import LmtpError
 from harness.system import in_parallel, wait_until
 
@@ -176,17 +177,37 @@ class FullDisks(ClusterCase):
         self.another_program_fills_them("xfs", 320)
 
     def test_one_small_disk_is_logged_and_refuses_no_mail(self):
-        self.start_on([64, 400, 400], databases=2)
+        self.start_on([176, 512, 512], databases=2)
         small, large, _ = self.cluster.nodes
         self.assertTrue(self.cluster.active_on(small))
         lmtp = large.lmtp()
-        for number in range(60):
+        for number in range(120):
             for user in self.cluster.one_user_per_database().values():
                 lmtp.deliver(user, mail.message(number, 500_000))
         self.assert_alarm(small)
         self.assertFalse(self.cluster.active_on(small))
         wait_until(lambda: re.search("WARN.*cannot write.*the disk is full", small.logged()), "the cause", 10)
         self.assertEqual(metric(large, "disk_nearly_full"), 0)
+
+    def test_an_empty_mailbox_takes_mail_for_more_than_a_lap_of_the_ring(self):
+        """Disks that are too small for that say so at once, and take no mail until they are enlarged."""
+        ring_mib = LOG_BYTES // MIB
+        small_disks.mount(self, self.new_cluster(databases=1, users=0), [ring_mib * 3 // 4] * 3)
+        self.cluster.start()
+        self.cluster.wait_healthy()
+        for node in self.cluster.nodes:
+            wait_until(lambda: "too small for its log rings" in node.logged(), "the reason")
+            self.assert_alarm(node)
+        add_user = lambda: node.http("POST", "/v1/users", f"Bearer {node.token}", {"address": HOG, "password": PASSWORD})
+        self.assertEqual(add_user()[0], 503)
+        for node in self.cluster.nodes:
+            small_disks.run("mount", "-o", f"remount,size={ring_mib * 3 // 2}m", node.data)
+        wait_until(lambda: add_user()[0] < 300, "room")
+        session = node.imap(HOG)
+        session.ok("SELECT INBOX")
+        for _ in range(2 * ring_mib):
+            session.ok("APPEND INBOX (\\Deleted)", mail.message("passing", MIB))
+            session.ok("EXPUNGE")
 
 
 class OneAccount(ClusterCase):

@@ -85,7 +85,10 @@ impl fmt::Display for SpaceReport {
         let (state, new_mail) = match self.fullness {
             Fullness::Normal => return write!(f, "the disk has {free} of {total} MiB free"),
             Fullness::NearlyFull => (
-                "nearly full",
+                match self.needed_bytes > self.total_bytes {
+                    true => "nearly full, since it is too small for its log rings",
+                    false => "nearly full",
+                },
                 "is taken only where deleted mail has left room",
             ),
             Fullness::Full => ("full", "is refused"),
@@ -286,8 +289,8 @@ impl State {
                 }
             }
         }
-        // A disk that is too small for its rings still takes mail, until they have filled it.
-        let rings_growth = (rings.min(disk.total_bytes / 4 * 3)).saturating_sub(rings_held);
+        // All of it: once rings have filled a disk, not even a deletion can be logged.
+        let rings_growth = rings.saturating_sub(rings_held);
         let needed_bytes = lacking + rings_growth + margin + MIN_GROWTH_BYTES;
 
         // It takes a little more to leave a state than to enter it, so that the alarm does not flap.

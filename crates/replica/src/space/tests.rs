@@ -60,8 +60,8 @@ fn a_large_disk_takes_mail_until_a_hundredth_is_left_and_recovers_without_flappi
 }
 
 #[test]
-fn rings_that_have_yet_to_grow_count_but_never_close_an_empty_disk() {
-    for (total_mib, copies, spare_mib) in [(300, 1, 200..216), (400, 6, 55..75), (64, 3, 4..12)] {
+fn rings_that_have_yet_to_grow_count_in_full() {
+    for (total_mib, copies, spare_mib) in [(300, 1, 200..216), (400, 6, 0..1), (64, 3, 0..1)] {
         let (gauge, disk) = (SpaceGauge::default(), MemoryDisk::new());
         disk.set_capacity(Some(total_mib * MIB));
         for database in (0..copies).map(DatabaseId) {
