@@ -94,7 +94,8 @@ pub(crate) struct Context {
     pub force: Option<PendingForce>,
     /// It has dropped the tail of a diverged log from memory, so its standing no longer shows that.
     pub hides_divergence: bool,
-    pub io_started: BTreeMap<IoId, Duration>,
+    /// With whether the request is a short one: see [`crate::disk_waits`].
+    pub io_started: BTreeMap<IoId, (Duration, bool)>,
     /// The slowest request that has ended since this copy began trying to activate.
     pub slowest_since_claim: Duration,
     pub log_reads: BTreeMap<ReadId, (Reader, Position)>,

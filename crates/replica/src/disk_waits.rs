@@ -4,10 +4,11 @@
 //! |---|---|---|
 //! | under 2 s old | works | stays |
 //! | older, but not far beyond those that the node has lately seen end | *lags*, and works | goes only to a node whose disk is far quicker |
-//! | far beyond those, or a write of the log on a disk that is quick again, or nothing has ended for unusually long | is hung | goes to any copy whose disk works |
+//! | far beyond those, or anything but a checkpoint's sync on a disk that is quick again, or nothing has ended for unusually long | is hung | goes to any copy whose disk works |
 
 use std::time::Duration;
 
+use candor_disk::{FileKind, Request};
 use candor_store::IoId;
 use serde::{Deserialize, Serialize};
 
@@ -43,19 +44,33 @@ impl DiskWait {
     }
 }
 
-/// For a disk that lags, given the ages of a copy's oldest request and of its write to the log.
-fn hangs(health: &Health, now: Duration, age: Duration, log_age: Duration) -> bool {
+/// For a disk that lags, given the ages of a copy's oldest request and of its oldest short one.
+fn hangs(health: &Health, now: Duration, age: Duration, short_age: Duration) -> bool {
     let pace = health.pace(now);
     let pause = age.min(now.saturating_sub(pace.moved_at));
     age >= HUNG_AFTER.min(pace.slowest * TIMES_SLOWER)
         || pause >= LAGS_AFTER.max(pace.longest_pause * TIMES_LONGER_PAUSE)
-        // Mail waits for the log, so a slow spell that is over does not excuse it.
-        || (pace.is_calm && log_age >= LAGS_AFTER)
+        // Only a queue makes these slow, so a slow spell that is over does not excuse them.
+        || (pace.is_calm && short_age >= LAGS_AFTER)
+}
+
+/// Whether it is quick on a disk without queues. A sync or a removal may have any amount to do, but
+/// the log's sync has only its own write.
+fn is_short(request: &Request) -> bool {
+    match request {
+        Request::Write { file, sync, .. } => !sync || file.kind == FileKind::Log,
+        Request::Read { .. } => true,
+        _ => false,
+    }
 }
 
 impl Context {
+    pub fn io_began(&mut self, id: IoId, request: &Request) {
+        self.io_started.insert(id, (self.now, is_short(request)));
+    }
+
     pub fn io_ended(&mut self, id: IoId) {
-        if let Some(started) = self.io_started.remove(&id) {
+        if let Some((started, _)) = self.io_started.remove(&id) {
             let took = self.since(started);
             self.slowest_since_claim = self.slowest_since_claim.max(took);
             self.health.note_request(took, self.now);
@@ -73,7 +88,7 @@ impl Context {
     }
 
     fn oldest_request(&self) -> Duration {
-        (self.io_started.values().next()).map_or(Duration::ZERO, |&started| self.since(started))
+        (self.io_started.values().next()).map_or(Duration::ZERO, |it| self.since(it.0))
     }
 
     pub fn disk_lags(&self) -> bool {
@@ -82,9 +97,9 @@ impl Context {
 
     fn disk_hangs(&self) -> bool {
         self.disk_lags() && {
-            let log_write = (self.log_write.as_ref()).and_then(|(id, _)| self.io_started.get(id));
-            let log_age = log_write.map_or(Duration::ZERO, |&started| self.since(started));
-            hangs(&self.health, self.now, self.oldest_request(), log_age)
+            let short = self.io_started.values().find(|(_, is_short)| *is_short);
+            let short_age = short.map_or(Duration::ZERO, |it| self.since(it.0));
+            hangs(&self.health, self.now, self.oldest_request(), short_age)
         }
     }
 
@@ -111,6 +126,8 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
+    use candor_disk::{DatabaseId, FileId};
+
     use super::*;
 
     const LONG: Duration = Duration::from_secs(7);
@@ -135,29 +152,48 @@ mod tests {
             self
         }
 
-        fn hangs(&self, in_log: bool) -> bool {
-            hangs(&self.0, self.1, LAGS_AFTER, LAGS_AFTER * in_log.into())
+        fn hangs(&self, request: Request) -> bool {
+            let short_age = LAGS_AFTER * is_short(&request).into();
+            hangs(&self.0, self.1, LAGS_AFTER, short_age)
+        }
+    }
+
+    fn write(kind: FileKind, sync: bool) -> Request {
+        let database = DatabaseId(0);
+        Request::Write {
+            file: FileId { database, kind },
+            offset: 0,
+            data: Vec::new(),
+            sync,
         }
     }
 
     #[test]
     fn a_stall_that_is_over_excuses_no_file() {
         let disk = Disk::default().requests_take(STEP).stalls();
-        assert!(disk.requests_take(STEP).hangs(false));
+        assert!(disk.requests_take(STEP).hangs(write(FileKind::Pages, true)));
     }
 
     #[test]
     fn long_queues_excuse_the_log_only_while_they_last() {
         let disk = Disk::default().requests_take(LONG);
-        assert!(!disk.hangs(true));
-        assert!(disk.requests_take(STEP).hangs(true));
+        assert!(!disk.hangs(write(FileKind::Log, true)));
+        assert!(disk.requests_take(STEP).hangs(write(FileKind::Log, true)));
     }
 
-    // Known issue, expected to fail: it cannot be told from the next long sync of a busy disk.
     #[test]
-    #[should_panic(expected = "is excused")]
     fn long_queues_that_are_over_excuse_no_page_file() {
+        let disk = Disk::default().requests_take(LONG);
+        assert!(!disk.hangs(write(FileKind::Pages, false)));
+        assert!(
+            disk.requests_take(STEP)
+                .hangs(write(FileKind::Pages, false))
+        );
+    }
+
+    #[test]
+    fn the_next_long_sync_of_a_busy_disk_is_no_hang() {
         let disk = Disk::default().requests_take(LONG).requests_take(STEP);
-        assert!(disk.hangs(false), "the page file is excused");
+        assert!(!disk.hangs(write(FileKind::Pages, true)));
     }
 }

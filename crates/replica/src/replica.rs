@@ -192,7 +192,7 @@ impl Replica {
         let cx = &mut self.cx;
         match event {
             Event::Io(id, request) => {
-                cx.io_started.insert(id, cx.now);
+                cx.io_began(id, &request);
                 self.repair.hedges.io_began(cx, id, &request);
                 if let Request::Write { file, .. } = request
                     && file.kind == FileKind::Log
