@@ -14,7 +14,7 @@ mod testing;
 pub use api::*;
 pub use candor_tree::space::next_free_pages;
 pub use database::{Clock, Database, NodeShares, Output, Ticket};
-pub use model::{BrokenInvariant, Leaks, SKIPPED_UIDS, Stride, check_invariants};
+pub use model::{BrokenInvariant, Leaks, SKIPPED_UIDS, Stride, check_invariants, may_have_skipped};
 pub use offline::{Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 #[cfg(any(test, feature = "testing"))]

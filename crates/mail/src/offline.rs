@@ -62,7 +62,9 @@ impl Offline {
             };
             let outcome = match std::mem::take(&mut is_unfinished) {
                 true => model::resume(&mut attempt, &request.account, Stride::USUAL).map(|_| None),
-                false => model::query(&mut attempt, request, query, self.timeline, false).map(Some),
+                false => {
+                    model::query(&mut attempt, request, query, self.timeline, 0, false).map(Some)
+                }
             };
             let Attempt { drafts, wanted, .. } = attempt;
             match outcome {

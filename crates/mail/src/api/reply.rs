@@ -126,6 +126,8 @@ pub struct Opened {
     /// The caller may show the UIDs from here on as recent.
     pub first_recent: Uid,
     pub last_expunge: ModSeq,
+    /// What the next arrival will get. It is above UIDNEXT while a skip is still to be made.
+    pub next_uid: Uid,
     /// Keywords used in the folder since it was last empty. Of very many, some are left out.
     pub keywords: Vec<String>,
     /// For asking what has happened since.

@@ -157,8 +157,14 @@ impl Database {
             (Stage::Run, Operation::Query(query)) => {
                 awaits_commit = false;
                 let reply = replica.read(id, |pages| {
-                    let mut reply =
-                        model::query(pages, &call.request, query, time.timeline, is_quarantined)?;
+                    let mut reply = model::query(
+                        pages,
+                        &call.request,
+                        query,
+                        time.timeline,
+                        time.skips,
+                        is_quarantined,
+                    )?;
                     (self.claims).discount(pages, &call.request.account, &mut reply.answer)?;
                     Ok(reply)
                 });

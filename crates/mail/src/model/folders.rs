@@ -166,7 +166,7 @@ impl Mailbox<'_> {
             .collect()
     }
 
-    pub fn open_folder(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Opened> {
+    pub fn open_folder(&self, pages: &mut dyn ReadPages, name: &str, skips: u64) -> Result<Opened> {
         let folder = self.folder_named(pages, name)?;
         // All three are tried before any may interrupt the job, so their pages are loaded together.
         let keywords = match self.tree {
@@ -183,6 +183,7 @@ impl Mailbox<'_> {
             first_unseen: first_unseen?,
             first_recent: folder.first_recent,
             last_expunge: folder.last_expunge,
+            next_uid: folder.heeding(skips).unwrap_or(folder).next_uid(),
             keywords: keywords?.unwrap_or_default(),
             watch: folder.watch(),
         })

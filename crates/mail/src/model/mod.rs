@@ -69,7 +69,7 @@ pub(crate) use owners::{Findings, Walk, fixed_owner};
 use receipts::Receipt;
 pub(crate) use recent::{Claims, Saving};
 use replies::{repeat, reply};
-pub use skips::SKIPPED_UIDS;
+pub use skips::{SKIPPED_UIDS, may_have_skipped};
 use stop::Result;
 pub(crate) use stop::Stop;
 pub(crate) use time::Time;
@@ -80,6 +80,7 @@ pub(crate) fn query(
     request: &Request,
     query: &Query,
     timeline: Epoch,
+    skips: u64,
     is_quarantined: bool,
 ) -> Result<Reply> {
     directory::check_timeline(request, timeline)?;
@@ -140,7 +141,7 @@ pub(crate) fn query(
         Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
         Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
         Query::Open { name } | Query::Select { name } => {
-            Answer::Opened(open(pages)?.open_folder(pages, name)?)
+            Answer::Opened(open(pages)?.open_folder(pages, name, skips)?)
         }
         &Query::Expunges { folder, after } => {
             let mailbox = open(pages)?;

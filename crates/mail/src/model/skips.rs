@@ -15,6 +15,11 @@ use crate::{ModSeq, Uid};
 pub const SKIPPED_UIDS: u32 = 1 << 16;
 const SKIPPED_MODSEQS: u64 = 1 << 20;
 
+/// Whether a skip may lie between two MODSEQs of a folder. The earlier one may have been forgotten.
+pub fn may_have_skipped(from: ModSeq, to: ModSeq) -> bool {
+    to.0.saturating_sub(from.0) >= SKIPPED_MODSEQS / 2
+}
+
 /// How much of the count a folder has heeded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Skips {

@@ -86,7 +86,7 @@ impl Lone {
         let (now, stride) = (self.time(), self.stride);
         match &call.request.operation {
             Operation::Query(query) => self.read(|pages| {
-                model::query(pages, &call.request, query, now.timeline, false).map(Some)
+                model::query(pages, &call.request, query, now.timeline, now.skips, false).map(Some)
             }),
             Operation::Change(change) => {
                 self.write(|pages| model::change(pages, call, change, now, stride, false))

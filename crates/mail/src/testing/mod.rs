@@ -20,6 +20,11 @@ impl LocalMail {
         Self(Arc::new(Mutex::new(Lone::new(CACHE_BYTES))))
     }
 
+    /// As after an activation that no copy could vouch for.
+    pub fn skip(&self) {
+        self.0.lock().expect("an earlier call panicked").skips += 1;
+    }
+
     /// # Panics
     /// If the mailbox turns out to be broken, which is a bug.
     pub fn call(&self, request: Request) -> Result<Reply, Refusal> {

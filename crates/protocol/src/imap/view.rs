@@ -47,6 +47,8 @@ pub struct View {
     recent: Recent,
     progress: Progress,
     watch: Watch,
+    /// As of the opening. The UIDs from UIDNEXT up to this will be skipped.
+    next_uid: Uid,
     /// The latest news was incomplete.
     is_behind: bool,
     is_folder_gone: bool,
@@ -75,6 +77,7 @@ impl View {
             recent,
             progress: Progress::new(opened.folder.highest_modseq, enabled),
             watch: opened.watch,
+            next_uid: opened.next_uid,
             is_behind: false,
             is_folder_gone: false,
         }
@@ -138,6 +141,15 @@ impl View {
     /// Those of `set` that any message has ever had.
     pub fn used_uids(&self, set: &SequenceSet) -> UidSet {
         set.to_bitmap(self.watch.uid_next.0.saturating_sub(1))
+    }
+
+    /// For a client that may have seen messages which every disk has since forgotten, and of which
+    /// there is thus no record: those of `set` that such a message, or any other, may have had.
+    pub fn uids_if_forgotten(&self, set: &SequenceSet, known: ModSeq) -> Option<UidSet> {
+        let (highest, uid_next) = (self.watch.known.0, self.watch.uid_next);
+        let is_ahead = known > highest && self.next_uid > uid_next;
+        (is_ahead || candor_mail::may_have_skipped(known, highest))
+            .then(|| set.to_bitmap(self.next_uid.max(uid_next).0.saturating_sub(1)))
     }
 
     /// What `*` stands for. Zero in an empty folder.

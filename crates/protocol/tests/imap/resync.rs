@@ -352,3 +352,27 @@ async fn parameters_that_are_malformed_or_not_enabled_are_refused() {
     }
     client.run("FETCH 1 UID").await;
 }
+
+#[tokio::test]
+async fn uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip() {
+    // The client has also seen a third message, at MODSEQ 4.
+    let (world, mut client) = World::with_messages(2).await;
+    let (cache, vanished) = ("4 1:3", "* VANISHED (EARLIER) 3");
+    assert!(resync(&world, cache).await.is_empty());
+    world.mail.skip();
+    assert!(resync(&world, "3 1:3").await.is_empty());
+    assert_eq!(resync(&world, cache).await, [vanished]);
+    client.run(r"STORE 1 +FLAGS \Seen").await;
+    assert_eq!(resync(&world, cache).await[0], vanished);
+    client.append("INBOX", &message(4)).await;
+    assert_eq!(resync(&world, cache).await[0], vanished);
+
+    let mut client = enabled(&world, "QRESYNC").await;
+    let text = client
+        .run("UID FETCH 1:3 UID (CHANGEDSINCE 4 VANISHED)")
+        .await;
+    assert!(text.contains(vanished), "{text}");
+    let highest = highest_modseq(&client.run("SELECT INBOX").await);
+    let text = resync(&world, &format!("{} 1:3", highest - 1)).await;
+    assert!(text.is_empty(), "{text:?}");
+}

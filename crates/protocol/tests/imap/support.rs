@@ -19,7 +19,7 @@ type Meddler = Box<dyn FnMut(&LocalMail, Request) -> Result<Reply, Refusal> + Se
 /// A store whose calls can be counted and meddled with.
 #[derive(Clone)]
 pub struct World {
-    mail: LocalMail,
+    pub mail: LocalMail,
     calls: Arc<Mutex<Vec<Operation>>>,
     meddler: Arc<Mutex<Meddler>>,
     changes: watch::Sender<()>,

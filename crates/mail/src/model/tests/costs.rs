@@ -28,6 +28,7 @@ fn cost(lone: &mut Lone, operation: Operation, watch: Option<Watch>) -> Cost {
                 &call.request,
                 query,
                 Default::default(),
+                0,
                 false,
             )?,
             Operation::Change(change) => {

@@ -300,6 +300,7 @@ fn the_most_names_are_renamed_in_steps_and_listed_by_one_small_job() {
             &listing.request,
             &ALL_NAMES,
             Default::default(),
+            0,
             false,
         )?;
         Ok((meter.touched_and_written().0, reply))

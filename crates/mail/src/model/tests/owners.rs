@@ -275,7 +275,7 @@ fn salvage_lists_a_folder_whose_marks_are_lost() {
                 damaged,
                 read,
             };
-            crate::model::query(pages, &request, &query, candor_store::Epoch(0), true)
+            crate::model::query(pages, &request, &query, candor_store::Epoch(0), 0, true)
         });
         (reply.unwrap().answer, read)
     };

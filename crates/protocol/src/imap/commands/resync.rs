@@ -18,8 +18,12 @@ pub async fn update(
     last_expunge: ModSeq,
 ) -> Result<(), Failure> {
     let uids = selection.view.used_uids(&cache.uids);
-    if cache.modseq < last_expunge {
+    let forgotten = (selection.view).uids_if_forgotten(&cache.uids, cache.modseq);
+    if cache.modseq < last_expunge || forgotten.is_some() {
         tell_vanished(selection, &cache.uids, cache.modseq, cache.samples.as_ref()).await?;
+    }
+    if cache.modseq >= selection.view.watch().known.0 {
+        return Ok(());
     }
     let extras = Extras {
         changed_since: cache.modseq,
@@ -41,7 +45,10 @@ pub async fn tell_vanished(
         other => return Err(Failure::unexpected(other)),
     };
     let view = &*selection.view;
-    let mut uids = view.used_uids(among);
+    let (mut uids, recorded) = match view.uids_if_forgotten(among, after) {
+        Some(uids) => (uids, None),
+        None => (view.used_uids(among), recorded),
+    };
     match (recorded, samples) {
         (Some(recorded), _) => uids &= recorded,
         (None, Some(samples)) => _ = uids.remove_range(..=intact_through(view, samples)),

@@ -58,7 +58,7 @@ pub async fn select(
     out.code("UIDNEXT", folder.uid_next.0, "Next UID");
     if let Some(cache) = command.cache
         && cache.uid_validity == folder.uid_validity
-        && cache.modseq < folder.highest_modseq
+        && cache.modseq != folder.highest_modseq
     {
         let selection = &mut Selection {
             connection,
