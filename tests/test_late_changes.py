@@ -14,7 +14,9 @@ from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.network_cluster import NetworkCluster
-from harness.system import connect, in_parallel
+from harness.sieve import ManageSieve
+from harness.system import connect, in_parallel, wait_until
+from test_clones import linked
 
 USER = address(0)
 # Time for a node to read a command and pass it on, or for the active to run what it has.
@@ -266,3 +268,48 @@ class PausedNode(ClusterCase):
     def test_a_command_whose_client_left_unseen_deletes_no_later_mail(self):
         # A node that is slow to get its links back asks for its client anyway, so there are several tries.
         self.assertFalse(any(self.loses_mail(f"Work{number}") for number in range(5)))
+
+    def leave_unseen(self, sender, client):
+        router = self.cluster.network.router
+        time.sleep(0.1)
+        router.run(f"ip link set {sender.host.cable} down")
+        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.input.close()
+        client.socket.close()
+        router.run(f"ip link set {sender.host.cable} up")
+
+    def active_and_passive(self):
+        self.cluster.wait_healthy()
+        active = self.cluster.node(self.cluster.databases()[0]["active"])
+        return active, self.cluster.others(active)[0]
+
+    def test_a_script_is_changed_only_for_a_client_that_has_waited(self):
+        active, sender = self.active_and_passive()
+        owner, leaver, waiter = (ManageSieve(node, USER) for node in (active, sender, sender))
+        sender.pause()
+        waiter.socket.sendall(b'PUTSCRIPT "awaited" "keep;"\r\n')
+        leaver.socket.sendall(b'DELETESCRIPT "saved"\r\n')
+        self.leave_unseen(sender, leaver)
+        time.sleep(2.5)
+        owner.ok('PUTSCRIPT "saved"', "keep;")
+        sender.resume()
+        self.assertTrue(waiter.response().startswith("OK"))
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertCountEqual(owner.ok("LISTSCRIPTS").split()[:2], ['"awaited"', '"saved"'])
+
+    def test_a_command_that_looks_fresh_to_a_machine_that_was_frozen_deletes_no_mail(self):
+        """No kernel can be frozen here. Sent late, the command has the age that it would show on such a machine."""
+        active, sender = self.active_and_passive()
+        owner, leaver, waiter = active.imap(USER), sender.imap(USER), sender.imap(USER)
+        owner.ok("CREATE Work")
+        owner.ok("CREATE Play")
+        sender.pause()
+        wait_until(lambda: not any(sender.id in linked(it) for it in self.cluster.others(sender)), "its links to end")
+        owner.ok("APPEND Work", mail.message("saved"))
+        leaver.socket.sendall(b"a DELETE Work\r\n")
+        waiter.socket.sendall(b"a DELETE Play\r\n")
+        self.leave_unseen(sender, leaver)
+        sender.resume()
+        self.assertIn(b"a OK", next(line for line in waiter.input if line.startswith(b"a ")))
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertEqual(owner.status("Work")["MESSAGES"], 1)

@@ -9,7 +9,7 @@ woke, and deleted it.
 
 **Fix.** Before a destructive change, the IMAP session also asks the kernel when it last heard from the client, and probes if that was 2 s ago.
 
-**Cost.** One system call for each such change. It needs Linux 4.19. It does not help if the kernel was frozen too, as in a paused virtual machine
-whose clock stood still, nor in ManageSieve, which has no probe.
+**Cost.** One system call for each such change. It needs Linux 4.19. Frozen machines and ManageSieve needed
+[more](frozen-machine-ran-a-command-of-a-client-that-left.md).
 
 **Test.** `test_late_changes.PausedNode`.

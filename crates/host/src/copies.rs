@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use candor_cluster::Layout;
 use candor_disk::DatabaseId;
@@ -16,6 +17,7 @@ pub(crate) struct Copies {
     slots: Vec<Slot>,
     /// A copy that starts to run has missed the news of these links.
     peers_up: Mutex<BTreeSet<NodeId>>,
+    last_link_made: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -35,6 +37,7 @@ impl Copies {
         Self {
             slots: layout.database_ids().map(|_| Slot::default()).collect(),
             peers_up: Mutex::default(),
+            last_link_made: Mutex::default(),
         }
     }
 
@@ -83,8 +86,17 @@ impl Copies {
         }
     }
 
+    /// For how long the clock can be believed. A machine that was frozen may not see that on its
+    /// clocks, but its peers have dropped their links meanwhile, so it makes new ones.
+    pub fn surely_awake(&self) -> Duration {
+        (self.last_link_made.lock()).map_or(Duration::MAX, |it| it.elapsed())
+    }
+
     /// Call it before the running copies are told.
     pub fn note_link(&self, node: NodeId, is_up: bool) {
+        if is_up {
+            *self.last_link_made.lock() = Some(Instant::now());
+        }
         match is_up {
             true => self.peers_up.lock().insert(node),
             false => self.peers_up.lock().remove(&node),

@@ -18,14 +18,15 @@ use crate::wire::{Question, Response};
 
 /// The client on whose behalf a call is made.
 pub trait Caller: Send {
-    fn still_waits(&mut self) -> impl Future<Output = bool> + Send;
+    /// No sign of life counts that is older than `awake`.
+    fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send;
 }
 
 /// For a caller that gives up only by dropping its call.
 struct AlwaysWaiting;
 
 impl Caller for AlwaysWaiting {
-    async fn still_waits(&mut self) -> bool {
+    async fn still_waits(&mut self, _: Duration) -> bool {
         true
     }
 }
@@ -121,7 +122,7 @@ impl Host {
             match step {
                 Step::Send(way, id) => {
                     // Asked after the id was made, so the client outlasted the position that it names.
-                    if !caller.still_waits().await {
+                    if !caller.still_waits(self.0.copies.surely_awake()).await {
                         return Err(pending.call.failure(Refusal::Unavailable));
                     }
                     sending.set(Some(

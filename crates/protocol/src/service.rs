@@ -33,7 +33,7 @@ pub trait MailService: Clone + Send + Sync + 'static {
         caller: &mut impl Caller,
     ) -> impl Future<Output = Result<Reply, Refusal>> + Send {
         async {
-            match caller.still_waits().await {
+            match caller.still_waits(Duration::MAX).await {
                 true => self.call(request).await,
                 false => Err(Refusal::Unavailable),
             }
@@ -56,10 +56,15 @@ pub trait MailService: Clone + Send + Sync + 'static {
     }
 }
 
+/// After this wait a client may have given up behind a partition, unseen. Most failovers are shorter.
+pub(crate) const PROBE_AFTER_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The client on whose behalf a change is made.
 pub trait Caller: Send {
     /// Whether it was there to hear the answer at some moment after this was asked. The wait is bounded.
-    fn still_waits(&mut self) -> impl Future<Output = bool> + Send;
+    /// The machine may have been frozen until `awake` ago, so no earlier sign of life counts.
+    fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send;
 }
 
 /// A mail service that can tell when an account changes.

@@ -37,6 +37,11 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
         async move { self.write_all(line).await }
     }
 
+    /// Like [`Self::probe`], for a protocol that has no line to spare: only the other end's kernel is asked.
+    fn probe_silently(&mut self) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
+
     /// Makes the handshake, within a time limit. After a failure the connection is useless.
     fn start_tls(&mut self) -> impl Future<Output = io::Result<()>> + Send {
         async { Err(io::ErrorKind::Unsupported.into()) }

@@ -21,7 +21,7 @@ const BACKLOG: u32 = 16_384;
 const UNSENT_BYTES: u32 = 128 * 1024;
 /// Sooner than firewalls and load balancers commonly forget a silent connection. A client that has
 /// vanished loses its seat after five minutes.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+pub const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(180))
     .with_interval(Duration::from_secs(30))
     .with_retries(4);

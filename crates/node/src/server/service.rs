@@ -1,6 +1,7 @@
 //! The host, as sessions know it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use candor_host::Host;
 use candor_mail::{Address, Operation, Query, Refusal, Reply, Request};
@@ -21,8 +22,8 @@ pub struct HostLookout(candor_host::Lookout, HostService);
 struct HostCaller<'a, C>(&'a mut C);
 
 impl<C: Caller> candor_host::Caller for HostCaller<'_, C> {
-    fn still_waits(&mut self) -> impl Future<Output = bool> + Send {
-        self.0.still_waits()
+    fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send {
+        self.0.still_waits(awake)
     }
 }
 

@@ -3,18 +3,24 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use candor_protocol::{Tls, Transport};
 use candor_tls::{Acceptor, TlsStream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::listener::KEEPALIVE;
 use super::parting::Parting;
 
 const PROBE_POLL_EVERY: Duration = Duration::from_millis(5);
+const KERNEL_TICK: Duration = Duration::from_millis(10);
+/// The shortest times that the kernel takes.
+const PROBING: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(1))
+    .with_interval(Duration::from_secs(1));
 
 pub enum ClientStream {
     /// With an acceptor if TLS is on offer.
@@ -88,6 +94,21 @@ impl Transport for ClientStream {
             all_sent(self.socket()?).await?;
         }
         set(self.socket()?, false)
+    }
+
+    /// A client that is still silent when the caller gives up loses its connection.
+    async fn probe_silently(&mut self) -> io::Result<()> {
+        let asked = Instant::now();
+        // The kernel counts in ticks, and the answer must show as later than this.
+        tokio::time::sleep(2 * KERNEL_TICK).await;
+        SockRef::from(self.socket()?).set_tcp_keepalive(&PROBING)?;
+        while self.silence() + KERNEL_TICK >= asked.elapsed() {
+            if self.has_hung_up() {
+                return Err(io::ErrorKind::ConnectionReset.into());
+            }
+            tokio::time::sleep(PROBE_POLL_EVERY).await;
+        }
+        SockRef::from(self.socket()?).set_tcp_keepalive(&KEEPALIVE)
     }
 
     async fn start_tls(&mut self) -> io::Result<()> {

@@ -17,6 +17,7 @@ use super::outflow::Reader;
 use super::output::Output;
 use super::syntax::{self, Literal};
 use crate::alarm::within;
+use crate::service::{PROBE_AFTER_WAIT, PROBE_TIMEOUT};
 use crate::{Caller, Tls, Transport};
 
 const FULL_BYTES: usize = 128 * 1024;
@@ -24,11 +25,8 @@ const FULL_BYTES_WHEN_TIGHT: usize = 16 * 1024;
 /// Of the flags and date between two messages of an APPEND.
 const MAX_ANNOUNCEMENT_BYTES: usize = 40 * 1024;
 const PROBE: &[u8] = b"* OK Still working\r\n";
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for a proxy to hear from a distant client that it has gone.
 const PROXY_ROUND_TRIP: Duration = Duration::from_millis(300);
-/// After this wait a client may have given up behind a partition, unseen. Most failovers are shorter.
-const PROBE_AFTER_WAIT: Duration = Duration::from_secs(2);
 /// Mail apps give a silent server 20 s or more.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -307,9 +305,9 @@ impl<T: Transport> Connection<T> {
 /// A script may send all its commands, close its sending half, and read on. On the wire that is the
 /// same as leaving, until the server writes something.
 impl<T: Transport> Caller for Connection<T> {
-    async fn still_waits(&mut self) -> bool {
+    async fn still_waits(&mut self, awake: Duration) -> bool {
         let waited = self.command_began.elapsed().max(self.stream.silence());
-        if !self.stream.has_hung_up() && waited < PROBE_AFTER_WAIT {
+        if !self.stream.has_hung_up() && waited < PROBE_AFTER_WAIT.min(awake) {
             return true;
         }
         let asked = Instant::now();

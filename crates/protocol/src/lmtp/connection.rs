@@ -6,7 +6,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 
 use crate::alarm::{Alarm, within};
-use crate::{Tls, Transport};
+use crate::service::{PROBE_AFTER_WAIT, PROBE_TIMEOUT};
+use crate::{Caller, Tls, Transport};
 
 const MAX_LINE_BYTES: usize = 2048;
 /// Replies wait for the client's commands to run out, but no more of them than this.
@@ -57,10 +58,6 @@ impl<T: Transport> Connection<T> {
             max_line_bytes,
             ..self
         }
-    }
-
-    pub fn has_hung_up(&self) -> bool {
-        self.stream.has_hung_up()
     }
 
     pub fn tls(&self) -> Tls {
@@ -138,5 +135,16 @@ impl<T: Transport> Connection<T> {
     pub async fn close(mut self) -> io::Result<()> {
         self.flush().await?;
         within(self.write_timeout, self.stream.shutdown()).await
+    }
+}
+
+/// ManageSieve has no line with which to probe, so a client that has closed one way has gone.
+impl<T: Transport> Caller for Connection<T> {
+    async fn still_waits(&mut self, awake: Duration) -> bool {
+        let is_there = self.stream.silence() < PROBE_AFTER_WAIT.min(awake)
+            || within(PROBE_TIMEOUT, self.stream.probe_silently())
+                .await
+                .is_ok();
+        is_there && !self.stream.has_hung_up()
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::filter::Turns;
 use crate::lmtp::connection::{Connection, Ending};
 use crate::sasl::{Exchange, Mechanism, Step};
-use crate::{Caller, Denial, Login, MailService, Tls, Transport};
+use crate::{Denial, Login, MailService, Tls, Transport};
 use syntax::{Status, literal, read_words, string};
 
 /// From connecting until the client has logged in.
@@ -73,13 +73,6 @@ pub async fn serve(
         Ending::Closed | Ending::Broken(_) => return,
     }
     _ = session.connection.close().await;
-}
-
-impl<T: Transport> Caller for Connection<T> {
-    /// The protocol has no line with which to probe, so a client that has closed one way has gone.
-    async fn still_waits(&mut self) -> bool {
-        !self.has_hung_up()
-    }
 }
 
 impl<T: Transport, S: MailService, L: Login> Session<T, S, L> {
