@@ -93,8 +93,6 @@ class Bounds(ClusterCase):
         self.assertLess(sizes[-1], 2.2 * sizes[0])
         self.assertLess(sizes[-1] - sizes[3], 0.1 * sizes[0])
 
-    # Known issue: the limit counts what the index holds of each message too.
-    @unittest.expectedFailure
     def test_an_append_of_256_mib_is_taken(self):
         session = self.start(databases=1, users=1).nodes[0].imap(address(0), timeout=300)
         message = (b"Subject: large\r\n\r\n" + (b"x" * 62 + b"\r\n") * (1 << 20))[: 64 << 20]

@@ -9,6 +9,7 @@ use super::{Block, Flags, InternalDate, PIECE_BYTES, Refusal, UploadId};
 pub const MAX_BATCH_MESSAGES: usize = 5000;
 const MAX_BATCH_KEYWORD_BYTES: usize = 100_000;
 /// It bounds how long a batch closes its mailbox, and how many uploads it claims at once.
+/// It holds for the messages, and again for their structures.
 pub const MAX_BATCH_BYTES: u64 = 256 << 20;
 /// Of the messages after the first, only longer ones may have uploads of their own. The others must
 /// fit in a last piece, even if their binary parts have to be put into base64.
@@ -42,21 +43,17 @@ impl BatchMessage {
         let packed = uploaded.saturating_add(self.last_piece_bytes.into());
         candor_pack::unpacked_bytes(&self.blocks, packed).unwrap_or(u64::MAX)
     }
-
-    /// With its structure.
-    pub fn stored_bytes(&self) -> u64 {
-        self.bytes().saturating_add(self.structure_bytes.into())
-    }
 }
 
 pub fn check_batch_size(
     messages: usize,
-    stored_bytes: u64,
+    mail_bytes: u64,
+    structure_bytes: u64,
     keyword_bytes: usize,
 ) -> Result<(), Refusal> {
     let limit = if messages > MAX_BATCH_MESSAGES {
         format!("{MAX_BATCH_MESSAGES} messages")
-    } else if stored_bytes > MAX_BATCH_BYTES {
+    } else if mail_bytes.max(structure_bytes) > MAX_BATCH_BYTES {
         format!("{} MiB", MAX_BATCH_BYTES >> 20)
     } else if keyword_bytes > MAX_BATCH_KEYWORD_BYTES {
         format!("{MAX_BATCH_KEYWORD_BYTES} bytes of keywords")

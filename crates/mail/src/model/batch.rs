@@ -145,7 +145,11 @@ fn checked(new: &NewBatch) -> Result<Vec<BatchMessage>> {
     let messages = new.messages.iter();
     check_batch_size(
         messages.len(),
-        (messages.clone().map(BatchMessage::stored_bytes)).fold(0, u64::saturating_add),
+        (messages.clone().map(BatchMessage::bytes)).fold(0, u64::saturating_add),
+        messages
+            .clone()
+            .map(|it| u64::from(it.structure_bytes))
+            .sum(),
         messages.clone().map(|it| it.flags.keyword_bytes()).sum(),
     )?;
     let is_too_long = |message: &BatchMessage| {

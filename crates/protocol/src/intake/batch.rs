@@ -27,8 +27,7 @@ pub struct Batch<S: MailService> {
     messages: Vec<BatchMessage>,
     /// Those of the messages that have uploads of their own.
     long_messages: Vec<Deliveries<S>>,
-    /// With the structures, and without.
-    bytes: u64,
+    structure_bytes: u64,
     mail_bytes: u64,
     keyword_bytes: usize,
     blocks: usize,
@@ -47,7 +46,7 @@ impl<S: MailService> Batch<S> {
             spooled_bytes: 0,
             messages: Vec::new(),
             long_messages: Vec::new(),
-            bytes: 0,
+            structure_bytes: 0,
             mail_bytes: 0,
             keyword_bytes: 0,
             blocks: 0,
@@ -104,10 +103,10 @@ impl<S: MailService> Batch<S> {
             flags,
             date,
         };
-        self.check_room(message.stored_bytes(), &message.flags)?;
+        self.structure_bytes += u64::from(message.structure_bytes);
+        self.check_room(message.bytes(), &message.flags)?;
         self.intake.pieces.write(&structure).await;
         self.spooled_bytes = self.intake.pieces.stream_bytes();
-        self.bytes += message.stored_bytes();
         self.mail_bytes += message.bytes();
         self.intake.pieces.other_mail_bytes = self.mail_bytes;
         self.keyword_bytes += message.flags.keyword_bytes();
@@ -133,7 +132,8 @@ impl<S: MailService> Batch<S> {
     fn check_room(&self, bytes: u64, flags: &Flags) -> Result<(), Refusal> {
         check_batch_size(
             self.count() + 1,
-            self.bytes.saturating_add(bytes),
+            self.mail_bytes.saturating_add(bytes),
+            self.structure_bytes,
             self.keyword_bytes + flags.keyword_bytes(),
         )
     }
