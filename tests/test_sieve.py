@@ -239,6 +239,17 @@ class Sending(SieveCase):
             self.assertEqual(self.codes(numbered(number)), [250])
         self.assertEqual((len(filed(self.node.imap(USER))), len(self.relay.taken)), (3, 1))
 
+    def test_mail_does_not_wait_for_a_silent_relay_and_is_answered_once_when_that_speaks(self):
+        self.start_with(1, has_relay=True)
+        ManageSieve(self.node, USER).install('require "vacation"; vacation :addresses "bob@example.test" "Away";')
+        self.relay.may_greet.clear()
+        details = [USER.replace("@", f"+{number}@") for number in range(3)]
+        self.assertEqual(self.codes(numbered(1), recipients=details), [250] * 3)
+        self.assertEqual(self.codes(numbered(2), "cy@client.test"), [250])
+        self.relay.may_greet.set()
+        wait_until(lambda: len(self.relay.taken) >= 2, "the responses")
+        self.assertEqual(sorted(it[1] for it in self.relay.taken), ["cy@client.test", "sender@client.test"])
+
     def test_a_message_to_many_details_is_answered_and_redirected_once(self):
         self.start_with(1, has_relay=True)
         script = 'require "vacation"; vacation :addresses "bob@example.test" "Away"; redirect "far@away.test";'

@@ -59,6 +59,8 @@ class Relay(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), RelaySession)
         self.address = "%s:%d" % self.server_address
         self.mood, self.taken = "250", []
+        self.may_greet = threading.Event()
+        self.may_greet.set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, *_):
@@ -70,6 +72,7 @@ class RelaySession(socketserver.StreamRequestHandler):
         mood, envelope = self.server.mood, []
         if mood == "down":
             return
+        self.server.may_greet.wait()
         self.wfile.write(b"220 relay\r\n")
         for line in self.rfile:
             if line == b"DATA\r\n":

@@ -8,6 +8,7 @@
 
 mod compiled;
 mod relay;
+mod responses;
 mod sending;
 mod transcript;
 mod turns;

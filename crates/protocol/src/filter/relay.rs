@@ -8,6 +8,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
+use super::responses::LateResponses;
 use crate::alarm::within;
 use crate::pace;
 
@@ -24,6 +25,7 @@ pub struct Relay {
     /// This node's.
     pub hostname: String,
     connections: Arc<Semaphore>,
+    pub(super) late_responses: LateResponses,
 }
 
 pub(super) struct Letter<'a> {
@@ -57,6 +59,7 @@ impl Relay {
             address,
             hostname,
             connections: Semaphore::new(Self::MAX_CONNECTIONS).into(),
+            late_responses: LateResponses::default(),
         }
     }
 
