@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use crate::Host;
 use crate::copy::Work;
 use crate::push::{Debt, Interest};
-use crate::relays::Relays;
+use crate::relays::{Relays, Room};
 use crate::wire::{Frame, Question, Response};
 
 pub(crate) enum Asker {
@@ -40,7 +40,7 @@ impl OpenQuestions {
             by_node: RwLock::new(nodes.iter().map(|&node| (node, Open::default())).collect()),
             // A peer may still owe responses to this node's last run. They must match nothing.
             next: AtomicU64::new(crate::random()),
-            relays: Relays::new(),
+            relays: Relays::default(),
         }
     }
 
@@ -127,8 +127,8 @@ impl Host {
         }
     }
 
-    fn relay(&self, to: NodeId, question: Question, bytes: usize, asker: Asker) {
-        let Some(room) = self.0.questions.relays.admit(bytes) else {
+    fn relay(&self, to: NodeId, question: Question, room: Option<Room>, asker: Asker) {
+        let Some(room) = room else {
             return self.respond(asker, Response::Nothing);
         };
         let host = self.clone();
@@ -154,8 +154,9 @@ impl Host {
                 {
                     self.0.debts.note_relay(from, to);
                 }
+                let room = self.0.questions.relays.admit(&call.request, bytes);
                 let question = self.question_for(database, call, interest);
-                self.relay(to, question, bytes, asker);
+                self.relay(to, question, room, asker);
             }
             Question::KeepEvidence(database, kept) if self.0.copies.contains_key(&database) => {
                 self.save_evidence(database, kept, asker);

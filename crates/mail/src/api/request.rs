@@ -27,7 +27,7 @@ pub enum Operation {
 }
 
 impl Operation {
-    pub(crate) fn controls_access(&self) -> bool {
+    pub fn controls_access(&self) -> bool {
         matches!(self, Self::Change(change) if change.controls_access())
     }
 }
@@ -236,7 +236,7 @@ impl Change {
 
     /// Whether it decides who may log in. Nothing that the account does or suffers may hold that
     /// up: not its share, a long change or a quarantine.
-    pub(crate) fn controls_access(&self) -> bool {
+    pub fn controls_access(&self) -> bool {
         matches!(
             self,
             Self::SetPassword { .. } | Self::EditAccess(_) | Self::DeleteAccount

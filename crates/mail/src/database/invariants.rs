@@ -25,13 +25,11 @@ impl Database {
         check(self.epoch.is_some() || is_idle, "only an active has calls");
 
         let mut load = Load::default();
-        jobs().for_each(|job| load.add(job.call.request.account.key(), job.change_bytes));
-        check(self.load == load, "calls and their bytes are counted");
-        let reply_bytes = jobs().map(|job| job.reply_bytes).sum();
-        check(
-            self.reply_bytes == reply_bytes,
-            "replies' bytes are counted",
-        );
+        for job in jobs() {
+            load.add(job.call.request.account.key(), job.change_bytes);
+            load.add_reply(job.call.request.account.key(), job.reply_bytes);
+        }
+        check(self.load == load, "calls and replies are counted");
 
         let uncommitted = store.applied().position + 1..=store.end().position;
         let ends = self.changing.iter().map(|&(end, _)| end);
@@ -47,7 +45,7 @@ impl Database {
 
         let committing = self.awaiting_commit.iter().map(|&(_, id)| id);
         let answering = committing.chain(self.awaiting_proof.values().flatten().copied());
-        let parked = (self.awaiting_memory.iter().chain(&self.awaiting_quarantine)).copied();
+        let parked = (self.awaiting_memory.keys().chain(&self.awaiting_quarantine)).copied();
         check(
             (parked.clone().chain(self.claims.untold()))
                 .chain(self.unattended.iter().copied())

@@ -9,7 +9,7 @@ use candor_tree::Progress;
 use super::late_changes::{Turn, is_about_messages};
 use super::shares::{Claim, cost};
 use super::sizes::reply_bytes;
-use super::{Clock, Database, MAX_REPLY_BYTES, Output, Ticket};
+use super::{Clock, Database, Output, Ticket};
 use crate::model::{self, Stop};
 use crate::{Call, Change, CommitPoint, Operation, Refusal, Reply, Step};
 
@@ -149,9 +149,9 @@ impl Database {
         let mut awaits_commit = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => unreachable!("an answer is given at once"),
-            (Stage::Run, Operation::Query(_)) if self.reply_bytes >= MAX_REPLY_BYTES => {
+            (Stage::Run, Operation::Query(_)) if !self.load.has_room_for_reply(account) => {
                 replica.abandon(id);
-                self.awaiting_memory.insert(id);
+                self.awaiting_memory.insert(id, account);
                 return;
             }
             (Stage::Run, Operation::Query(query)) => {
@@ -320,7 +320,7 @@ impl Database {
                     .decide(id, &job.call.request, reply, is_quarantined);
             }
             job.reply_bytes = (**result).as_ref().map_or(0, reply_bytes);
-            self.reply_bytes += job.reply_bytes;
+            self.load.add_reply(account, job.reply_bytes);
             // A change that wrote nothing has no commit of its own to prove this copy active.
             // `Overtaken` needs no proof, since no client hears it.
             let is_overtaken = matches!(**result, Err(Refusal::Overtaken(..)));

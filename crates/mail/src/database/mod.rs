@@ -34,8 +34,6 @@ use sizes::change_bytes;
 use stopwatch::Stopwatch;
 use upkeep::Upkeep;
 
-/// Queries wait while this much has been read and awaits its proof.
-const MAX_REPLY_BYTES: usize = 32 << 20;
 /// A call that gets no further for this long is sent back. Only its sender can tell whether the
 /// client has waited as long: this node may have been frozen.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -77,9 +75,8 @@ pub struct Database {
     shares: Shares,
     jobs: BTreeMap<JobId, Job>,
     load: Load,
-    reply_bytes: usize,
     ready: VecDeque<JobId>,
-    awaiting_memory: BTreeSet<JobId>,
+    awaiting_memory: BTreeMap<JobId, AccountKey>,
     awaiting_commit: VecDeque<(Position, JobId)>,
     /// One for each uncommitted transaction of a call. It commits even if its call is given up.
     changing: VecDeque<(Position, AccountKey)>,
@@ -107,9 +104,8 @@ impl Database {
             shares: Shares::default(),
             jobs: BTreeMap::new(),
             load: Load::default(),
-            reply_bytes: 0,
             ready: VecDeque::new(),
-            awaiting_memory: BTreeSet::new(),
+            awaiting_memory: BTreeMap::new(),
             awaiting_commit: VecDeque::new(),
             changing: VecDeque::new(),
             awaiting_proof: BTreeMap::new(),
@@ -301,8 +297,11 @@ impl Database {
                 _ => {}
             }
             self.late_changes.note_answer(&job.call, &result);
-            (self.load).remove(job.call.request.account.key(), job.change_bytes);
-            self.reply_bytes -= job.reply_bytes;
+            (self.load).remove(
+                job.call.request.account.key(),
+                job.change_bytes,
+                job.reply_bytes,
+            );
             self.awaiting_memory.remove(&id);
             self.awaiting_quarantine.remove(&id);
             let is_attended = !self.unattended.remove(&id);
@@ -331,8 +330,12 @@ impl Database {
         {
             self.ready.extend(first.remove());
         }
-        if self.reply_bytes < MAX_REPLY_BYTES {
-            self.ready.extend(self.awaiting_memory.pop_first());
+        let mut waiting = self.awaiting_memory.iter();
+        if !self.load.is_full_of_replies()
+            && let Some((&id, _)) = waiting.find(|(_, it)| self.load.has_room_for_reply(**it))
+        {
+            self.awaiting_memory.remove(&id);
+            self.ready.push_back(id);
         }
     }
 

@@ -209,12 +209,20 @@ impl Trio {
 
     /// The calls reach the active at one moment. No time passes.
     pub fn submit_together(&mut self, calls: &[&Call]) {
+        self.submit_and_run(calls);
+        self.settle();
+    }
+
+    /// The same, but the other copies hear nothing yet.
+    pub fn submit_and_run(&mut self, calls: &[&Call]) {
         let (node, clock) = (self.active_node(), self.clock());
         let active = self.copies.get_mut(&node).expect("it serves");
         for &call in calls {
             active.submit(clock, Ticket(call.id.number), call.clone(), None);
         }
-        self.settle();
+        while let Some(output) = self.copies.get_mut(&node).and_then(|it| it.poll(clock)) {
+            self.carry_out(node, output);
+        }
     }
 
     pub fn take_answer(&mut self, call: &Call) -> Option<Result<Answer, Refusal>> {

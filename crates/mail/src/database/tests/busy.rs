@@ -104,3 +104,33 @@ fn a_change_that_waits_too_long_behind_another_is_given_up_for_good() {
         "{usage:?}"
     );
 }
+
+#[test]
+fn large_reads_of_one_account_leave_room_for_its_neighbours_reply() {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    trio.change(ANN, append(message(PIECE_BYTES))).unwrap();
+    let Ok(Answer::Folder(inbox)) = trio.ask(ANN, Query::Folder { name: INBOX.into() }) else {
+        panic!("no INBOX");
+    };
+    let read = Operation::Query(Query::Content {
+        folder: inbox.id,
+        uid: Uid(1),
+        offset: 0,
+        length: PIECE_BYTES as u64,
+    });
+    // With no modest account about, no share holds the reads back.
+    trio.run_for(Duration::from_secs(20));
+    let mut calls = Vec::from_iter((0..40).map(|_| trio.new_call(ANN, read.clone())));
+    calls.push(trio.new_call(BOB, Operation::Query(Query::Usage)));
+    trio.submit_and_run(&Vec::from_iter(&calls));
+    let active = trio.active();
+    assert!(!active.awaiting_memory.is_empty());
+    assert!(active.jobs.values().last().unwrap().answer().is_some());
+    trio.run_for(Duration::from_secs(5));
+    assert!(
+        calls
+            .iter()
+            .all(|it| matches!(trio.take_answer(it), Some(Ok(_))))
+    );
+}
