@@ -2,7 +2,6 @@
 
 import contextlib
 import threading
-import unittest
 
 from harness import mail
 from harness.case import ClusterCase
@@ -12,8 +11,6 @@ USER = address(0)
 
 
 class SlowDisks(ClusterCase):
-    # Known issue: a call that waits behind a long change is given up after 10 s.
-    @unittest.expectedFailure
     def test_a_delivery_waits_for_a_long_copy(self):
         first, second, _ = self.start(databases=1, users=1, faulty_disks=True).nodes
         session = first.imap(USER, timeout=300)

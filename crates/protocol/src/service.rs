@@ -22,7 +22,7 @@ pub trait MailService: Clone + Send + Sync + 'static {
     /// Takes the request to wherever the account lives, across failovers, and applies a change at
     /// most once. After [`Refusal::InDoubt`], or if the future is dropped, the change has happened
     /// once or not at all, and will not destroy what is saved from then on. The wait is bounded,
-    /// unless the change is a long one and keeps advancing.
+    /// unless the change is a long one and keeps advancing. Behind another such change it can be minutes.
     fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Refusal>> + Send;
 
     /// Like [`Self::call`], for a change that must not be sent once its caller has gone. The

@@ -7,6 +7,7 @@
 //! | `NewEra` | send again in that era, unless an earlier sending may have been applied |
 //! | `Overtaken` | send again at once with the new position, to show that the client still waits |
 //! | `Advancing` | send again at once, with a new deadline |
+//! | `Behind` | the same, but for four minutes at most |
 //! | `NotBegun` | like `NotActive`, unless the deadline is near |
 //! | another copy is believed active | send there at once |
 //! | the deadline | done: "try again" |
@@ -24,6 +25,9 @@ use crate::{Route, Way};
 
 /// Several failovers' worth. After this long without progress, the client is told to try again.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Behind others' long changes. Mail servers wait five minutes or more for a reply, and one that gave
+/// up would bring the message again.
+pub(crate) const MAX_WAIT_BEHIND: Duration = Duration::from_secs(240);
 /// With less time than this, a change that the active has given up is not sent again. That would
 /// most likely turn a certain "no" into doubt.
 const LEAST_TIME_TO_BEGIN: Duration = Duration::from_secs(2);
@@ -84,6 +88,8 @@ pub struct PendingCall {
     believed: NodeId,
     pause: Duration,
     deadline: Duration,
+    /// When it began, or last got further itself.
+    advanced: Duration,
     state: State,
 }
 
@@ -142,6 +148,7 @@ impl Route {
             believed: self.active(),
             pause: FIRST_RETRY_PAUSE,
             deadline: now + CALL_TIMEOUT,
+            advanced: now,
             state: State::Sent,
         };
         let step = self.send(&mut call, None);
@@ -217,8 +224,15 @@ impl Route {
             }
             Err(Refusal::Advancing) => {
                 (call.may_have_run, call.deadline) = (true, now + CALL_TIMEOUT);
-                call.pause = FIRST_RETRY_PAUSE;
+                (call.pause, call.advanced) = (FIRST_RETRY_PAUSE, now);
                 self.retry(call, call.way)
+            }
+            Err(Refusal::Behind) if now >= call.advanced + MAX_WAIT_BEHIND => {
+                call.fail(Refusal::Unavailable)
+            }
+            Err(Refusal::Behind) => {
+                (call.pause, call.deadline) = (FIRST_RETRY_PAUSE, now + CALL_TIMEOUT);
+                self.send(call, None)
             }
             Err(Refusal::NotBegun) if now + LEAST_TIME_TO_BEGIN > call.deadline => {
                 call.fail(Refusal::Unavailable)

@@ -6,7 +6,7 @@ use candor_mail::{
 use candor_replica::NodeId;
 use candor_store::{Epoch, Position};
 
-use crate::call::FIRST_RETRY_PAUSE;
+use crate::call::{FIRST_RETRY_PAUSE, MAX_WAIT_BEHIND};
 use crate::{CALL_TIMEOUT, Event, Links, PendingCall, Route, Step};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -203,4 +203,15 @@ fn a_long_change_that_has_ended_for_lack_of_room_is_refused_outright() {
     sent_to(1, sender.refuse(Refusal::Advancing));
     let outcome = sender.refuse(Refusal::FoundNoRoom);
     assert_eq!(outcome, Step::Done(Err(Refusal::NoRoom)));
+}
+
+#[test]
+fn a_call_waits_behind_a_long_change_for_minutes_and_is_then_refused_outright() {
+    let mut sender = Sender::new();
+    while sender.now < MAX_WAIT_BEHIND {
+        assert!(!sent_to(1, sender.refuse(Refusal::Behind)).is_retry);
+        assert_eq!(sender.call.wake_at(), sender.now + CALL_TIMEOUT);
+        sender.now += CALL_TIMEOUT / 2;
+    }
+    assert_eq!(sender.refuse(Refusal::Behind), TRY_AGAIN);
 }

@@ -237,6 +237,10 @@ pub enum Refusal {
     /// Never reaches a session. `NoRoom` from a long change's receipt, so it holds for every sending.
     #[error("the change has ended for lack of disk space")]
     FoundNoRoom,
+    /// Never reaches a session. This copy of the call will not be run. It has waited for another's long
+    /// change, which has got further meanwhile. Send it again.
+    #[error("the mailbox is busy with a long change")]
+    Behind,
 }
 
 impl Refusal {
@@ -252,6 +256,7 @@ impl Refusal {
                 | Self::Advancing
                 | Self::NotBegun
                 | Self::FoundNoRoom
+                | Self::Behind
                 | Self::NewEra(_)
                 | Self::NewTimeline
                 | Self::Overtaken(..)

@@ -26,6 +26,8 @@ pub(super) struct Job {
     pub has_run: bool,
     /// When its sender was last told of progress, and how far that was.
     pub reported: Option<(Duration, Position)>,
+    /// How far its mailbox had got when it arrived.
+    pub found: Position,
     share: Share,
     proof: Option<Proof>,
     pub arrived: Duration,
@@ -59,6 +61,7 @@ impl Job {
         call: Call,
         proof: Option<Proof>,
         change_bytes: usize,
+        found: Position,
         now: Duration,
     ) -> Self {
         Self {
@@ -68,6 +71,7 @@ impl Job {
             has_begun: false,
             has_run: false,
             reported: None,
+            found,
             share: Share::ToAsk,
             proof,
             arrived: now,
@@ -84,6 +88,10 @@ impl Job {
             Stage::Answered(result) => Some(result),
             _ => None,
         }
+    }
+
+    pub fn is_resuming(&self) -> bool {
+        matches!(self.stage, Stage::Resume)
     }
 
     fn claim(&self) -> Claim {

@@ -3,12 +3,19 @@
 //! A long change that has got further is answered `Advancing`, and goes on. Its sender asks again
 //! with new time, and the same job takes that sending. A change that has not begun in time is given
 //! up here, so that its client can be told for certain that nothing happened.
+//!
+//! A call that waits for another's long change is answered `Behind` while that gets further. Its job
+//! ends, so nothing is left of it if its sender does not ask again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use candor_store::Position;
+
+use super::job::Job;
 use super::late_changes::ChangeId;
 use super::{Database, Output, Ticket};
-use crate::{Call, Operation, Refusal};
+use crate::{AccountKey, Call, Operation, Refusal};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A little less than a sender waits.
@@ -44,6 +51,34 @@ impl Database {
         for id in given_up {
             self.finish(id, Err(Refusal::NotBegun));
         }
+    }
+
+    pub(super) fn answer_those_behind(&mut self, now: Duration) {
+        let account = |job: &Job| job.call.request.account.key();
+        let busy = BTreeSet::from_iter(
+            self.jobs
+                .values()
+                .filter(|it| it.is_resuming())
+                .map(account),
+        );
+        if busy.is_empty() {
+            return;
+        }
+        let behind = self.jobs.iter().filter(|(_, job)| {
+            now >= job.arrived + REPORT_INTERVAL
+                && !(job.has_begun || job.has_run || job.answer().is_some())
+                && busy.contains(&account(job))
+                && self.reached(account(job)) > job.found
+        });
+        for id in Vec::from_iter(behind.map(|(&id, _)| id)) {
+            self.finish(id, Err(Refusal::Behind));
+        }
+    }
+
+    /// It rises with each commit of a change to the mailbox.
+    pub(super) fn reached(&self, account: AccountKey) -> Position {
+        let committed = self.replica.store().applied().position;
+        self.late_changes.last_change_of(account).min(committed)
     }
 
     /// Gives the ticket to the job that is at work on this very change, if there is one.

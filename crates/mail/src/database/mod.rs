@@ -191,7 +191,8 @@ impl Database {
             }
         };
         let id = self.replica.new_job();
-        let job = Job::new(ticket, call, proof, bytes, now.monotonic);
+        let found = self.reached(call.request.account.key());
+        let job = Job::new(ticket, call, proof, bytes, found, now.monotonic);
         self.load.add(job.call.request.account.key(), bytes);
         self.jobs.insert(id, job);
         self.ready.push_back(id);
@@ -281,6 +282,7 @@ impl Database {
         }
         self.refuse_stale_changes(now);
         self.answer_long_waits(now);
+        self.answer_those_behind(now);
         self.late_changes.tick(now);
         self.tick_upkeep(now);
     }

@@ -232,13 +232,17 @@ impl Trio {
 
     /// The active stands still for `time`, with the call under way.
     pub fn call_and_freeze(&mut self, call: Call, time: Duration) -> Result<Reply, Refusal> {
-        let (node, ticket) = (self.active_node(), Ticket(call.id.number));
+        let ticket = Ticket(call.id.number);
         self.ambush = Some(call);
         self.settle_until(|trio| trio.ambush.is_none());
         self.now += time;
-        self.inputs.push_front((node, Input::Tick));
-        self.settle();
+        self.tick_active();
         self.replies.remove(&ticket).expect("it has no answer")
+    }
+
+    pub fn tick_active(&mut self) {
+        self.inputs.push_front((self.active_node(), Input::Tick));
+        self.settle();
     }
 
     /// Kills the active once it has committed the first of the change's transactions.

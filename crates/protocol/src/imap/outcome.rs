@@ -87,6 +87,7 @@ fn code_of(refusal: &Refusal) -> &'static str {
         | Refusal::Advancing
         | Refusal::NotBegun
         | Refusal::FoundNoRoom
+        | Refusal::Behind
         | Refusal::NewEra(_)
         | Refusal::Overtaken(..)
         | Refusal::NewTimeline => "UNAVAILABLE",

@@ -134,3 +134,30 @@ fn large_reads_of_one_account_leave_room_for_its_neighbours_reply() {
             .all(|it| matches!(trio.take_answer(it), Some(Ok(_))))
     );
 }
+
+#[test]
+fn calls_behind_a_long_change_hear_that_it_advances_and_leave_nothing() {
+    for operation in [
+        Operation::Change(append(message(10))),
+        Operation::Query(Query::Usage),
+    ] {
+        let (mut trio, _) = with_a_long_change();
+        let waiter = trio.new_call(ANN, operation);
+        trio.submit_together(&[&waiter]);
+        trio.run_for(2 * TICK);
+        trio.now += Duration::from_secs(2);
+        trio.tick_active();
+        assert_eq!(trio.take_answer(&waiter), Some(Err(Refusal::Behind)));
+        let usage = trio.ask(ANN, Query::Usage);
+        assert!(
+            matches!(
+                usage,
+                Ok(Answer::Usage {
+                    messages: 32_768,
+                    ..
+                })
+            ),
+            "{usage:?}"
+        );
+    }
+}
