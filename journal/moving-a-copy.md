@@ -26,6 +26,7 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
    Before either, two of the three must have read every page right since it asked them. Until then it supplies pages.
 7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
    and D, and for C only if A or B has restarted. A node runs a copy by the later of the record and its own file, so the first three stay empty.
+   If the copies go on below a placement that another node has saved, that node tells the active. It outnumbers that once every copy has echoed a probe.
 
 **Only the active is left.** If both others are absent for 5 s, steps 4 and 5 go on without them. The active is trusted and holds
 every commit, and the swap shows that nobody has replaced it, so nothing is lost. Mail waits until D is verified.

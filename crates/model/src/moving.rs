@@ -102,6 +102,13 @@ impl World {
                     || scenario.has(Mutation::ReopenMoveWithoutProof))
                 .then(|| with_stage(Stage::Reopened))
             }
+            // A restore has undone closing, and the joining node asks to be let go.
+            (Change::ReopenMove, Stage::Before) if scenario.cancels_the_move => {
+                let obeys = |node| self.is_in_session(me, node);
+                (self[JOINING].saved > Stage::Before
+                    && Nodes::ORIGINAL.without(me).iter().all(obeys))
+                .then(|| with_stage(Stage::Reopened))
+            }
             _ => None,
         }
     }

@@ -37,7 +37,7 @@ impl Context {
             self.dismissals.ticket = None;
         }
         if !self.is_dismissed() {
-            return;
+            return self.tell_undone_placement();
         }
         let (number, copies) = (known.placement_number, known.copies.clone());
         let ticket = match self.dismissals.ticket {
@@ -54,6 +54,18 @@ impl Context {
             has_pages: self.store.has_pages() && self.disk_works() && !is_misleading,
         };
         (copies.into_iter()).for_each(|node| self.send(node, message.clone()));
+    }
+
+    /// No record dismisses a copy that has saved a later placement, though a restore of the
+    /// coordinator may have undone that for good.
+    fn tell_undone_placement(&mut self) {
+        if let Some(known) = &self.coordinator.known
+            && let Some(active) = known.serving()
+            && known.placement_number < self.placement.number
+            && known.hosts().all(|host| host != self.me)
+        {
+            self.send(active, Message::Undone(self.placement.clone()));
+        }
     }
 
     pub fn note_whole(&mut self, node: NodeId, ticket: u64) {

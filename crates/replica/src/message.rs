@@ -10,7 +10,7 @@ use candor_store::{Epoch, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::standing::Standing;
-use crate::{History, InstanceId, NodeId};
+use crate::{History, InstanceId, NodeId, Placement};
 
 /// One attempt to follow. The passive picks it at random, so nothing that was meant for an earlier
 /// attempt, or for an earlier run of the process, is taken for part of this one.
@@ -155,6 +155,9 @@ pub enum Message {
     },
     /// Another, from an active that lacks pages, to a copy that cannot read its own yet.
     Kept(History),
+    /// The record does not name the sender, but this later placement does. The active is told at
+    /// every patrol.
+    Undone(Placement),
 }
 
 /// What a leader asks of a copy that has diverged.

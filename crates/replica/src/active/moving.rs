@@ -16,7 +16,7 @@ use candor_store::sabotage::Sabotage;
 use super::{Active, Feed, HAND_OVER_EVERY};
 use crate::context::Context;
 use crate::message::Ack;
-use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Proof};
+use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Placement, Proof};
 
 /// A closing move waits this long for a copy that does not keep up. Then it goes on, or back,
 /// without that copy.
@@ -31,6 +31,8 @@ pub(super) struct Mover {
     closing_since: Option<Duration>,
     /// The probe that was sent after it decided to reopen the move.
     reopening: Option<Proof>,
+    /// A number beyond a placement that a restore has undone, and the probe that was sent since.
+    outnumbering: Option<(u64, Proof)>,
 }
 
 impl Active {
@@ -55,6 +57,7 @@ impl Active {
         }
         if next.placement_number != self.assignment.placement_number {
             (self.mover.closing_since, self.mover.reopening) = (None, None);
+            self.mover.outnumbering = None;
         }
         let is_fed = |node: &NodeId| next.hosts().any(|host| host == *node);
         self.feeds.retain(|node, _| is_fed(node));
@@ -112,7 +115,7 @@ impl Active {
             return Some(next);
         }
         let Some(closing) = self.assignment.closing else {
-            return self.close(cx, self.assignment.moving?);
+            return (self.outnumber(cx)).or_else(|| self.close(cx, self.assignment.moving?));
         };
         let since = *self.mover.closing_since.get_or_insert(cx.now);
         let is_overdue = cx.since(since) >= ABSENT_COPY_TIMEOUT;
@@ -127,6 +130,37 @@ impl Active {
             true => self.finish(cx, closing),
             false => None,
         }
+    }
+
+    /// A node without a copy in the record has saved this placement. That can have no active of its
+    /// own while two of its copies obey this one, and two of its copies-to-be.
+    pub fn note_undone(&mut self, placement: &Placement) {
+        let next = (placement.closing).map(|it| it.applied_to(&placement.copies));
+        let shares_two = |side: &Vec<NodeId>| {
+            let shared = side.iter().filter(|it| self.assignment.copies.contains(it));
+            shared.count() >= 2
+        };
+        // As in a reopening, the number passes a finish.
+        if let Some(number) = placement.number.checked_add(2)
+            && placement.number > self.assignment.placement_number
+            && next.iter().chain([&placement.copies]).all(shares_two)
+            && self.mover.outnumbering.is_none_or(|it| it.0 < number)
+        {
+            self.mover.outnumbering = Some((number, self.request_proof()));
+        }
+    }
+
+    /// The record that dismisses that node, once every copy has obeyed, and none knows of a later move.
+    fn outnumber(&self, cx: &Context) -> Option<Assignment> {
+        let (number, proof) = self.mover.outnumbering?;
+        let agrees = |ack: Ack| ack.probe >= proof.0 && ack.placement <= number;
+        let mut acks = self.copy_feeds().map(|(_, feed)| feed.ack);
+        (cx.placement.number <= number && acks.all(|it| it.is_some_and(agrees))).then(|| {
+            Assignment {
+                placement_number: number,
+                ..self.assignment.successor()
+            }
+        })
     }
 
     /// The leaving copy would hand the database straight back. So an active that still works gives

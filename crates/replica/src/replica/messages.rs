@@ -18,6 +18,11 @@ impl Replica {
                 has_pages,
             } => self.answer_dismissed(from, ticket, &history, has_pages),
             Message::Whole { ticket } => cx.note_whole(from, ticket),
+            Message::Undone(placement) => {
+                if let Role::Active(active) = &mut self.role {
+                    active.note_undone(&placement);
+                }
+            }
             Message::Pages { id, images, lag } => repair.peer_answered(cx, from, id, images, lag),
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             _ if !cx.is_peer(from) => {}

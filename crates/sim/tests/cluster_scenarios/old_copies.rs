@@ -4,10 +4,8 @@ use candor_sim::cluster::{Cluster, MACHINES, NODES};
 
 use crate::SECOND;
 
-// Known issue, expected to fail: only the joining node has saved that the move was closing, and a
-// restore undoes that. It cannot tell that it has no voice, so it keeps its files.
+/// Only the joining node has saved that the move was closing.
 #[test]
-#[should_panic(expected = "an old copy stays")]
 fn a_joining_copy_goes_once_a_restore_has_undone_its_closing_move() {
     let mut cluster = Cluster::calm_with_spare_nodes(0);
     let active = cluster.active().unwrap();
