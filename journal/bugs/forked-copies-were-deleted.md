@@ -14,8 +14,7 @@ be opened, it is set aside with an alarm.
 
 **Wrong guess.** Setting aside every copy with a tail that the active lacks. An active that dies under load nearly always has one.
 
-**Left.** Two forks that open the same epoch at the very same byte look alike, if the copy's part of it is the shorter.
-Telling those apart takes a random id in the epoch table, and so a new format.
+**Left then.** Two forks that open the same epoch at the very same byte: `forks-of-one-epoch-looked-alike.md`.
 
 **Cost.** One more question between nodes, so the link protocol changes. An unopenable copy stays on the disk until an operator removes it.
 

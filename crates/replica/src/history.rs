@@ -2,7 +2,7 @@
 //!
 //! A fork uses the same epochs and versions again, so comparing those numbers proves nothing.
 
-use candor_store::{Position, Run, Store};
+use candor_store::{EpochId, Position, Run, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::failover::is_only_opened;
@@ -12,6 +12,7 @@ use crate::standing::{common_end, end_of};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     runs: Vec<Run>,
+    ids: Vec<EpochId>,
     islands: Vec<Run>,
     known_commit: Position,
 }
@@ -20,6 +21,7 @@ impl History {
     pub fn of(store: &Store) -> Self {
         Self {
             runs: store.runs_from(Position::START),
+            ids: store.epoch_ids().to_vec(),
             islands: store.islands().to_vec(),
             known_commit: store.known_commit(),
         }
@@ -38,6 +40,7 @@ impl History {
         let mut islands = other.islands.iter().filter(|run| !is_only_opened(run));
         let end = other.runs.last().map_or(Position::START, |run| run.end);
         written.next_back().is_none_or(|run| has(run, true))
+            && !other.ids.iter().any(|id| id.contradicts(&self.ids))
             && islands.all(|island| has(island, false))
             && common_end(&self.runs, &other.runs) >= other.known_commit.min(end)
     }
@@ -78,6 +81,7 @@ mod tests {
         });
         History {
             runs: runs.collect(),
+            ids: Vec::new(),
             islands: Vec::new(),
             known_commit: Position::START + committed * Record::EMPTY_BYTES,
         }
@@ -114,16 +118,15 @@ mod tests {
         assert!(!is_settled(forced, 7));
     }
 
-    // Known issue, expected to fail: two forks that open one epoch at the same byte look alike.
     #[test]
-    #[should_panic(expected = "the fork is deleted")]
     fn a_fork_that_opened_the_same_epoch_at_the_same_place_is_not_included() {
-        let forked = |mark| {
+        let forked = |nonce| {
             let mut store = Context::of_new_copy().store;
             store.lead(Epoch(1)).unwrap();
-            store.mark(mark).unwrap();
+            store.mark(1, nonce).unwrap();
             History::of(&store)
         };
         assert!(!forked(1).includes(&forked(2)), "the fork is deleted");
+        assert!(forked(1).includes(&forked(1)));
     }
 }

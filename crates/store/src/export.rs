@@ -104,7 +104,7 @@ pub struct MapDraft(FlushMap);
 impl MapDraft {
     /// Notes a record. Those that open an epoch must all be noted, in order.
     pub fn observe(&mut self, record: Lsn) {
-        self.0.epochs.observe(record);
+        self.0.epochs.push(record);
     }
 
     pub fn position(&self, page: PageId) -> Position {

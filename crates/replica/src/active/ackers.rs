@@ -144,7 +144,7 @@ impl Active {
             && !is_finishing
             && !is_in_doubt
             && listed.len() > marks.len()
-            && cx.store.mark(self.assignment.version).is_ok()
+            && cx.store.mark(self.assignment.version, cx.nonce).is_ok()
         {
             for &node in listed {
                 let instance = self.assignment.members[&node].instance;

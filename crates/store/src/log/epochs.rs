@@ -1,9 +1,26 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Lsn, Position};
+use crate::envelope::Checksum;
+use crate::{Epoch, Lsn, Position, Record};
 
 /// The record that opened an epoch.
 pub(crate) type EpochStart = Lsn;
+
+/// Tells apart two forks that opened one epoch at one position. It is the checksum of the epoch's
+/// second record, in which an active puts a random number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochId {
+    record: Lsn,
+    checksum: Checksum,
+}
+
+impl EpochId {
+    /// Whether a log with these ids, in their order, has another in this one's place.
+    pub fn contradicts(&self, ids: &[Self]) -> bool {
+        let found = ids.binary_search_by_key(&self.record.epoch, |it| it.record.epoch);
+        found.is_ok_and(|at| ids[at].record == self.record && ids[at] != *self)
+    }
+}
 
 /// A stretch of records that one copy holds, all of one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,34 +40,62 @@ impl Run {
 
 /// Where each epoch of a log began. It grows by one entry a failover.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Epochs(Vec<EpochStart>);
+pub(crate) struct Epochs {
+    starts: Vec<EpochStart>,
+    /// An epoch has none if an earlier release opened it, or the map was made from an archive.
+    ids: Vec<EpochId>,
+}
 
 impl Epochs {
     /// Refuses an entry that is out of order.
     pub fn push(&mut self, start: EpochStart) -> bool {
-        let last = self.0.last().copied().unwrap_or(Lsn::NEVER);
+        let last = self.starts.last().copied().unwrap_or(Lsn::NEVER);
         let rises = start.epoch > last.epoch && start.position > last.position;
         if rises {
-            self.0.push(start);
+            self.starts.push(start);
         }
         rises
     }
 
-    /// Notes a record, which may open an epoch.
-    pub fn observe(&mut self, record: Lsn) {
-        self.push(record);
+    /// Refuses one that is out of order, or not of an epoch's second record.
+    pub fn push_id(&mut self, id: EpochId) -> bool {
+        let Lsn { epoch, position } = id.record;
+        let opening = Position(position.0.saturating_sub(Record::EMPTY_BYTES));
+        let is_second = |it: &EpochStart| (it.epoch, it.position) == (epoch, opening);
+        let fits = self.ids.last().is_none_or(|it| it.record.epoch < epoch)
+            && self.since(opening).first().is_some_and(is_second);
+        if fits {
+            self.ids.push(id);
+        }
+        fits
+    }
+
+    /// Notes a record, which may open an epoch or give it its id.
+    pub fn observe(&mut self, record: &Record) {
+        if !self.push(record.lsn()) && record.has_nonce() {
+            let (checksum, record) = (record.end().hash, record.lsn());
+            self.push_id(EpochId { record, checksum });
+        }
+    }
+
+    pub fn ids_since(&self, position: Position) -> &[EpochId] {
+        &self.ids[self.ids.partition_point(|id| id.record.position < position)..]
     }
 
     pub fn lsn(&self, position: Position) -> Lsn {
-        let after = self.0.partition_point(|start| start.position <= position);
-        let epoch = after.checked_sub(1).map_or(Epoch(0), |at| self.0[at].epoch);
+        let after = self
+            .starts
+            .partition_point(|start| start.position <= position);
+        let epoch = after
+            .checked_sub(1)
+            .map_or(Epoch(0), |at| self.starts[at].epoch);
         Lsn { epoch, position }
     }
 
     /// The timeline of a log that ends at `end`.
     pub fn timeline(&self, end: Position) -> Epoch {
         let (mut timeline, mut parent) = (Epoch(0), Epoch(0));
-        for start in self.0.iter().take_while(|start| start.position < end) {
+        for start in self.starts.iter().take_while(|start| start.position < end) {
             if start.epoch.starts_timeline(parent) {
                 timeline = start.epoch;
             }
@@ -60,11 +105,14 @@ impl Epochs {
     }
 
     pub fn since(&self, position: Position) -> &[EpochStart] {
-        &self.0[self.0.partition_point(|start| start.position < position)..]
+        &self.starts[self
+            .starts
+            .partition_point(|start| start.position < position)..]
     }
 
     pub fn cut(&mut self, end: Position) {
-        self.0.retain(|start| start.position < end);
+        self.starts.retain(|start| start.position < end);
+        self.ids.retain(|id| id.record.position < end);
     }
 
     /// The log between two record boundaries, epoch by epoch.
@@ -88,18 +136,18 @@ impl Epochs {
 
     /// How far a log that ends at `end` is the same as another.
     pub fn shared_end(&self, end: Position, other: &Self, other_end: Position) -> Position {
-        let pairs = self.0.iter().zip(&other.0);
+        let pairs = self.starts.iter().zip(&other.starts);
         let shared = pairs.take_while(|(ours, theirs)| ours == theirs).count();
-        let parts_at = |epochs: &Self, end| epochs.0.get(shared).map_or(end, |it| it.position);
+        let parts_at = |epochs: &Self, end| epochs.starts.get(shared).map_or(end, |it| it.position);
         parts_at(self, end).min(parts_at(other, other_end))
     }
 
     /// Where `epoch` ends in a log that ends at `end`, if it is part of that log.
     pub fn end_of(&self, epoch: Epoch, end: Position) -> Option<Position> {
         let at = self
-            .0
+            .starts
             .binary_search_by_key(&epoch, |start| start.epoch)
             .ok()?;
-        Some(self.0.get(at + 1).map_or(end, |next| next.position))
+        Some(self.starts.get(at + 1).map_or(end, |next| next.position))
     }
 }

@@ -14,7 +14,7 @@ mod writer;
 
 use std::collections::VecDeque;
 
-pub use epochs::Run;
+pub use epochs::{EpochId, Run};
 pub(crate) use epochs::{EpochStart, Epochs};
 pub(crate) use history::History;
 pub(crate) use mend::{Stretch, mend};
@@ -100,7 +100,7 @@ impl Log {
     pub fn push(&mut self, record: Record) {
         assert!(record.follows(&self.end), "callers check the chain");
         self.end = record.end();
-        self.epochs.observe(record.lsn());
+        self.epochs.observe(&record);
         self.tail.push_back(record);
         self.prune_islands();
     }

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The envelope's checksum is the link of the hash chain. A record without changes opens an epoch,
-//! or sets the mark. Only a record with changes can have a time, and it need not.
+//! or sets the mark. Only a record with changes can have a time, and it need not. One that sets the
+//! mark has a nonce in that place.
 
 use std::collections::BTreeMap;
 
@@ -52,7 +53,7 @@ impl std::fmt::Debug for Record {
 }
 
 impl Record {
-    /// The length of a record that changes no page.
+    /// The length of a header, and so of the record that opens an epoch.
     pub const EMPTY_BYTES: u64 = HEADER_BYTES as u64;
 
     fn new(bytes: Bytes) -> Self {
@@ -138,7 +139,12 @@ impl Record {
         for _ in 0..self.header().changes.get() {
             Change::decode(&mut rest, self.lsn())?;
         }
-        rest.first_chunk().copied().map(u64::from_le_bytes)
+        let time = rest.first_chunk().copied().map(u64::from_le_bytes);
+        time.filter(|_| !self.has_nonce())
+    }
+
+    pub(super) fn has_nonce(&self) -> bool {
+        self.header().changes.get() == 0 && self.bytes.len() > HEADER_BYTES
     }
 
     /// The pages that the record changes.
@@ -223,6 +229,11 @@ impl RecordBuilder {
     pub fn add_time(&mut self, time: Option<u64>) {
         self.bytes
             .extend(time.into_iter().flat_map(u64::to_le_bytes));
+    }
+
+    /// For a record without changes.
+    pub fn add_nonce(&mut self, nonce: u64) {
+        self.bytes.extend(nonce.to_le_bytes());
     }
 
     pub fn finish(mut self, identity: Identity, commit: Position) -> Record {

@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::FlushMap;
-use crate::log::EpochStart;
+use crate::log::{EpochId, EpochStart};
 use crate::{Damage, LogPoint, Lsn, MAX_JOB_PAGES, MAX_PAGES, PageId, Position};
 
 /// About 128 KiB on disk, and twice that in memory.
@@ -43,16 +43,23 @@ struct Close {
     unconfirmed: RoaringBitmap,
 }
 
+/// Only the last part of a snapshot or delta closes. Earlier releases wrote only the first two.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Ending {
+    Open,
+    Closed(Close),
+    ClosedWithIds(Close, Vec<EpochId>),
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MapPart {
     spans: Vec<Span>,
-    /// Set in the last part of a snapshot or delta.
-    close: Option<Close>,
+    ending: Ending,
 }
 
 impl MapPart {
     pub fn is_last(&self) -> bool {
-        self.close.is_some()
+        !matches!(self.ending, Ending::Open)
     }
 }
 
@@ -117,7 +124,12 @@ impl Iterator for MapParts {
             pending: std::mem::take(&mut self.image.pending),
             unconfirmed: std::mem::take(&mut self.image.unconfirmed),
         });
-        Some(MapPart { spans, close })
+        let ending = match (close, map.epochs.ids_since(self.since)) {
+            (None, _) => Ending::Open,
+            (Some(close), []) => Ending::Closed(close),
+            (Some(close), ids) => Ending::ClosedWithIds(close, ids.to_vec()),
+        };
+        Some(MapPart { spans, ending })
     }
 }
 
@@ -153,21 +165,27 @@ pub struct MapBuilder {
 
 impl MapBuilder {
     pub fn add(&mut self, part: MapPart) -> Result<(), Damage> {
+        let (close, ids) = match part.ending {
+            Ending::Open => (None, Vec::new()),
+            Ending::Closed(close) => (Some(close), Vec::new()),
+            Ending::ClosedWithIds(close, ids) => (Some(close), ids),
+        };
         self.staged.push(part.spans);
-        if self.closed.is_some() && part.close.is_none() {
+        if self.closed.is_some() && close.is_none() {
             return Ok(());
         }
         self.closed = None;
         for spans in std::mem::take(&mut self.staged) {
             self.apply(&spans).ok_or(Damage::Corrupt)?;
         }
-        let Some(close) = part.close else {
+        let Some(close) = close else {
             return Ok(());
         };
         let in_order = close
             .new_epochs
             .iter()
-            .all(|&start| self.map.epochs.push(start));
+            .all(|&start| self.map.epochs.push(start))
+            && ids.into_iter().all(|id| self.map.epochs.push_id(id));
         let in_range = close.pending.max().max(close.unconfirmed.max()) < Some(MAX_PAGES)
             && close.point.position.max(close.point.last.position) <= MAX_POSITION;
         let last = close.point.last;
@@ -221,15 +239,15 @@ mod tests {
 
     fn add(gap: u32, pages: u32) -> Result<FlushMap, Damage> {
         let (mut builder, version) = (MapBuilder::default(), Position::START);
-        let (spans, close) = (
+        let (spans, ending) = (
             vec![Span {
                 gap,
                 pages,
                 version,
             }],
-            None,
+            Ending::Open,
         );
-        builder.add(MapPart { spans, close }).map(|()| builder.map)
+        builder.add(MapPart { spans, ending }).map(|()| builder.map)
     }
 
     #[test]

@@ -158,7 +158,7 @@ impl Pager {
         recovered: bool,
         out: &mut Outbox,
     ) -> Result<(), Diverged> {
-        self.map.epochs.observe(record.lsn());
+        self.map.epochs.observe(record);
         let is_favoured = record.bytes().len() <= MAX_FAVOURED_RECORD_BYTES;
         let mut images = images.into_iter();
         for change in record.changes() {

@@ -32,7 +32,7 @@ pub(super) async fn roll_forward(
 
 /// The lost checkpoints said which pages they could not write, so each must be read back.
 fn apply(record: &Record, image: &mut MapImage) {
-    image.map.epochs.observe(record.lsn());
+    image.map.epochs.observe(record);
     for change in record.changes() {
         image.map.set(change.page, record.position());
         image.unconfirmed.insert(change.page.0);

@@ -140,6 +140,10 @@ impl Store {
         self.log.epochs.runs(start, self.end().position)
     }
 
+    pub fn epoch_ids(&self) -> &[crate::EpochId] {
+        self.log.epochs.ids_since(Position(0))
+    }
+
     /// Records that this copy holds beyond a hole at the end of its log.
     pub fn islands(&self) -> &[Run] {
         self.log.islands()

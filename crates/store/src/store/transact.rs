@@ -57,7 +57,7 @@ impl Store {
             return Err(LogError::LostTail { end, committed });
         }
         self.confirm_log_end();
-        self.push_empty(end, epoch, Position::START)?;
+        self.push_empty(RecordBuilder::new(end, epoch, 0), Position::START)?;
         self.leader = Some(Leader {
             epoch,
             opened: self.end().position,
@@ -70,19 +70,17 @@ impl Store {
 
     /// Appends a record that changes no page, but carries `mark`. So does every record after it,
     /// in later epochs too, which lets any copy read the mark off the end of its log.
-    pub fn mark(&mut self, mark: u64) -> Result<(), LogError> {
+    /// A random `nonce` makes the record unlike any on a fork: see [`crate::EpochId`].
+    pub fn mark(&mut self, mark: u64, nonce: u64) -> Result<(), LogError> {
         let leader = self.leader.as_ref().filter(|_| self.failure.is_none());
         let epoch = leader.ok_or(LogError::NotLeading)?.epoch;
-        self.push_empty(LogPoint { mark, ..self.end() }, epoch, self.committed)
+        let mut builder = RecordBuilder::new(LogPoint { mark, ..self.end() }, epoch, 0);
+        builder.add_nonce(nonce);
+        self.push_empty(builder, self.committed)
     }
 
-    fn push_empty(
-        &mut self,
-        after: LogPoint,
-        epoch: Epoch,
-        commit: Position,
-    ) -> Result<(), LogError> {
-        let record = RecordBuilder::new(after, epoch, 0).finish(self.config.identity, commit);
+    fn push_empty(&mut self, builder: RecordBuilder, commit: Position) -> Result<(), LogError> {
+        let record = builder.finish(self.config.identity, commit);
         if !self.fits_in_ring(&record) {
             return Err(LogError::NoRoom);
         }

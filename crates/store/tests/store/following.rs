@@ -105,6 +105,28 @@ fn two_copies_that_open_one_epoch_on_the_same_log_write_the_same_record() {
 }
 
 #[test]
+fn an_epochs_id_outlives_its_record_and_goes_if_that_is_cut() {
+    let mut node = Node::follower();
+    for epoch in 1..=2 {
+        node.open_epoch(epoch);
+        node.save();
+        node.mark(1, 7).unwrap();
+        node.commit_all();
+        node.lap_the_ring(20);
+        node.follow();
+    }
+    let ids = node.epoch_ids().to_vec();
+    assert_eq!(ids.len(), 2);
+    node.restart();
+    node.open_epoch(3);
+    let opened = node.end().position;
+    node.mark(1, 7).unwrap();
+    node.follow();
+    node.cut(opened).unwrap();
+    assert_eq!(node.epoch_ids(), ids);
+}
+
+#[test]
 fn a_copy_whose_lost_roots_leave_its_ring_full_still_takes_the_next_record() {
     let mut leader = Node::leader();
     leader.lap_the_ring(20);
