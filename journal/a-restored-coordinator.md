@@ -21,12 +21,10 @@ it was written. Every read or swap of a record fetches that key too, and then as
 A member that lags does not answer a linearizable read until it has caught up.
 
 **Rejected.** etcd's cluster id and term: a restore with the same members gives the same id, and a young cluster has the same term.
-Letting an active finish a move alone only while its watch has never broken: the loss of two nodes often takes a member of etcd along, and
-it does nothing for the other two forks.
 
-**Not survived.** Files that go back unseen and unannounced. etcd is then in a state that it really had, and so are two old copies
-that fail over, so no rule can tell that from the time when it was true. A deposed active could be stopped, but only by the rule just rejected. The same goes for a snapshot if other users of that etcd write seven eighths
-of its whole former log before any node looks.
+**Files that go back unseen and unannounced.** etcd is then in a state that it really had. The same goes for a snapshot if other users of that etcd
+write seven eighths of its whole former log before any node looks. A deposed active still moves no copy alone: `bugs/deposed-active-rebuilt-after-an-unseen-restore.md`.
+Two forks remain: `bugs/old-copies-fail-over-after-an-unseen-restore.md`.
 
 **Cost.** One more round trip for each read or swap of a record, and two small reads a node twice a second. etcd must answer `Maintenance/Status`.
 After a restore, a database whose active is gone waits for all three copies, where two sometimes did. One with only its active left is not rebuilt until

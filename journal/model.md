@@ -63,6 +63,7 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a cancelled move and a restore (c) | 1.1 M |
 | a move or a cancel with two copies absent, mail and a liar (c) | 801,000 |
 | a move or a cancel with two copies absent, and a noticed restore (c) | 1.1 M |
+| an unseen restore, and then a move or a cancel with two copies absent (c) | 1.5 M |
 
 `cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine). The four moves
 were searched later, and took 13 minutes on four cores:
@@ -118,7 +119,7 @@ Call a disk *harmed* from its lie until its copy has caught up, and the coordina
 until the database is healthy. Everything above holds while one of those four is harmed at a time.
 
 - **A restore that nobody notices, and a liar at once.** The liar forgets the failover that the coordinator forgot. A deposed
-  active can then use it as its acker: reads are stale and saved mail is lost. So it is with a move that ends with two copies
+  active can then use it as its acker: reads are stale and saved mail is lost. So it is if the restore undoes a move that ended with two copies
   absent. Both are survived if the restore is noticed (`a-restored-coordinator.md`), and tests hold each outcome.
 - **Two or three liars at once.** The log survives as far as the disks hold every record between them,
   if all three answer; the third gets two seconds. Otherwise only what was noted in the coordinator before

@@ -34,7 +34,7 @@ Move the dead copies in either order. A forced activation gives up closing, and 
 
 **With a restore.** The swap shows that only if the coordinator has not gone back. And two copies that were absent for a whole move
 take a restored coordinator's record for the latest. Both rest on the restore being noticed, after which the active needs an acker's
-word and a failover needs every copy: `a-restored-coordinator.md`. If a restore undoes a finish and the move is then cancelled, C may be
+word and a failover needs every copy: `a-restored-coordinator.md`. In case it is not noticed, a lone active also needs an unbroken watch (`active/watch.rs`). If a restore undoes a finish and the move is then cancelled, C may be
 gone already. It is seeded again, and until then there are two whole copies.
 
 ## Choices

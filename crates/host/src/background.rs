@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_replica::{Input, NotedCommit, PATROL};
+use candor_replica::{Input, NotedCommit, PATROL, Watched};
 
 use crate::Host;
 use crate::copy::Work;
@@ -12,8 +12,8 @@ const NOTE_EVERY: Duration = Duration::from_secs(3);
 
 pub(crate) async fn watch_assignments(host: Host) {
     let mut assignments = host.0.coordinator.watch();
-    while let Some((database, assignment)) = assignments.recv().await {
-        let version = assignment.version;
+    while let Some((database, assignment, breaks)) = assignments.recv().await {
+        let (version, watched) = (assignment.version, Watched::new(breaks, &assignment));
         let is_host = assignment.hosts().any(|node| node == host.me());
         if let Some(route) = host.0.routes.get(database.0 as usize) {
             route.update(|route| route.assigned(assignment));
@@ -23,7 +23,8 @@ pub(crate) async fn watch_assignments(host: Host) {
         }
         host.0.copies.note_reassigned(database);
         if let Some(copy) = host.0.copies.get(&database) {
-            copy.drive(&host, [Work::Input(Input::AssignmentSeen { version })]);
+            let inputs = [Input::AssignmentSeen { version }, Input::Watched(watched)];
+            copy.drive(&host, inputs.map(Work::Input));
         }
     }
 }

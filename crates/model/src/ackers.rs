@@ -145,6 +145,7 @@ impl World {
         };
         let last = std::mem::replace(&mut active.record, record);
         active.is_in_doubt = false;
+        active.is_unwatched |= active.has_lost_watch && record.stage != last.stage;
         active.is_reopening &= record.stage == Stage::Closing;
         for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
             let is_same = record.names(node, last.members[node.index()].identity);

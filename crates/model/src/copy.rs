@@ -79,6 +79,10 @@ pub struct Active {
     pub is_reopening: bool,
     /// It has seen another record than its own, and lacks the proof to put that back.
     pub is_in_doubt: bool,
+    /// A restore has broken its watch since an acker last echoed. It may not have noticed yet.
+    pub has_lost_watch: bool,
+    /// So that watch has never shown its placement.
+    pub is_unwatched: bool,
 }
 
 /// A client's read that waits for its proof.

@@ -125,6 +125,8 @@ impl World {
             read: None,
             is_reopening: false,
             is_in_doubt: false,
+            has_lost_watch: false,
+            is_unwatched: false,
         });
     }
 }

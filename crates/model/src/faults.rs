@@ -100,6 +100,9 @@ impl World {
             ..backup
         });
         (self.noted_commit, self.is_coordinator_harmed) = (0, true);
+        for active in self.copies.iter_mut().filter_map(Replica::active_mut) {
+            active.has_lost_watch = scenario.moves_with_two_absent;
+        }
         if !scenario.swaps_outlive_restores {
             self.held
                 .retain(|it| !matches!(it.message, Message::Ask(_)));

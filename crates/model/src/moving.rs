@@ -85,7 +85,8 @@ impl World {
     }
 
     pub fn with_move_step(&self, scenario: &Scenario, me: Node, change: Change) -> Option<Record> {
-        let record = self[me].active()?.record;
+        let active = self[me].active()?;
+        let record = active.record;
         let with_stage = |stage| Record {
             stage,
             ..record.successor()
@@ -98,7 +99,7 @@ impl World {
             (Change::ReopenMove, Stage::Closing) if scenario.cancels_the_move => {
                 let obeys = |&node: &Node| node == me || self.is_in_session(me, node);
                 (Stage::After.copies().iter().filter(obeys).count() >= 2
-                    || scenario.moves_with_two_absent
+                    || may_move_alone(scenario, active.has_lost_watch)
                     || scenario.has(Mutation::ReopenMoveWithoutProof))
                 .then(|| with_stage(Stage::Reopened))
             }
@@ -111,6 +112,25 @@ impl World {
             }
             _ => None,
         }
+    }
+
+    pub fn vouch_for_watch(&mut self, scenario: &Scenario, me: Node, peer: Node) {
+        if scenario.moves_with_two_absent
+            && self.is_in_session(me, peer)
+            && self.counted(scenario, me).has(peer)
+            && let Some(active) = self[me].active_mut()
+        {
+            (active.has_lost_watch, active.is_unwatched) = (false, false);
+        }
+    }
+
+    /// Whether a restore to that record would undo a finish that two old copies have not heard of.
+    pub fn forgets_lone_move(&self, backup: Record) -> bool {
+        let remembers = |&node: &Node| self[node].saved >= Stage::Closing;
+        let is_after = |record: &Record| record.stage == Stage::After;
+        backup.stage == Stage::Before
+            && self.backups.iter().chain([&self.record]).any(is_after)
+            && Nodes::ORIGINAL.iter().filter(remembers).count() < 2
     }
 
     fn with_move_finished(&self, scenario: &Scenario, me: Node) -> Option<Record> {
@@ -137,7 +157,7 @@ impl World {
             && (!active.is_reopening || scenario.has(Mutation::FinishAfterReopening))
             && remembers(me)
             && remembers(JOINING)
-            && (passives.any(remembers) || scenario.moves_with_two_absent)
+            && (passives.any(remembers) || may_move_alone(scenario, active.is_unwatched))
             && feed(JOINING).ack.caught_up
             && (self[JOINING].has_pages || scenario.has(Mutation::DropCopyUnverified))
             && (ackers.any(|durable| durable >= copy.committed)
@@ -161,4 +181,10 @@ impl World {
         };
         self.observe(scenario, me, self.record);
     }
+}
+
+/// See `active/watch.rs`. A reopening first makes a trial write, and so notices a broken watch.
+fn may_move_alone(scenario: &Scenario, is_watch_broken: bool) -> bool {
+    scenario.moves_with_two_absent
+        && (!is_watch_broken || scenario.has(Mutation::IgnoreBrokenWatch))
 }

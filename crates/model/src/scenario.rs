@@ -69,6 +69,8 @@ pub struct Scenario {
     pub saves_one_by_one: bool,
     /// The active may take any two copies for absent, and end the move without them.
     pub moves_with_two_absent: bool,
+    /// No restore goes back to before a move that has ended so.
+    pub keeps_lone_moves: bool,
     /// A restart makes a new instance, which counts only after a swap, as in the product. Without
     /// this it counts at once. That allows more, and takes about a tenth of the states.
     pub tells_instances_apart: bool,
@@ -110,6 +112,8 @@ pub enum Mutation {
     IgnoreRollback,
     /// A restore that could be noticed is not.
     BelieveRestore,
+    /// An active ends a move alone, though a restore may have hidden its successor from it.
+    IgnoreBrokenWatch,
     /// An active puts its record back without the word of an acker that counts, or of every copy.
     PutBackWithoutProof,
     /// An unpublished epoch with only its opening record outranks older ones.
@@ -163,6 +167,7 @@ impl Scenario {
         cancels_the_move: false,
         saves_one_by_one: false,
         moves_with_two_absent: false,
+        keeps_lone_moves: false,
         tells_instances_apart: false,
         notices_restores: false,
         swaps_outlive_restores: false,

@@ -277,6 +277,13 @@ pub const REBUILD_AND_RESTORE: Scenario = Scenario {
     ..CANCEL_AND_RESTORE
 };
 
+pub const REBUILD_AFTER_UNSEEN_RESTORE: Scenario = Scenario {
+    name: "an unseen restore, and then a move or a cancel with two copies absent",
+    moves_with_two_absent: true,
+    keeps_lone_moves: true,
+    ..CANCEL_AND_RESTORE
+};
+
 pub const RESTORE_AND_LIAR_AT_ONCE: Scenario = Scenario {
     name: "a noticed restore and a liar at once",
     liars_overlap: true,

@@ -74,7 +74,8 @@ impl World {
         }
         steps.extend((0..self.held.len()).map(Step::Release));
         if scenario.liars_overlap || self.copies.iter().all(|copy| !copy.is_harmed) {
-            steps.extend(self.backups.iter().copied().map(Step::Restore));
+            let may = |it: &Record| !(scenario.keeps_lone_moves && self.forgets_lone_move(*it));
+            steps.extend(self.backups.iter().copied().filter(may).map(Step::Restore));
         }
         if scenario.moves_a_copy {
             self.moving_steps(scenario, steps);
@@ -169,7 +170,10 @@ impl World {
                     self.ship(scenario, me, peer, Fate::Answered);
                 }
             }
-            Step::Ship(me, peer, fate) => self.ship(scenario, me, peer, fate),
+            Step::Ship(me, peer, fate) => {
+                self.ship(scenario, me, peer, fate);
+                self.vouch_for_watch(scenario, me, peer);
+            }
             Step::Propose(me, change) => {
                 let is_of_ackers = matches!(change, Change::AddAcker(_) | Change::DropAcker(_))
                     || (matches!(change, Change::ReplaceAcker(_)) && self.has_twins());

@@ -120,6 +120,8 @@ impl World {
             read: None,
             is_reopening: false,
             is_in_doubt: false,
+            has_lost_watch: false,
+            is_unwatched: false,
         });
         world[JOINING] = Replica::default();
         world

@@ -349,6 +349,19 @@ fn believing_a_restore_forks_a_move_that_ends_with_two_copies_absent() {
 }
 
 #[test]
+fn promises_hold_through_an_unseen_restore_and_then_a_move_with_two_copies_absent() {
+    assert_holds(REBUILD_AFTER_UNSEEN_RESTORE);
+}
+
+#[test]
+fn ignoring_a_broken_watch_lets_a_deposed_active_move_alone() {
+    assert_breaks(
+        OneHistory,
+        REBUILD_AFTER_UNSEEN_RESTORE.mutated(IgnoreBrokenWatch),
+    );
+}
+
+#[test]
 fn promises_hold_through_a_restore_and_a_liar_at_once() {
     assert_holds(RESTORE_AND_LIAR_AT_ONCE);
 }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use candor_store::{Epoch, Position, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::Assignment;
 use crate::context::Context;
 use crate::invariant::invariant;
+use crate::{Assignment, Watched};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -67,6 +67,7 @@ impl NotedCommit {
 pub(crate) struct Coordinator {
     pub known: Option<Assignment>,
     pub noted_commit: NotedCommit,
+    pub watched: Option<Watched>,
     /// A swap whose outcome is not known yet.
     proposal: Option<(Assignment, Assignment)>,
     wants_read: bool,

@@ -10,7 +10,7 @@ use candor_store::{
 
 use crate::{
     Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Evidence, Force, Incident,
-    KeptLogAlarm, Message, Move, MoveOrder, NodeId, Placement,
+    KeptLogAlarm, Message, Move, MoveOrder, NodeId, Placement, Watched,
 };
 
 /// How often a replica that wants ticks should get one.
@@ -37,6 +37,7 @@ pub enum Input {
     AssignmentSeen {
         version: u64,
     },
+    Watched(Watched),
     /// The coordinator is in reach again, and may hold anything or nothing.
     CoordinatorBack,
     /// Hands the database over to another copy, which becomes the preferred one. Only the active

@@ -106,6 +106,7 @@ impl Replica {
                 self.role.coordinator_answered(cx, answer);
             }
             Input::AssignmentSeen { version } => cx.coordinator.hinted(version),
+            Input::Watched(record) => cx.coordinator.watched = Some(record),
             Input::CoordinatorBack => {
                 cx.coordinator.ask_again();
                 cx.coordinator.refresh();

@@ -81,6 +81,8 @@ pub enum Sabotage {
     ReadErrorMeansGone,
     /// A restore of the coordinator goes unnoticed.
     BelieveRestore,
+    /// An active moves copies alone, though its watch on the coordinator has broken.
+    IgnoreBrokenWatch,
     /// A move finishes as soon as its new copy is trusted.
     FinishMoveUnverified,
     /// A copy is deleted on any record that lacks it, even one from a backup.

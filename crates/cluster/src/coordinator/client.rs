@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use crate::Layout;
 /// For a whole call, however many round trips it takes.
 pub(super) const PATIENCE: Duration = Duration::from_millis(1500);
 const WATCH_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const LATE_WATCH_GRACE: Duration = Duration::from_millis(500);
 const WATCH_QUEUE: usize = 256;
 
 /// A node's handle on the coordinator. It connects when first used, and again after any failure.
@@ -209,17 +211,18 @@ impl Coordinator {
     }
 
     /// Every existing record, and then each change. After any break it starts again with every
-    /// record, so they may repeat, or be older than the last. Dropping the receiver ends it.
+    /// record, so they may repeat, or be older than the last. Each comes with the number of breaks
+    /// so far. Dropping the receiver ends it.
     ///
     /// # Panics
     /// Outside a Tokio runtime.
-    pub fn watch(&self) -> mpsc::Receiver<(DatabaseId, Assignment)> {
+    pub fn watch(&self) -> mpsc::Receiver<(DatabaseId, Assignment, u64)> {
         let (sender, receiver) = mpsc::channel(WATCH_QUEUE);
         let coordinator = self.clone();
         tokio::spawn(async move {
             let follow = async {
-                loop {
-                    let Err(error) = coordinator.follow(&sender).await;
+                for breaks in 0..=u64::MAX {
+                    let Err(error) = coordinator.follow(&sender, breaks).await;
                     tracing::debug!(%error, "the watch on the coordinator broke");
                     sleep(WATCH_AGAIN_AFTER).await;
                 }
@@ -232,7 +235,7 @@ impl Coordinator {
         receiver
     }
 
-    /// Changes whenever a watch starts afresh. Anything may have been lost meanwhile, and a record
+    /// Changes whenever a watch starts afresh, or ends a stall. Anything may have been lost meanwhile, and a record
     /// that is gone shows in no watch.
     pub fn fresh_starts(&self) -> watch::Receiver<()> {
         self.0.watch_began.subscribe()
@@ -268,7 +271,8 @@ impl Coordinator {
 
     async fn follow(
         &self,
-        sender: &mpsc::Sender<(DatabaseId, Assignment)>,
+        sender: &mpsc::Sender<(DatabaseId, Assignment, u64)>,
+        breaks: u64,
     ) -> Result<Infallible, CoordinatorError> {
         let prefix = self.0.keys.databases();
         let opening = self.0.backend.list_and_watch(&prefix);
@@ -277,20 +281,55 @@ impl Coordinator {
             .await?;
         self.0.watch_began.send_replace(());
         loop {
-            let deadline = Instant::now() + HEARTBEAT + PATIENCE;
-            for Entry { key, value } in self.call(Access::Read, deadline, watch.next()).await? {
+            for Entry { key, value } in self.await_changes(watch.next()).await? {
                 let database = self.0.keys.database_of(&key);
                 let Some(database) = database.filter(|id| self.check_database(*id).is_ok()) else {
                     continue;
                 };
                 match Assignment::decode(&key, &value) {
                     // If the receiver is gone, this task is about to end.
-                    Ok(assignment) => drop(sender.send((database, assignment)).await),
+                    Ok(assignment) => drop(sender.send((database, assignment, breaks)).await),
                     // One bad record must not hide the others.
                     Err(error) => tracing::error!(%error),
                 }
             }
         }
+    }
+
+    /// A break stops a lone active's rebuild. So a late watch is given up only once the coordinator
+    /// answers otherwise: it may merely have stalled, or this process may have.
+    async fn await_changes(
+        &self,
+        next: impl Future<Output = Result<Vec<Entry>, CoordinatorError>>,
+    ) -> Result<Vec<Entry>, CoordinatorError> {
+        let (mut next, mut is_late) = (pin!(next), true);
+        let first = async {
+            let changes = (&mut next).await;
+            is_late = false;
+            changes
+        };
+        let deadline = Instant::now() + HEARTBEAT + PATIENCE;
+        let outcome = self.call(Access::Read, deadline, first).await;
+        if !is_late {
+            return outcome;
+        }
+        let (swap, gets) = (None, vec![self.0.keys.layout()]);
+        let read = Transaction { swap, gets };
+        let answers_otherwise = async {
+            while (self.transact(&read, Instant::now() + PATIENCE).await).is_err() {
+                sleep(WATCH_AGAIN_AFTER).await;
+            }
+            self.0.watch_began.send_replace(());
+            sleep(LATE_WATCH_GRACE).await;
+        };
+        let changes = tokio::select! {
+            biased;
+            changes = next => changes?,
+            () = answers_otherwise => return outcome,
+        };
+        self.0.health.lock().note(Access::Read, None);
+        self.0.watch_began.send_replace(());
+        Ok(changes)
     }
 
     pub(super) fn sighting(&self) -> &Mutex<Option<Sighting>> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_cluster::{Coordinator, CoordinatorError, Layout};
 use candor_disk::DatabaseId;
-use candor_replica::NodeId;
+use candor_replica::{Assignment, NodeId};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -45,6 +45,7 @@ on_both! {
     acknowledged_swaps_survive_a_kill,
     calls_fail_in_time_while_it_is_down,
     calls_fail_in_time_while_it_is_paused,
+    a_watch_outlasts_a_stall_but_not_a_restore,
     silently_dead_connections_are_replaced,
     a_restored_backup_shows_in_reads_and_watches,
     a_wiped_coordinator_needs_no_bootstrap,
@@ -307,6 +308,27 @@ async fn calls_fail_in_time_while_it_is_paused(kind: Kind) {
     assert_eq!(read(&client, FIRST).await, record);
     wait_for(&mut watch, FIRST, &advance(&client).await).await;
     assert!(watcher.is_reachable());
+}
+
+async fn a_watch_outlasts_a_stall_but_not_a_restore(kind: Kind) {
+    let mut server = Server::start(kind).await;
+    let (client, watcher) = (server.client(), server.client());
+    let old = advance(&client).await;
+    let backup = server.back_up();
+    let mut watch = watcher.watch();
+    let mut breaks_at = async |wanted: &Assignment| loop {
+        let (_, record, breaks) = timeout(LONG, watch.recv()).await.unwrap().unwrap();
+        if record == *wanted {
+            break breaks;
+        }
+    };
+    let first = breaks_at(&old).await;
+    server.pause();
+    until(|| !watcher.is_reachable()).await;
+    server.resume();
+    assert_eq!(breaks_at(&advance(&client).await).await, first);
+    server.restore(backup.path()).await;
+    assert!(breaks_at(&old).await > first);
 }
 
 async fn silently_dead_connections_are_replaced(kind: Kind) {

@@ -17,7 +17,7 @@ pub const LONG: Duration = Duration::from_secs(30);
 pub const FIRST: DatabaseId = DatabaseId(0);
 pub const SECOND: DatabaseId = DatabaseId(1);
 
-pub type Watch = mpsc::Receiver<(DatabaseId, Assignment)>;
+pub type Watch = mpsc::Receiver<(DatabaseId, Assignment, u64)>;
 
 pub fn layout() -> Layout {
     Layout {
@@ -111,7 +111,8 @@ pub async fn create(client: &Coordinator, databases: Range<u32>) {
 
 pub async fn next(watch: &mut Watch) -> (DatabaseId, Assignment) {
     let event = timeout(LONG, watch.recv()).await;
-    event.expect("the watch delivers").expect("the watch lasts")
+    let (database, record, _) = event.expect("the watch delivers").expect("the watch lasts");
+    (database, record)
 }
 
 /// Skips other events, since a watch may repeat itself.

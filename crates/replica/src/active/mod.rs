@@ -10,6 +10,7 @@ mod room;
 mod soundness;
 mod successor;
 mod waiting;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,8 @@ pub(crate) use feed::WINDOW_BYTES;
 use feed::{Feed, GATHER_FOR, News};
 use lag::LagClock;
 use moving::Mover;
+use watch::WatchProbe;
+pub use watch::Watched;
 
 use crate::context::Context;
 use crate::failover::outranks;
@@ -51,6 +54,7 @@ pub(crate) struct Active {
     /// The passives that are not fed, because their committed log differs from this one.
     divergences: BTreeMap<NodeId, Divergence>,
     mover: Mover,
+    watch_probe: WatchProbe,
     lag: LagClock,
     dispatch: Dispatch,
     /// When something that is held back may have to leave.
@@ -86,6 +90,7 @@ impl Active {
             ackers: Ackers::default(),
             divergences: BTreeMap::new(),
             mover: Mover::default(),
+            watch_probe: None,
             lag: LagClock::new(cx.now),
             dispatch: Dispatch::default(),
             alarm: None,
@@ -227,6 +232,7 @@ impl Active {
         self.commit(cx);
         self.lag.observe(cx.store.end().position, cx.now);
         self.remedy_divergences(cx);
+        self.probe_for_watch(cx);
         self.ship(cx);
         self.revise(cx);
         self.answer_asker(cx);

@@ -27,10 +27,10 @@ const SUSPEND_LEAVING_ACKER_FOR: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Mover {
     order: Option<MoveOrder>,
-    /// When this active first saw the move closing.
-    closing_since: Option<Duration>,
-    /// The probe that was sent after it decided to reopen the move.
-    reopening: Option<Proof>,
+    /// When this active first saw the move closing, and the record's version then.
+    closing_since: Option<(Duration, u64)>,
+    /// The probe that was sent after it decided to reopen the move, and the record's version then.
+    reopening: Option<(Proof, u64)>,
     /// A number beyond a placement that a restore has undone, and the probe that was sent since.
     outnumbering: Option<(u64, Proof)>,
 }
@@ -117,7 +117,8 @@ impl Active {
         let Some(closing) = self.assignment.closing else {
             return (self.outnumber(cx)).or_else(|| self.close(cx, self.assignment.moving?));
         };
-        let since = *self.mover.closing_since.get_or_insert(cx.now);
+        let first = (cx.now, self.assignment.version);
+        let (since, version) = *self.mover.closing_since.get_or_insert(first);
         let is_overdue = cx.since(since) >= ABSENT_COPY_TIMEOUT;
         if self.assignment.moving != Some(closing)
             || closing.leaving == cx.me
@@ -126,7 +127,7 @@ impl Active {
         {
             return self.reopen(cx, is_overdue);
         }
-        match self.may_finish(cx, closing, is_overdue) {
+        match self.may_finish(cx, closing, is_overdue, version) {
             true => self.finish(cx, closing),
             false => None,
         }
@@ -183,7 +184,8 @@ impl Active {
     }
 
     fn close(&mut self, cx: &mut Context, moving: Move) -> Option<Assignment> {
-        if !self.is_fit_to_join(cx, moving.joining) {
+        let is_alone = !self.copy_feeds().any(|(_, feed)| feed.keeps_up(cx));
+        if !self.is_fit_to_join(cx, moving.joining) || (is_alone && !self.has_watched(cx, 0)) {
             return None;
         }
         if moving.leaving == cx.me {
@@ -208,7 +210,7 @@ impl Active {
     }
 
     /// Whether the new copy is fit, and enough copies would remember the move after a restore.
-    fn may_finish(&self, cx: &Context, closing: Move, is_overdue: bool) -> bool {
+    fn may_finish(&self, cx: &Context, closing: Move, is_overdue: bool, version: u64) -> bool {
         let number = self.assignment.placement_number;
         let has_saved = |feed: &Feed| feed.ack.is_some_and(|ack| ack.placement >= number);
         let is_excused = |feed: &Feed| is_overdue && !feed.keeps_up(cx);
@@ -216,7 +218,9 @@ impl Active {
         // If a staying copy is absent, the leaving one must remember in its stead, if it can.
         let is_remembered = staying.all(|(_, feed)| has_saved(feed))
             || (self.copy_feeds()).all(|(_, feed)| has_saved(feed) || is_excused(feed));
+        let is_alone = !self.copy_feeds().any(|(_, feed)| has_saved(feed));
         is_remembered
+            && (!is_alone || self.has_watched(cx, version))
             && cx.saved_placement >= number
             && has_saved(&self.feeds[&closing.joining])
             && self.is_fit_to_join(cx, closing.joining)
@@ -255,12 +259,15 @@ impl Active {
     /// The move may have finished, and a restored coordinator have forgotten that. Then the new
     /// copies may have another active, unless two of them still obey this one.
     fn reopen(&mut self, cx: &mut Context, is_overdue: bool) -> Option<Assignment> {
-        let proof = match self.mover.reopening {
-            Some(proof) => proof,
+        let (proof, version) = match self.mover.reopening {
+            Some(decided) => decided,
             None => {
                 let proof = self.request_proof();
                 self.ship(cx);
-                *self.mover.reopening.insert(proof)
+                *self
+                    .mover
+                    .reopening
+                    .insert((proof, self.assignment.version))
             }
         };
         let next_copies = self.assignment.next_copies()?;
@@ -269,10 +276,16 @@ impl Active {
         let obeying =
             feeds().filter(has_echoed).count() + usize::from(next_copies.contains(&cx.me));
         let are_absent = is_overdue && feeds().filter(|it| !it.keeps_up(cx)).count() >= 2;
-        (obeying >= 2 || are_absent).then(|| {
-            let mut next = self.assignment.successor();
-            next.reopen_move();
-            next
-        })
+        let mut next = self.assignment.successor();
+        // A watch that has broken may not have been missed yet, so it must show a new write.
+        if obeying < 2 && are_absent && self.assignment.version == version {
+            return Some(next);
+        }
+        (obeying >= 2 || (are_absent && self.has_watched(cx, version.saturating_add(1)))).then(
+            || {
+                next.reopen_move();
+                next
+            },
+        )
     }
 }

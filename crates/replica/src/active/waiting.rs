@@ -16,9 +16,11 @@ impl Active {
             true => self.assignment.placement().has_voter(*node) && self.feeds[node].ack.is_none(),
             false => self.assignment.copies.contains(node),
         };
+        let is_moving = self.assignment.moving.or(self.assignment.closing).is_some();
         Some(Waiting {
             reason: match is_in_doubt {
                 true => WaitReason::CoordinatorRestored,
+                false if is_moving && !self.has_watched(cx, 0) => WaitReason::WatchBroke,
                 false => WaitReason::NoSecondCopy,
             },
             nodes: self.feeds.keys().copied().filter(is_awaited).collect(),

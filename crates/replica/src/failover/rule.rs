@@ -50,6 +50,12 @@ pub enum WaitReason {
          Stop the nodes, and put each `node<N>/data` in the place of its `data_dir`"
     )]
     NotRestoredHere,
+    #[error(
+        "mail is saved only once two copies have it. Its active lost touch with the coordinator \
+         after it last heard from another copy, so it may have been replaced, and rebuilds none \
+         alone. Start one of these nodes; if both are lost for good, with an empty data folder"
+    )]
+    WatchBroke,
 }
 
 pub struct Permit {

@@ -20,6 +20,8 @@ pub(super) struct Coordinator {
     state: CoordinatorReply,
     backup: CoordinatorReply,
     is_cut_off: PerNode<bool>,
+    /// How often each node's watch has broken.
+    pub breaks: PerNode<u64>,
     room: Room,
     has_stopped_noting: bool,
     /// Some record has allowed UIDs to skip.
@@ -45,6 +47,7 @@ impl Coordinator {
             backup: state.clone(),
             state,
             is_cut_off: PerNode::default(),
+            breaks: PerNode::default(),
             room: Room::Plenty,
             has_stopped_noting: false,
             has_had_skips: false,
@@ -60,11 +63,17 @@ impl Cluster {
     pub fn stop_coordinator(&mut self) {
         self.totals.hit(Path::CoordinatorDown);
         self.coordinator.is_cut_off = PerNode([true; MACHINES.len()]);
+        self.break_watches();
     }
 
     pub fn cut_off_coordinator(&mut self, node: NodeId) {
         self.totals.hit(Path::CoordinatorCutOff);
         self.coordinator.is_cut_off[node] = true;
+        self.coordinator.breaks[node] += 1;
+    }
+
+    fn break_watches(&mut self) {
+        (self.coordinator.breaks.0.iter_mut()).for_each(|it| *it += 1);
     }
 
     /// It takes no writes until [`Cluster::reconnect_coordinator`].
@@ -112,6 +121,7 @@ impl Cluster {
 
     fn restore_coordinator_as(&mut self, generation: u64) {
         self.totals.hit(Path::CoordinatorRestored);
+        self.break_watches();
         self.coordinator.state = self.coordinator.backup.clone();
         self.coordinator.state.assignment = self.assignment().clone().as_of(generation);
         self.story(format_args!("restored {:?}", self.assignment()));

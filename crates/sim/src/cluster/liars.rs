@@ -325,12 +325,7 @@ impl Cluster {
                 [&suspect] => self.others_would_notice(suspect, restore),
                 _ => false,
             };
-        // It would find its own record again, and could finish a move alone.
-        let has_deposed_active = then.epoch < now.epoch
-            && (self.nodes[then.active].replica())
-                .is_some_and(|it| it.leader() == Some(then.active));
-        restore.is_visible =
-            !is_survivable(restore) || (self.swarm.moves_copies && has_deposed_active);
+        restore.is_visible = !is_survivable(restore);
         if is_survivable(restore) && self.liars.restore.is_none() && !self.identities.has_spares() {
             self.totals
                 .add(Path::RestoreMetLyingDisk, self.liars.suspects.len());

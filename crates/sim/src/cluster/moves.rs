@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_disk::MemoryDisk;
-use candor_replica::{Assignment, History, Input, Move, NodeId, Placement};
+use candor_replica::{Assignment, History, Input, Move, NodeId, Placement, Watched};
 use candor_store::sabotage::Sabotage;
 use candor_store::{PageId, Position};
 use rand::RngExt;
@@ -329,6 +329,8 @@ impl Cluster {
             }
             return;
         }
+        let watched = Watched::new(self.coordinator.breaks[node], &record);
+        self.input(node, Input::Watched(watched));
         let (placement, saved) = (record.placement(), &self.nodes[node].device.placement);
         if placement.number >= saved.number && placement != *saved {
             self.nodes[node].device.placement = placement.clone();

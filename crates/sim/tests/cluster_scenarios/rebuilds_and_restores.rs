@@ -2,7 +2,7 @@
 
 use std::panic::{UnwindSafe, catch_unwind, resume_unwind};
 
-use candor_replica::Move;
+use candor_replica::{Move, WaitReason};
 use candor_sim::cluster::MACHINES;
 use candor_store::sabotage::Sabotage;
 
@@ -12,17 +12,24 @@ use super::*;
 /// Runs the script, which must fail once a restore goes unnoticed.
 fn needs_the_restore_noticed(script: impl Fn(&mut Cluster, [NodeId; 3]) + Copy + UnwindSafe) {
     moving(script);
-    assert!(unnoticed(script).is_err());
+    assert!(sabotaged(Sabotage::BelieveRestore, script).is_err());
 }
 
-fn unnoticed(script: impl Fn(&mut Cluster, [NodeId; 3]) + UnwindSafe) -> std::thread::Result<()> {
-    Sabotage::set(Some(Sabotage::BelieveRestore));
+fn sabotaged(
+    sabotage: Sabotage,
+    script: impl Fn(&mut Cluster, [NodeId; 3]) + UnwindSafe,
+) -> std::thread::Result<()> {
+    Sabotage::set(Some(sabotage));
     let outcome = catch_unwind(move || moving(script));
     Sabotage::set(None);
     outcome
 }
 
-fn rebuild_beside_a_deposed_active(cluster: &mut Cluster, [old, one, other]: [NodeId; 3]) {
+fn rebuild_beside_a_deposed_active(
+    cluster: &mut Cluster,
+    [old, one, other]: [NodeId; 3],
+    restore: fn(&mut Cluster),
+) {
     cluster.back_up_coordinator();
     cluster.isolate(old);
     cluster.cut_off_coordinator(old);
@@ -30,7 +37,7 @@ fn rebuild_beside_a_deposed_active(cluster: &mut Cluster, [old, one, other]: [No
     cluster.kill(one);
     cluster.kill(other);
     cluster.run_for(SECOND);
-    cluster.restore_coordinator_visibly();
+    restore(cluster);
     cluster.reconnect_coordinator();
     cluster.heal_network();
     let (leaving, joining) = (one, NEW);
@@ -46,39 +53,73 @@ fn rebuild_beside_a_deposed_active(cluster: &mut Cluster, [old, one, other]: [No
 
 #[test]
 fn a_deposed_active_finishes_no_move_alone_after_a_restore() {
-    needs_the_restore_noticed(rebuild_beside_a_deposed_active);
+    let script = |cluster: &mut Cluster, nodes| {
+        rebuild_beside_a_deposed_active(cluster, nodes, Cluster::restore_coordinator_visibly);
+    };
+    moving(script);
+    assert!(sabotaged(Sabotage::IgnoreBrokenWatch, script).is_ok());
 }
 
-// Known issue, expected to fail: etcd's files go back unseen, and nobody says so.
 #[test]
-#[should_panic(expected = "forked log")]
 fn a_deposed_active_finishes_no_move_alone_after_a_restore_that_nobody_sees() {
-    unnoticed(rebuild_beside_a_deposed_active).unwrap_or_else(|why| resume_unwind(why));
+    let script = |cluster: &mut Cluster, nodes| {
+        rebuild_beside_a_deposed_active(cluster, nodes, Cluster::restore_coordinator);
+    };
+    moving(script);
+    assert!(sabotaged(Sabotage::IgnoreBrokenWatch, script).is_err());
+}
+
+#[test]
+fn a_lone_active_whose_watch_has_broken_says_so_and_goes_on_with_an_empty_copy() {
+    moving(|cluster, [active, one, other]| {
+        cluster.kill(one);
+        cluster.kill(other);
+        cluster.stop_coordinator();
+        cluster.reconnect_coordinator();
+        cluster.begin_move(one, NEW);
+        cluster.run_for(10 * SECOND);
+        let waiting = cluster.status(active).unwrap().waiting.unwrap();
+        assert_eq!(waiting.reason, WaitReason::WatchBroke);
+        cluster.wipe_disk(other);
+        cluster.start(other);
+        cluster.await_move();
+        assert_delivers_within(cluster, active, SECOND);
+    });
+}
+
+fn fail_over_after_a_lone_rebuild(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) {
+    cluster.back_up_coordinator();
+    cluster.pause(one);
+    cluster.pause(other);
+    cluster.cut_off_coordinator(one);
+    cluster.cut_off_coordinator(other);
+    move_copy(cluster, one, NEW);
+    move_copy(cluster, other, OTHER_NEW);
+    assert_delivers_within(cluster, active, SECOND);
+    let present = [active, NEW, OTHER_NEW];
+    present.into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(SECOND);
+    cluster.restore_coordinator_visibly();
+    cluster.reconnect_coordinator();
+    cluster.resume(one);
+    cluster.resume(other);
+    cluster.run_for(5 * SECOND);
+    assert_nothing_is_answered(cluster, one);
+    present.into_iter().for_each(|node| cluster.start(node));
+    assert_delivers_within(cluster, active, 10 * SECOND);
 }
 
 #[test]
 fn old_copies_do_not_fail_over_after_a_restore_has_undone_their_rebuild() {
-    needs_the_restore_noticed(|cluster, [active, one, other]| {
-        cluster.back_up_coordinator();
-        cluster.pause(one);
-        cluster.pause(other);
-        cluster.cut_off_coordinator(one);
-        cluster.cut_off_coordinator(other);
-        move_copy(cluster, one, NEW);
-        move_copy(cluster, other, OTHER_NEW);
-        assert_delivers_within(cluster, active, SECOND);
-        let present = [active, NEW, OTHER_NEW];
-        present.into_iter().for_each(|node| cluster.kill(node));
-        cluster.run_for(SECOND);
-        cluster.restore_coordinator_visibly();
-        cluster.reconnect_coordinator();
-        cluster.resume(one);
-        cluster.resume(other);
-        cluster.run_for(5 * SECOND);
-        assert_nothing_is_answered(cluster, one);
-        present.into_iter().for_each(|node| cluster.start(node));
-        assert_delivers_within(cluster, active, 10 * SECOND);
-    });
+    needs_the_restore_noticed(fail_over_after_a_lone_rebuild);
+}
+
+// Known issue, expected to fail: to the old copies, their active died while etcd was out of reach.
+#[test]
+#[should_panic(expected = "forked log")]
+fn old_copies_do_not_fail_over_after_an_unseen_restore_has_undone_their_rebuild() {
+    let outcome = sabotaged(Sabotage::BelieveRestore, fail_over_after_a_lone_rebuild);
+    outcome.unwrap_or_else(|why| resume_unwind(why));
 }
 
 #[test]
