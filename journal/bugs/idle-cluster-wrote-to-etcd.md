@@ -10,4 +10,4 @@ writes that find a full etcd store nothing, but lengthen the raft log.
 
 **Cost.** After a long idle time the stored index is lower than it could be, until the next change. It is never below what the filling left.
 
-**Test.** The one above, unchanged. Without the fix it fails only in some runs.
+**Test.** The one above, unchanged. Without the fix it fails only in some runs. `the_raft_index_is_stored_only_after_a_change` fails every time.

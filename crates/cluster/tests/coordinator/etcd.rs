@@ -269,3 +269,35 @@ async fn files_that_go_back_are_noticed_by_one_node_for_all_and_a_restart_is_not
     let answer = server.client().ask(FIRST, request).await.unwrap();
     assert_eq!(answer.assignment, found.assignment);
 }
+
+#[tokio::test]
+async fn the_raft_index_is_stored_only_after_a_change() {
+    const KEY: &str = "/candor/01010101010101010101010101010101/generation";
+    const RAFT_INDEX: &str = "etcd_server_proposals_applied_total";
+    const LOOKS: &str = r#"grpc_server_handled_total{grpc_code="OK",grpc_method="Status""#;
+    let server = Server::start(Kind::Etcd).await;
+    let (client, looker) = (server.client(), server.client());
+    let reach = async |name, least| {
+        let look = async || (metric(&server, name).await >= least).then_some(());
+        eventually(async || look().await.ok_or(name)).await;
+    };
+    let after_some_looks = async || {
+        reach(LOOKS, metric(&server, LOOKS).await + 4).await;
+        get(&server, KEY).await
+    };
+    tokio::spawn(async move { looker.keep_looking_for_restores().await });
+    reach(RAFT_INDEX, 128).await;
+    let filled = after_some_looks().await;
+
+    // Like the trial writes of an idle cluster.
+    let key = BASE64_STANDARD.encode("/candor/absent");
+    let compare = json!({ "key": key, "target": "VERSION", "version": 1 });
+    let trial = json!({ "compare": [compare], "success": [{ "requestPut": { "key": key } }] });
+    for _ in 0..40 {
+        gateway(&server, "txn", trial.clone()).await;
+    }
+    assert_eq!(after_some_looks().await, filled);
+
+    advance(&client).await;
+    assert_ne!(after_some_looks().await, filled);
+}
