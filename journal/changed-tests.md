@@ -127,3 +127,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_one_small_disk_is_logged_and_refuses_no_mail` has disks of 176 and 512 MiB, not 64 and 400, and twice the mail | A disk of 64 now gives up its active from the start, which would race with the first assertion. The old form still passed once. No assertion changed. Not yet checked by another |
 | The tests of `disk_waits` name the request that hangs. `long_queues_that_are_over_excuse_no_page_file` hangs a write of pages, and a new test demands that a sync is still excused | They gave only "log or not", and a page file's write and sync must be told apart. No time changed. Not yet checked by another |
 | `a_deposed_active_finishes_no_move_alone_after_a_restore` no longer demands that its script fails when the restore is unseen, since that is fixed | The same script. It must now hold by the noticed restore alone, and its unseen twin must fail without the watch rule. The simulator hides more restores than before. Not yet checked by another |
+| `test_an_added_node_gets_no_used_number` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Not yet checked by another |

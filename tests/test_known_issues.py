@@ -1,6 +1,5 @@
 """Bugs that are still open. What is in `setUp` must succeed: only the verdict is expected to fail."""
 
-import json
 import os
 import time
 import unittest
@@ -8,7 +7,7 @@ import unittest
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.fleet import Fleet
-from harness.system import claim_ports, is_running, wait_until
+from harness.system import is_running, wait_until
 from test_clones import linked
 from test_moves import Moves
 
@@ -20,38 +19,6 @@ def happens(condition, seconds):
     while not (has_happened := condition()) and time.monotonic() < deadline:
         time.sleep(0.05)
     return has_happened
-
-
-class RestoredCoordinator(ClusterCase):
-    uses_etcd = True
-
-    def add(self, node):
-        """Returns the new node's number. The same request again adds no second node."""
-        port = claim_ports()
-        request = {"peer": f"127.0.0.1:{port}", "admin": f"127.0.0.1:{port + 1}"}
-
-        def ask():
-            code, body = node.http("POST", "/v1/nodes", f"Bearer {node.token}", request)
-            return code == 200 and json.loads(body)["id"]
-
-        return wait_until(ask, "a number", pause=0.5)
-
-    def setUp(self):
-        super().setUp()
-        self.start(databases=1, users=1).wait_healthy()
-        first, second, self.away = self.cluster.nodes
-        self.away.kill()
-        backup = self.etcd.back_up()
-        self.assertEqual(self.add(first), 4)
-        first.kill()
-        second.kill()
-        self.etcd.restore(backup)
-        self.away.start()
-
-    # Known issue: only the nodes that are down know that the number is taken.
-    @unittest.expectedFailure
-    def test_an_added_node_gets_no_used_number(self):
-        self.assertNotEqual(self.add(self.away), 4)
 
 
 class RemovedNode(Fleet, Moves, ClusterCase):

@@ -75,6 +75,36 @@ class Replacement(Fleet, FaultCase):
         self.check_history()
 
 
+class RestoredCoordinator(ClusterCase):
+    uses_etcd = True
+
+    def add(self, node):
+        """Returns the new node's number. The same request again adds no second node."""
+        port = claim_ports()
+        request = {"peer": f"127.0.0.1:{port}", "admin": f"127.0.0.1:{port + 1}"}
+
+        def ask():
+            code, body = node.http("POST", "/v1/nodes", f"Bearer {node.token}", request)
+            return code == 200 and json.loads(body)["id"]
+
+        return wait_until(ask, "a number", pause=0.5)
+
+    def setUp(self):
+        super().setUp()
+        self.start(databases=1, users=1).wait_healthy()
+        first, second, self.away = self.cluster.nodes
+        self.away.kill()
+        backup = self.etcd.back_up()
+        self.assertEqual(self.add(first), 4)
+        first.kill()
+        second.kill()
+        self.etcd.restore(backup)
+        self.away.start()
+
+    def test_an_added_node_gets_no_used_number(self):
+        self.assertNotEqual(self.add(self.away), 4)
+
+
 class Moved(Fleet, ClusterCase):
     add, node_ids = Replacement.add, Replacement.node_ids
 

@@ -1,19 +1,26 @@
 //! Adds a node to the cluster, or removes one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_cluster::{Member, Orders};
+use candor_disk::DatabaseId;
+use candor_host::Host;
 use candor_planner::COPIES;
 use candor_replica::NodeId;
 use candor_store::Epoch;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{ApiError, Shared};
 use crate::config::{check_host_and_port, check_rack_name};
+
+/// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
+const SKIPS: Range<u32> = 1_000..10_000_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Added {
@@ -30,6 +37,15 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     }
     let rack = member.rack.as_deref().map(check_rack_name);
     rack.transpose().map_err(ApiError::BadRequest)?;
+    // A wiped or restored coordinator may have forgotten numbers that only silent nodes know.
+    let (host, generation) = (admin.host(), admin.coordinator.generation().await?);
+    let is_new = |database| !is_placed(host, database, generation);
+    let may_be_wiped = host.layout().database_ids().any(is_new);
+    let was_restored = admin.coordinator.orders().await?.numbered_in != generation;
+    let step = match (may_be_wiped || was_restored) && is_any_silent(host).await {
+        true => random_skip(),
+        false => 1,
+    };
     let mut id = NodeId(0);
     let change = |orders: &mut Orders| {
         overseer.learn(&orders.members);
@@ -49,7 +65,8 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             }
             None => {
                 let highest = all.keys().chain(&orders.members.removed).max();
-                let next = highest.and_then(|it| it.0.checked_add(1)).map(NodeId);
+                let next = highest.and_then(|it| it.0.checked_add(step)).map(NodeId);
+                orders.numbered_in = generation;
                 next.ok_or_else(|| ApiError::Misplaced("no higher id is left".into()))?
             }
         };
@@ -61,6 +78,23 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     let (mut nodes, first) = (overseer.members(), &admin.host().layout().nodes);
     nodes.retain(|id, _| first.contains(id) || !orders.members.removed.contains(id));
     Ok(Json(Added { id, nodes }))
+}
+
+async fn is_any_silent(host: &Host) -> bool {
+    let nodes = host.nodes();
+    let reports = join_all(nodes.iter().map(|&node| host.report(node))).await;
+    reports.iter().any(Option::is_none)
+}
+
+fn random_skip() -> u32 {
+    let random = getrandom::u32().expect("the operating system supplies random bytes");
+    SKIPS.start + random % (SKIPS.end - SKIPS.start)
+}
+
+/// A wiped or restored coordinator does not know where the copies are, until an active says so.
+fn is_placed(host: &Host, database: DatabaseId, generation: u64) -> bool {
+    let record = host.assignment(database).map(|it| it.as_of(generation));
+    record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,12 +116,8 @@ pub(super) async fn remove(
     if !admin.overseer.members().contains_key(&node) {
         return Err(ApiError::NoSuchNode(node));
     }
-    // A wiped or restored coordinator does not know where the copies are, until an active says so.
     let generation = admin.coordinator.generation().await?;
-    let is_placed = |database| {
-        let record = host.assignment(database).map(|it| it.as_of(generation));
-        record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
-    };
+    let is_placed = |database| is_placed(host, database, generation);
     let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
     let needed = match host.layout().database_ids().all(has_left) {
         _ if removal.is_some_and(|it| it.abandon_old_copies) => None,
