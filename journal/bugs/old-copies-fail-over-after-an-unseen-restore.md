@@ -4,7 +4,7 @@
 and nobody says so. B and C return, fail over, and serve without that mail.
 
 **Why no rule can tell.** Take a second run in which B and C are cut off at the same moment, A dies just then, and etcd is merely restarted. B, C and etcd hold
-the same state in both runs, and get the same messages. In the second they must fail over: a failover that waits for etcd is promised to go on once etcd is back.
+the same state in both runs, and get the same messages. In the second they must fail over: a failover that waits for etcd is promised to go on once etcd is back (`test_active_dies_while_etcd_is_dead`).
 So they do in the first.
 
 **Tried, on paper.**
@@ -17,5 +17,6 @@ The same holds for a deposed active that meets a copy whose disk was emptied: to
 
 **Nothing is deleted.** No record dismisses a copy that has saved a later placement. If the fork's numbers pass that, a copy goes only if the active's history includes
 its own, by the epochs' ids. Otherwise it is set aside with an alarm, as is one that has diverged (`forked-copies-were-deleted.md`).
+In one run with real processes the old copies served stale mail and took more. Once all five nodes met, each kept its files, and the database waited to be forced.
 
 **Test.** `old_copies_do_not_fail_over_after_an_unseen_restore_has_undone_their_rebuild`, expected to fail.
