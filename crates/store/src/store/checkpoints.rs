@@ -31,7 +31,7 @@ fn next_turn(config: &Config, now: Duration) -> Duration {
 enum Stage {
     Idle,
     WritingPages {
-        image: MapImage,
+        image: Box<MapImage>,
         changed: BTreeSet<PageId>,
     },
     Persisting,
@@ -159,7 +159,7 @@ impl Store {
             (self.checkpoints.only_makes_room, self.checkpoints.requested) = (true, true);
             self.checkpoints.stage = Stage::WritingPages {
                 changed: self.pager.begin_checkpoint_without_writes(),
-                image: self.pager.image(),
+                image: Box::new(self.pager.image()),
             };
             self.advance_checkpoint();
         }
@@ -179,7 +179,7 @@ impl Store {
             checkpoints.requested = false;
             checkpoints.stage = Stage::WritingPages {
                 changed: self.pager.begin_checkpoint(),
-                image: self.pager.image(),
+                image: Box::new(self.pager.image()),
             };
         }
         if !matches!(checkpoints.stage, Stage::WritingPages { .. }) {
