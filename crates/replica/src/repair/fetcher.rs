@@ -139,8 +139,9 @@ impl Fetcher {
                 self.attempts.rest(page, cx.now);
             }
             // There was no room to hold it back, or this copy's log has some way to go.
-            Some(Patched::Refused(Damage::Ahead { .. })) => {
-                self.attempts.failed(page, Supplier::Peer(from), false);
+            Some(Patched::Refused(Damage::Ahead { found })) => {
+                let is_of_a_fork = found.epoch < cx.store.applied().last.epoch;
+                (self.attempts).failed(page, Supplier::Peer(from), is_of_a_fork);
             }
             Some(Patched::Refused(damage)) => {
                 self.attempts.failed(page, Supplier::Peer(from), true);

@@ -34,8 +34,8 @@ impl Replica {
             Message::LostPages(digest) => {
                 cx.compare_lost_pages(repair.fetcher.unrepairable().0, digest)
             }
-            Message::FetchPages { id, .. } if is_misleading => {
-                let (images, lag) = (Vec::new(), Duration::ZERO);
+            Message::FetchPages { id, pages, .. } if is_misleading => {
+                let (images, lag) = (vec![None; pages.len()], Duration::ZERO);
                 cx.send(from, Message::Pages { id, images, lag });
             }
             Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}

@@ -287,9 +287,7 @@ fn a_diverged_copy_supplies_pages_before_it_is_set_aside() {
     scenario(return_with_the_last_good_page);
 }
 
-// Known issue, expected to fail: it is kept as a source for a page that it has lost too.
 #[test]
-#[should_panic(expected = "the diverged copy stays")]
 fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
     let (mut cluster, nodes @ [dead, _, stale]) = start(0);
     let page = force_without_a_page(&mut cluster, nodes);
@@ -297,7 +295,9 @@ fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
     disk.flip_bit_at(pages, page.offset() + 100).unwrap();
     cluster.set_load(false);
     cluster.start(dead);
-    cluster.run_for(120 * SECOND);
+    cluster.run_for(50 * SECOND);
+    assert!(!is_set_aside(&cluster, dead), "it had no time to supply");
+    cluster.run_for(70 * SECOND);
     assert!(cluster.replica(stale).store().pending().contains(page.0));
     assert!(is_set_aside(&cluster, dead), "the diverged copy stays");
 }
