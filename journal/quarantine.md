@@ -36,11 +36,11 @@ needs one is told at once to try again.
 | page | reads | changes |
 |---|---|---|
 | free | all | all; it is overwritten in a transaction that checks that it is free |
-| deleted mail | all | all; a body page is freed and so healed, a node stays listed |
+| deleted mail | all | all; a body page is freed and so healed, a node is [cut out](bugs/lost-page-of-a-deleted-account-stayed.md) after five minutes |
 | directory | not for the range of addresses shown | the same |
 | bitmap | all | all but those that free space in its group |
 | drafts | all | not large messages or most expunges |
-| graveyard | all | not creating or deleting accounts |
+| graveyard | all | not creating or deleting accounts, [for five minutes](bugs/lost-graveyard-stopped-accounts.md) |
 | summary | all | only those that neither take nor free a page |
 | receipts | all | none that need the page, which may be all |
 

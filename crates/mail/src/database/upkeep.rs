@@ -213,7 +213,7 @@ impl Database {
     /// `None` if the job has ended.
     fn run_quarantine(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
         let end = self.log_end();
-        let outcome = self.quarantine.work(&mut self.replica, id, now.monotonic);
+        let outcome = self.quarantine.work(&mut self.replica, id, now);
         self.upkeep.wants_tidying |= self.log_end() > end;
         if self.quarantine.is_loaded() {
             self.ready

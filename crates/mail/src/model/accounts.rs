@@ -15,7 +15,7 @@ const MAX_HASH_BYTES: usize = 512;
 /// A clock that is far ahead must not use up the UIDVALIDITYs.
 pub(super) const MAX_SEED: u64 = 3 << 30;
 /// So many ids are skipped if the count of the folders that an account has ever had is lost.
-const FOLDERS_OF_A_LOST_HEADER: u32 = 1 << 20;
+pub(super) const FOLDERS_OF_A_LOST_HEADER: u32 = 1 << 20;
 
 /// Returns how many did not exist.
 pub(super) fn create(
@@ -35,6 +35,7 @@ pub(super) fn create(
     }
     misses.wait()?;
 
+    graveyard::back_up(pages)?;
     let inbox = next_inbox(pages, now)?;
     let mut created = 0;
     for (address, account) in new {

@@ -12,9 +12,10 @@ use candor_tree::value::Value;
 use candor_tree::{KeyRange, Progress, Tree, TreeError};
 use serde::{Deserialize, Serialize};
 
+use super::accounts::{FOLDERS_OF_A_LOST_HEADER, MAX_SEED};
 use super::meter::WriteMeter;
 use super::origin::trailing;
-use super::{Result, Stop, keys, records};
+use super::{Result, Stop, keys, receipts, records};
 use crate::{Address, FolderId};
 
 pub(super) const TREE: Tree = Tree::fixed(2);
@@ -24,6 +25,8 @@ const FORMER: u8 = 2;
 const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;
+/// No clock and no transfer starts ids above `MAX_SEED`, and only new folders count on from there.
+const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
 
 #[derive(Serialize, Deserialize)]
 struct Highest {
@@ -43,6 +46,43 @@ pub(super) fn highest_forgotten(pages: &mut dyn ReadPages) -> Result<FolderId> {
     Ok(highest.map_or(FolderId(0), |it| it.forgotten.unwrap_or(it.folder)))
 }
 
+/// Keeps the highest id among the receipts too, in case its page here is lost.
+pub(super) fn back_up(pages: &mut dyn WritePages) -> Result<()> {
+    let highest = highest_folder(pages)?;
+    match records::get(pages, receipts::TREE, receipts::HIGHEST_BURIED)? == Some(highest) {
+        true => Ok(()),
+        false => records::put(pages, receipts::TREE, receipts::HIGHEST_BURIED, &highest),
+    }
+}
+
+/// After a node has been cut out.
+pub(super) fn make_up_for_loss(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<()> {
+    while TREE.cut_out(pages, HIGHEST_FOLDER)?.is_some() {}
+    let known = match records::get(pages, TREE, HIGHEST_FOLDER)? {
+        None => records::get(pages, receipts::TREE, receipts::HIGHEST_BURIED)?,
+        kept => kept,
+    };
+    match known {
+        Some(highest) => doubt_all(pages, highest),
+        None => bury_unknown(pages, unix_seconds),
+    }
+}
+
+/// For accounts of which nothing is known.
+pub(super) fn bury_unknown(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<()> {
+    // The clock's share, or else the highest id, keeps this above the ids since an earlier loss.
+    let beyond = (ABOVE_ANY_FOLDER + (unix_seconds / 8).min(1 << 29)) as u32;
+    let above_last = (highest_folder(pages)?.0).saturating_add(FOLDERS_OF_A_LOST_HEADER);
+    doubt_all(pages, FolderId(beyond.max(above_last)))
+}
+
+/// Any address may have had any source's UIDVALIDITY.
+fn doubt_all(pages: &mut dyn WritePages, folder: FolderId) -> Result<()> {
+    let forgotten = Some(FolderId(u32::MAX));
+    records::put(pages, TREE, HIGHEST_FOLDER, &Highest { folder, forgotten })?;
+    back_up(pages)
+}
+
 pub(super) fn bury(
     pages: &mut dyn WritePages,
     tree: Option<Tree>,
@@ -55,6 +95,7 @@ pub(super) fn bury(
         };
         records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
     }
+    back_up(pages)?;
     if let Some(tree) = tree {
         TREE.put(pages, &grave_key(tree), &[])?;
     }

@@ -65,7 +65,7 @@ use long_change::Task;
 use mailbox::Mailbox;
 use marks::Mark;
 pub use meter::Stride;
-pub(crate) use owners::{Findings, Walk, fixed_owner};
+pub(crate) use owners::{Findings, Node, Walk, fixed_owner};
 use receipts::Receipt;
 pub(crate) use recent::{Claims, Saving};
 use replies::{repeat, reply};

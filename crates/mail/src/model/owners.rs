@@ -30,7 +30,18 @@ pub(crate) struct Findings {
     pub in_uploads: Vec<(PageId, Address, Vec<u8>)>,
     /// The nodes that could not be looked under.
     pub obstacles: Vec<PageId>,
+    /// Those of them that are sought, and that their trees can do without.
+    pub dispensable: Vec<Node>,
+    /// The sought pages that something refers to, damaged or not.
+    pub met: Vec<PageId>,
     pub leaves: usize,
+}
+
+/// A damaged node of a tree, and a key that leads to it.
+pub(crate) struct Node {
+    pub page: PageId,
+    pub(super) tree: Tree,
+    pub(super) key: Vec<u8>,
 }
 
 struct Place {
@@ -184,6 +195,8 @@ impl Walk {
         })?;
         let listed = listed.into_iter().collect::<Result<Vec<_>>>()?;
         let (mut owners, mut in_uploads) = (Vec::new(), Vec::new());
+        let mut met = Vec::from_iter(bodies.iter().map(|(page, _)| *page));
+        met.extend(stretch.path.iter().filter(|&&page| is_sought(page)));
         for (page, key) in bodies {
             // Otherwise it has been repaired, or freed and used again.
             if is_damaged(pages, page)? {
@@ -203,8 +216,17 @@ impl Walk {
         if let Some(&page) = stretch.path.last().filter(|_| stretch.is_damaged) {
             findings.obstacles.push(page);
             owners.extend(is_sought(page).then(|| (page, place.owner(tree, &stretch))));
+            let holds_no_mail = matches!(
+                place.subject,
+                Subject::Grave | Subject::Graveyard | Subject::Shared(Owner::QuarantineList)
+            );
+            if holds_no_mail && is_sought(page) {
+                let key = place.from.clone();
+                findings.dispensable.push(Node { page, tree, key });
+            }
         }
 
+        findings.met.extend(met);
         findings.owners.extend(owners);
         findings.in_uploads.extend(in_uploads);
         match stretch.end {

@@ -8,6 +8,7 @@
 //! 3, origin u32, run u64            the floor of a run whose receipts are gone
 //! 4, root u32, bytes u64            (empty) a long change's booking: see `disk_space`
 //! 5                                 the timeline whose accounts were confirmed: see `doubt`
+//! 6                                 the graveyard's highest FolderId, once more
 //! ```
 
 use candor_store::{ReadPages, WritePages};
@@ -24,6 +25,7 @@ const ERA: &[u8] = &[2];
 const RETIRED: u8 = 3;
 pub(super) const BOOKING: u8 = 4;
 pub(super) const CONFIRMED: &[u8] = &[5];
+pub(super) const HIGHEST_BURIED: &[u8] = &[6];
 /// An origin has one live run. The others keep their receipts for a while, and then only a floor,
 /// which stays for good: nothing bounds how long a call may outlive its process.
 pub(super) const KEPT_RUNS: usize = 4;

@@ -3,8 +3,9 @@
 use candor_store::{PageId, WritePages};
 use candor_tree::{Tree, space};
 
-use super::owners::is_damaged;
-use super::{Result, receipts};
+use super::owners::{Node, is_damaged};
+use super::stop::unless_damaged;
+use super::{Result, graveyard, ledger, receipts};
 use crate::{Era, Owner};
 
 /// What the store knows, whatever is lost.
@@ -31,10 +32,36 @@ pub(crate) fn renew(
         Owner::Drafts => return empty(pages, Tree::DRAFTS, page),
         Owner::Receipts if empty(pages, receipts::TREE, page)? => {
             receipts::begin_era(pages, known.next_era)?;
+            unless_damaged(graveyard::back_up(pages))?;
         }
         _ => return Ok(false),
     }
     Ok(true)
+}
+
+/// Cuts the node out of its tree. False if it is sound, or is no longer there.
+pub(crate) fn cut_out(pages: &mut dyn WritePages, node: &Node, unix_seconds: u64) -> Result<bool> {
+    let Node { page, tree, key } = node;
+    let is_fixed = [graveyard::TREE, ledger::TREE].contains(tree);
+    if !is_fixed && !graveyard::holds(pages, *tree)?
+        || tree.survey(pages, key, |_| {})?.path.last() != Some(page)
+        || tree.cut_out(pages, key)?.is_none()
+    {
+        return Ok(false);
+    }
+    if *tree == graveyard::TREE {
+        graveyard::make_up_for_loss(pages, unix_seconds)?;
+    }
+    Ok(true)
+}
+
+/// For a page that nothing refers to. False if it is sound.
+pub(crate) fn forget(pages: &mut dyn WritePages, page: PageId) -> Result<bool> {
+    let is_lost = !space::is_reserved(page) && is_damaged(pages, page)?;
+    if is_lost {
+        pages.overwrite(page)?;
+    }
+    Ok(is_lost)
 }
 
 /// Empties the tree if `lost` is one of its nodes. The few other nodes stay allocated, since

@@ -4,24 +4,27 @@
 //! serving active finds each lost page's owner, and keeps both in the database's ledger. A mailbox
 //! that owns one is read-only. Repair goes on trying all the while, so quarantine ends by itself.
 //! A page that all mailboxes need, and that holds nothing of any, is made anew instead.
+//! So is one that holds only deleted mail, or that nothing refers to: see `write_offs`.
 
 mod register;
 mod report;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod write_offs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use candor_replica::Replica;
-use candor_store::{PageId, Store};
+use candor_store::{Lsn, PageId, Store};
 
 use crate::Address;
 use crate::model::{self, Walk};
 use register::Register;
 pub use report::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
 pub(crate) use tasks::Outcome;
+use write_offs::WriteOffs;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// A review looks at every lost page, so with very many it is done less often.
@@ -44,6 +47,7 @@ pub(crate) struct Quarantine {
     /// When to make each of the shared pages anew.
     renew_at: BTreeMap<PageId, Duration>,
     to_renew: Vec<PageId>,
+    write_offs: WriteOffs,
     /// Lost pages of uploads. One that no message has claimed is given up, and its sender tries again.
     in_uploads: Vec<(PageId, Address, Vec<u8>)>,
     /// Mailboxes that probably own a lost page. They are searched first, and are read-only meanwhile.
@@ -63,6 +67,11 @@ struct Search {
     sought: Vec<PageId>,
     /// It could not look under a node that will probably be repaired.
     is_worth_repeating: bool,
+    /// It has looked under every node so far.
+    is_complete: bool,
+    /// The pages that an earlier walk did not find and this one has not met, with their versions
+    /// when it began.
+    unmet: BTreeMap<PageId, Lsn>,
 }
 
 impl Quarantine {
@@ -139,6 +148,7 @@ impl Quarantine {
         });
         self.to_recheck = may_have_changed.map(|(page, _)| page).collect();
         self.plan_renewals(now);
+        self.write_offs.plan(&mut self.register, now);
         self.next_review = now + REVIEW_EVERY + REVIEW_REST_A_PAGE * self.register.len() as u32;
     }
 
@@ -171,6 +181,7 @@ impl Quarantine {
 
     fn lift(&mut self, page: PageId) {
         self.renew_at.remove(&page);
+        self.write_offs.forget(page);
         if page == model::ledger::TREE.root() {
             (self.unsaved).extend(self.register.iter().map(|(page, _)| page));
         }

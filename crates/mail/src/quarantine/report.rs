@@ -92,7 +92,7 @@ impl fmt::Display for Owner {
             }
             Self::Graveyard => {
                 "It lists deleted accounts. Mail is not affected, but creating or deleting an \
-                 account may be told to try again."
+                 account may be told to try again until it is made anew, after five minutes."
             }
             Self::QuarantineList => {
                 "It is part of the list of lost pages. Mail is not affected, but after a failover \
@@ -107,7 +107,10 @@ impl fmt::Display for Owner {
                  a change that would free space there is told to try again until it is made anew, \
                  after a minute."
             }
-            Self::DeletedMail => "It holds mail that was deleted, so no mailbox is affected.",
+            Self::DeletedMail => {
+                "It holds mail that was deleted, so no mailbox is affected. It is given up within \
+                 minutes."
+            }
             Self::Hidden => {
                 "Only another damaged page can say whose it is. It affects no more than that one."
             }

@@ -9,9 +9,9 @@ use candor_replica::Replica;
 use candor_store::{Interrupt, JobId, PageId};
 
 use super::{Owner, Quarantine, Search};
-use crate::Era;
 use crate::model::renewal::{self, Certainties};
 use crate::model::{Findings, Stop, Walk, discard_if_open, ledger};
+use crate::{Clock, Era};
 
 /// Each kind of job runs only while less than this much work has been done in the tick.
 const RECHECK_WORK: usize = 128;
@@ -39,6 +39,7 @@ pub(crate) enum Outcome {
 enum Task {
     Load,
     Renew,
+    WriteOff,
     DiscardUpload,
     Save,
     SearchSuspect,
@@ -47,13 +48,18 @@ enum Task {
 }
 
 impl Quarantine {
-    pub fn work(&mut self, replica: &mut Replica, job: JobId, now: Duration) -> Outcome {
+    pub fn work(&mut self, replica: &mut Replica, job: JobId, clock: Clock) -> Outcome {
+        let now = clock.monotonic;
         let Some(task) = self.next_task(now) else {
             return Outcome::Resting;
         };
         let mut outcome = Outcome::Progressed;
         let result = match task {
             Task::Renew => self.renew(replica, job).map(|renewed| outcome = renewed),
+            Task::WriteOff => self.write_off(replica, job, clock.unix_seconds).map(|it| {
+                self.work += BATCH_WORK;
+                outcome = it;
+            }),
             Task::Load => self.load(replica, job),
             Task::DiscardUpload => self.discard_upload(replica, job),
             Task::Save => self.save(replica, job),
@@ -98,6 +104,7 @@ impl Quarantine {
             (Task::Save, !self.unsaved.is_empty(), URGENT_WORK),
             (Task::SearchSuspect, !self.suspects.is_empty(), URGENT_WORK),
             (Task::Recheck, !self.to_recheck.is_empty(), RECHECK_WORK),
+            (Task::WriteOff, self.write_offs.has_work(), SEARCH_WORK),
             (Task::Search, must_search, SEARCH_WORK),
         ];
         let mut tasks = tasks.into_iter();
@@ -110,11 +117,15 @@ impl Quarantine {
         match task {
             Task::Load => self.loading = None,
             Task::Renew => drop(self.to_renew.pop()),
+            Task::WriteOff => self.write_offs.put_off(),
             Task::DiscardUpload => drop(self.in_uploads.pop()),
             Task::Save => drop(self.unsaved.pop_first()),
             Task::SearchSuspect => drop(self.suspects.pop_first()),
             Task::Recheck => drop(self.to_recheck.pop()),
-            Task::Search => self.search.iter_mut().for_each(|it| it.walk.skip_tree()),
+            Task::Search => self.search.iter_mut().for_each(|it| {
+                it.walk.skip_tree();
+                it.is_complete = false;
+            }),
         }
     }
 
@@ -213,11 +224,21 @@ impl Quarantine {
             walk: Walk::of_database(),
             sought: register.unowned.iter().copied().collect(),
             is_worth_repeating: false,
+            is_complete: true,
+            unmet: (register
+                .hidden
+                .iter()
+                .map(|&it| (it, replica.store().version(it))))
+            .collect(),
         });
         let is_sought = |page| register.is_sought(page);
         let findings = replica.write(job, |pages| search.walk.step(pages, &is_sought))?;
         let mut obstacles = findings.obstacles.iter();
         search.is_worth_repeating |= obstacles.any(|&page| !register.contains(page));
+        search.is_complete &= findings.obstacles.is_empty();
+        for page in &findings.met {
+            search.unmet.remove(page);
+        }
         self.take(findings);
         if let Some(search) = self.search.take_if(|search| search.walk.is_done()) {
             for page in search.sought {
@@ -225,7 +246,10 @@ impl Quarantine {
                     self.assign(page, Owner::Hidden);
                 }
             }
-            self.next_search = match search.is_worth_repeating {
+            if search.is_complete {
+                self.write_offs.note_unreferenced(search.unmet);
+            }
+            self.next_search = match search.is_worth_repeating || search.is_complete {
                 true => now + SEARCH_AGAIN_SOON,
                 false => now + SEARCH_AGAIN,
             };
@@ -235,6 +259,7 @@ impl Quarantine {
 
     fn take(&mut self, findings: Findings) {
         self.work += findings.leaves;
+        self.write_offs.note_nodes(findings.dispensable);
         self.in_uploads.extend(findings.in_uploads);
         for (page, owner) in findings.owners {
             self.assign(page, owner);

@@ -8,6 +8,7 @@
 
 mod check;
 mod cursor;
+mod cut;
 mod destroy;
 mod finder;
 mod insert;

@@ -80,6 +80,25 @@ pub(crate) fn reclaim_drafts_of(
     Ok(Progress::Done)
 }
 
+/// Takes the drafts of one tree off the list, if all their chunks have been cut out of it.
+pub(crate) fn forget_empty_drafts_of(
+    pages: &mut (impl WritePages + ?Sized),
+    tree: Tree,
+) -> Result<()> {
+    let range = KeyRange::prefix(&Value::new(tree, &[]).entry_key(&[BY_OWNER]));
+    let (mut cursor, mut entry_keys) = (Tree::DRAFTS.forward(range), Vec::new());
+    while let Some(entry_key) = next_key(pages, &mut cursor)? {
+        entry_keys.push(entry_key);
+    }
+    for entry_key in entry_keys {
+        let value = parse_value(&entry_key, 1)?;
+        if let Some(None) = unless_damaged(value.last_chunk(pages))? {
+            value.set_stamp(pages, None)?;
+        }
+    }
+    Ok(())
+}
+
 /// Visits every draft. With the finished values, these own all the body pages.
 pub fn visit_drafts(
     pages: &mut (impl ReadPages + ?Sized),

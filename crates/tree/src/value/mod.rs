@@ -19,7 +19,7 @@ use crate::btree::{self, Tree};
 use crate::error::{Result, TreeError, check_key_length, check_value_length};
 use crate::step::{self, Progress};
 use drafts::Stamp;
-pub(crate) use drafts::reclaim_drafts_of;
+pub(crate) use drafts::{forget_empty_drafts_of, reclaim_drafts_of};
 pub use drafts::{open_drafts, reclaim_drafts, visit_drafts};
 
 /// The longest chunk. Chunks of just this size waste no room.

@@ -60,13 +60,44 @@ fn a_quarantined_account_can_be_deleted_and_its_address_then_takes_mail_again() 
     }
 }
 
-// Known issue, expected to fail: a tree with a lost page is never freed, so its copies stay "repairing".
 #[test]
-#[should_panic(expected = "the page is still awaited")]
 fn a_lost_page_of_a_deleted_accounts_tree_is_forgotten() {
     let (mut trio, _) = quarantine_ann(true);
     trio.change(ANN, Change::DeleteAccount).unwrap();
     trio.run_for(600 * SECOND);
     let left = (trio.owners(), trio.pending_pages());
     assert_eq!(left, (vec![], 0), "the page is still awaited");
+}
+
+#[test]
+fn a_lost_leaf_is_cut_out_of_a_deleted_account_and_a_lost_page_under_it_is_forgotten() {
+    let (mut trio, inbox) = with_mail();
+    for _ in 0..400 {
+        trio.change(ANN, append(message(200))).unwrap();
+    }
+    let needle = NewMessage {
+        structure: b"needle"[..].into(),
+        last_piece: vec![b'n'; BODY_BYTES].into(),
+        ..message(0)
+    };
+    trio.change(ANN, append(needle)).unwrap();
+    trio.restart();
+    let (leaf, hidden) = (trio.page_with(b"needle"), trio.body_page(b'n'));
+    let freed = trio.body_page(b'a');
+    trio.lose(&[leaf, hidden]);
+    trio.scrub_until_named(2);
+    // While its mailbox lives, a source of the leaf would bring the page under it back into use.
+    trio.run_for(4000 * SECOND);
+    assert_eq!(trio.pending_pages(), 6);
+    assert!(trio.owners().contains(&Some(Owner::Hidden)));
+
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    trio.run_for(320 * SECOND);
+    assert_eq!((trio.owners(), trio.pending_pages()), (vec![], 0));
+    assert_eq!(trio.read(BOB, inbox, 1), body(b'c'));
+    for _ in 0..30 {
+        trio.change(BOB, letter(b'z')).unwrap();
+    }
+    trio.restart();
+    assert_eq!(trio.read_page(freed)[1000], b'z');
 }

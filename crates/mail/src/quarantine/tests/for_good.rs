@@ -20,9 +20,7 @@ fn a_mailbox_takes_mail_again_once_its_lost_message_is_given_up() {
     assert!(saved.is_ok(), "the mailbox is still read-only: {saved:?}");
 }
 
-// Known issue, expected to fail: unlike most shared pages, the graveyard is never made anew.
 #[test]
-#[should_panic(expected = "accounts can be neither created nor deleted")]
 fn accounts_are_created_and_deleted_though_the_graveyard_is_lost() {
     let (mut trio, _) = with_mail();
     trio.change(BOB, Change::DeleteAccount).unwrap();
@@ -37,4 +35,44 @@ fn accounts_are_created_and_deleted_though_the_graveyard_is_lost() {
         "accounts can be neither created nor deleted: {created:?}, {deleted:?}"
     );
     created.and(deleted).unwrap();
+}
+
+/// As after a migration, the deleted account's UIDVALIDITY is far ahead of the clock.
+#[test]
+fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
+    const SOURCE: UidValidity = UidValidity(3_000_000_000);
+    let fill = |trio: &mut Trio, validity| {
+        let step = Step::Begin {
+            name: "Old".into(),
+            seen: None,
+            uid_validity: validity,
+            is_validity_shared: false,
+            is_vouched_for: false,
+        };
+        let transfer = TransferId(1);
+        trio.change(BOB, Change::Transfer { transfer, step })
+            .unwrap();
+        let names = vec!["Old".into()];
+        match trio.ask(BOB, Query::Origins { names }) {
+            Ok(Answer::Origins(origins)) => origins[0].folder.uid_validity,
+            other => panic!("{other:?}"),
+        }
+    };
+    for lost in [&[GRAVEYARD][..], &[GRAVEYARD, RECEIPTS]] {
+        let (mut trio, _) = with_mail();
+        assert_eq!(fill(&mut trio, SOURCE), SOURCE);
+        trio.change(BOB, Change::DeleteAccount).unwrap();
+        trio.lose(lost);
+        trio.scrubs = true;
+        trio.run_until(|trio| trio.owners().contains(&Some(Owner::Graveyard)));
+        trio.scrubs = false;
+        trio.run_for(320 * SECOND);
+        trio.change(BOB, create_accounts([BOB])).unwrap();
+        let Ok(Answer::Appended { uid_validity, .. }) = trio.change(BOB, letter(b'd')) else {
+            panic!("no mail is taken");
+        };
+        assert!(uid_validity.0 > SOURCE.0);
+        assert_eq!(uid_validity.0 < SOURCE.0 + 10, lost.len() == 1);
+        assert_ne!(fill(&mut trio, SOURCE), SOURCE);
+    }
 }

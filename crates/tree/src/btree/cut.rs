@@ -1,0 +1,38 @@
+//! Going on without a node that no copy has.
+
+use candor_store::{PageId, WritePages};
+
+use super::Tree;
+use super::node::Node;
+use super::remove::remove_entries;
+use crate::error::Result;
+use crate::space::{self, Extent};
+use crate::value;
+
+impl Tree {
+    /// Gives up the damaged node that stands in the way to `key`, and all the keys under it. Returns
+    /// its page, which is sound again. The pages that it referred to stay allocated for good.
+    pub fn cut_out(
+        self,
+        pages: &mut (impl WritePages + ?Sized),
+        key: &[u8],
+    ) -> Result<Option<PageId>> {
+        let stretch = self.survey(pages, key, |_| {})?;
+        let Some(&lost) = stretch.path.last().filter(|_| stretch.is_damaged) else {
+            return Ok(None);
+        };
+        pages.overwrite(lost)?;
+        for pair in stretch.path.windows(2).rev() {
+            let (parent, child) = (pair[0], pair[1]);
+            space::free(pages, Extent::single(child))?;
+            let node = Node::read(pages, parent)?;
+            if parent == self.root || node.count() > 1 {
+                let index = node.partition_point(1, |bound| bound <= key)? - 1;
+                remove_entries(pages, parent, index..index + 1)?;
+                break;
+            }
+        }
+        value::forget_empty_drafts_of(pages, self)?;
+        Ok(Some(lost))
+    }
+}
