@@ -1,9 +1,10 @@
 """`candor user salvage` gets out all that a lost page has not taken."""
 
 from harness import mail
+from harness.archive import ArchiveCase
 from harness.case import ClusterCase
 from harness.cluster import address
-from harness.disk import PAGE_BYTES, Pages
+from harness.disk import PAGE_BYTES, Pages, holding
 from harness.lying import NO_SCRUBBING
 from harness.syncing.shuffler import multiappend
 from harness.system import wait_until
@@ -58,3 +59,38 @@ class Salvage(ClusterCase):
         self.assertIn("6000", lost)
         self.assertLess(len(lost), 1000)
         self.assertEqual(len(list(self.folder.glob("maildir/cur/*"))) + len(lost), 8192)
+
+
+class GivingUp(ArchiveCase):
+    def test_a_lost_message_is_given_up_with_consent_and_the_archive_goes_on(self):
+        """The page is lost before there is an archive."""
+        ClusterCase.start(self, databases=1, users=2).wait_healthy()
+        lost = mail.message("lost", 100_000)
+        self.deliver([USER])
+        self.cluster.living().lmtp().deliver(USER, lost)
+        self.wrap_log(address(1))
+        self.cluster.wait_healthy()
+        self.cluster.checkpoint()
+        body = sorted(holding(Pages(self.cluster.living(), 0).get(range(200)), [lost]))
+        self.cluster.stop()
+        for node in self.cluster.nodes:
+            Pages(node, 0).put({body[len(body) // 2]: bytes(PAGE_BYTES)})
+        self.cluster.options.update(archive=self.archive.url, archive_key=self.key)
+        self.cluster.start()
+
+        def give_up(name):
+            return self.cluster.command("user salvage", USER, self.folder / name, "--accept-data-loss")
+
+        self.assertEqual(self.cluster.command("verify").returncode, 3)
+        away = self.cluster.node(self.cluster.databases()[0]["active"] % 3 + 1)
+        away.kill()
+        self.assertIn(f"nothing was given up, since node {away.id}", give_up("early").stderr)
+        away.start()
+        wait_until(lambda: all(it["state"] != "down" for it in self.cluster.databases()[0]["copies"]), "its copy")
+        result = give_up("maildir")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertRegex(result.stdout, r'LOST: UID 2 in "INBOX", of .*\nGIVEN UP: UID 2 in "INBOX"\ngave up 1 message')
+        self.deliver([USER])
+        self.cluster.wait_healthy()
+        self.flush()
+        self.assertEqual(len(self.mailbox(USER)["INBOX"]), 2)

@@ -195,6 +195,9 @@ pub enum Change {
         /// What it gets, suspended, if that is not known.
         locked: Account,
     },
+    /// `Done`, even if the message is gone. Expunges it from a quarantined mailbox, unless it needs
+    /// no lost page. It is the operator's word that no source will return.
+    GiveUp { folder: String, uid: Uid },
 }
 
 impl Change {
@@ -212,6 +215,7 @@ impl Change {
             | Self::Store { .. }
             | Self::SetUses { .. }
             | Self::EditScripts(_)
+            | Self::GiveUp { .. }
             | Self::Expunge { .. } => true,
             // The other steps touch only a closed folder, in which nobody else can save anything.
             Self::Transfer { step, .. } => {

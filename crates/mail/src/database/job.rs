@@ -10,7 +10,7 @@ use super::late_changes::{Turn, is_about_messages};
 use super::shares::{Claim, cost};
 use super::sizes::reply_bytes;
 use super::{Clock, Database, Output, Ticket};
-use crate::model::{self, Stop};
+use crate::model::{self, Losses, Stop};
 use crate::{Call, Change, CommitPoint, Operation, Refusal, Reply, Step};
 
 /// For a change in a long queue of its own account. It leaves most of the client's time for the work.
@@ -153,7 +153,12 @@ impl Database {
         let has_waited = std::mem::replace(&mut job.share, Share::ToAsk) == Share::Due;
         job.awaited_repair = None;
         let (call, replica) = (&job.call, &mut self.replica);
-        let is_quarantined = self.quarantine.holds(&call.request.account);
+        // Giving a message up is the way out of quarantine, so it finishes a long change too.
+        let is_quarantined = self.quarantine.holds(&call.request.account)
+            && !matches!(
+                call.request.operation,
+                Operation::Change(Change::GiveUp { .. })
+            );
         let mut awaits_commit = true;
         let next = match (&job.stage, &call.request.operation) {
             (Stage::Answered(_), _) => unreachable!("an answer is given at once"),
@@ -184,6 +189,7 @@ impl Database {
             }
             (Stage::Run, Operation::Change(change)) => {
                 let turn = self.late_changes.turn(call, change);
+                let mut released = Vec::new();
                 let next = replica.write(id, |pages| {
                     // An earlier sending began it.
                     if call.id.is_retry && !job.has_begun && model::has_begun(pages, call)? {
@@ -195,8 +201,10 @@ impl Database {
                     {
                         return Ok(None);
                     }
+                    let losses = Losses::of(pages, call, change, &|it| self.quarantine.lists(it))?;
                     let reply =
                         model::change(pages, call, change, time, self.stride, is_quarantined)?;
+                    released = losses.settle(pages)?;
                     Ok(Some(reply.map_or(Stage::Resume, |it| {
                         Stage::Answered(Ok(it).into())
                     })))
@@ -213,6 +221,7 @@ impl Database {
                         Err(Refusal::Overtaken(CommitPoint::default(), hold).into())
                     }
                     Ok(Some(stage)) => {
+                        self.quarantine.note_released(released);
                         job.has_begun |= matches!(stage, Stage::Resume);
                         job.has_run = !change.is_about_upload();
                         Ok(stage)
@@ -313,6 +322,7 @@ impl Database {
                 operation,
                 Operation::Change(
                     Change::Expunge { .. }
+                        | Change::GiveUp { .. }
                         | Change::DeleteFolder { .. }
                         | Change::DeleteAccount
                         | Change::AbandonUpload { .. }

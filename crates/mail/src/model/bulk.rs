@@ -145,6 +145,18 @@ impl Plan {
         Self::new(&folder, uids, Action::Expunge, false)
     }
 
+    /// Expunges one message, however it is flagged.
+    pub fn give_up(
+        pages: &mut dyn ReadPages,
+        mailbox: &Mailbox,
+        folder: &str,
+        uid: Uid,
+    ) -> Result<Self> {
+        let folder = mailbox.folder_named(pages, folder)?;
+        let uids = mailbox.marked(pages, &folder, Mark::Present, uid.0..=uid.0)?;
+        Self::new(&folder, uids, Action::Expunge, false)
+    }
+
     fn new(
         folder: &FolderState,
         mut uids: UidSet,

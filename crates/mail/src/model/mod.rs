@@ -19,6 +19,7 @@ mod flags;
 mod folder_edit;
 mod folders;
 mod former;
+mod giving_up;
 mod graveyard;
 mod invariants;
 mod keys;
@@ -60,6 +61,7 @@ use candor_tree::Progress;
 
 use crate::{Address, Answer, Call, Change, Query, Refusal, Reply, Request, UidSet};
 use bulk::{Advance, Plan};
+pub(crate) use giving_up::Losses;
 pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 use long_change::Task;
 use mailbox::Mailbox;
@@ -399,6 +401,12 @@ fn apply(
         Change::Expunge { folder, uids } => {
             let mailbox = open(pages)?;
             let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::GiveUp { folder, uid } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::give_up(pages, &mailbox, folder, *uid)?;
+            // One message takes one step, so `Losses` sees it gone.
             return begin(pages, mailbox, Task::Messages(plan));
         }
         Change::SetUses { name, uses } => open(pages)?.set_uses(pages, name, *uses)?,

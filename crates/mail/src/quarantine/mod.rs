@@ -118,9 +118,18 @@ impl Quarantine {
     /// Its lost pages hold back no later account of that name.
     pub fn note_deletion(&mut self, address: &Address) {
         self.suspects.remove(address);
-        for page in self.register.pages_of(address) {
+        self.note_released(self.register.pages_of(address));
+    }
+
+    /// The mail that had these lost pages has been deleted.
+    pub fn note_released(&mut self, pages: impl IntoIterator<Item = PageId>) {
+        for page in pages {
             self.assign(page, Owner::DeletedMail);
         }
+    }
+
+    pub fn lists(&self, page: PageId) -> bool {
+        self.register.contains(page)
     }
 
     fn suspect(&mut self, address: Address) {

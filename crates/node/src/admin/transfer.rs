@@ -36,6 +36,9 @@ pub(super) async fn call(
     let operation = postcard::from_bytes(&body).ok().filter(is_for_transfers);
     let operation =
         operation.ok_or(ApiError::BadRequest("that is no call of a transfer".into()))?;
+    if let Operation::Change(Change::GiveUp { folder, uid }) = &operation {
+        tracing::warn!("asked to give up UID {} in {folder:?} of {address}", uid.0);
+    }
     let answer = admin.service.ask(&address.parse()?, operation).await;
     Ok(postcard::to_stdvec(&answer).expect("an answer can be encoded"))
 }
@@ -58,6 +61,7 @@ fn is_for_transfers(operation: &Operation) -> bool {
                 | Change::Subscribe { .. }
                 | Change::Unsubscribe { .. }
                 | Change::SetUses { .. }
+                | Change::GiveUp { .. }
         )
     )
 }

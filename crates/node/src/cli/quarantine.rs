@@ -45,7 +45,7 @@ fn render(quarantine: &Quarantine, status: &ClusterStatus) -> String {
         lines.extend(rest(mailboxes));
         lines.push(
             "These are read-only. Their intact mail can be read, and new mail waits in the \
-             sender's queue."
+             sender's queue. If no source will ever return, see `candor user salvage --help`."
                 .into(),
         );
     }

@@ -65,8 +65,7 @@ pub fn render(status: &ClusterStatus) -> String {
 }
 
 fn old_copies(status: &ClusterStatus, node: &NodeStatus) -> Option<String> {
-    let mut copies = status.databases.iter().flat_map(|it| &it.copies);
-    let is_drained_unseen = !node.up && copies.all(|it| it.node != node.id);
+    let is_drained_unseen = status.may_hide_old_copies(node);
     super::fleet::tell_of_old_copies(node.id, &node.old_copies, is_drained_unseen)
 }
 

@@ -4,9 +4,12 @@ use super::*;
 
 const GRAVEYARD: PageId = PageId(5);
 
-// Known issue, expected to fail: nothing gives the page up, not even deleting its message.
+fn give_up(uid: u32) -> Change {
+    let (folder, uid) = (INBOX.into(), Uid(uid));
+    Change::GiveUp { folder, uid }
+}
+
 #[test]
-#[should_panic(expected = "the mailbox is still read-only")]
 fn a_mailbox_takes_mail_again_once_its_lost_message_is_given_up() {
     let (mut trio, folder) = with_mail();
     trio.lose(&[trio.body_page(b'a')]);
@@ -15,9 +18,41 @@ fn a_mailbox_takes_mail_again_once_its_lost_message_is_given_up() {
     trio.run_for(600 * SECOND);
     _ = trio.change(ANN, add(folder, set(1..=1), Flags::DELETED));
     _ = trio.change(ANN, Change::Expunge { folder, uids: None });
+    assert_eq!(trio.quarantined(), [ANN], "only the operator gives it up");
+    assert!(matches!(
+        trio.change(ANN, give_up(2)),
+        Err(Refusal::Invalid(_))
+    ));
+    trio.change(ANN, give_up(1)).unwrap();
     trio.run_for(10 * SECOND);
+    assert_eq!((trio.owners(), trio.pending_pages()), (vec![], 0));
+    assert_eq!(trio.read(ANN, folder, 1), Err(Refusal::NoSuchMessage));
+    assert_eq!(trio.read(ANN, folder, 2), body(b'b'));
     let saved = trio.change(ANN, letter(b'd'));
     assert!(saved.is_ok(), "the mailbox is still read-only: {saved:?}");
+}
+
+#[test]
+fn a_long_message_is_given_up_with_its_last_copy_even_across_a_crash() {
+    let (mut trio, folder) = with_mail();
+    trio.change(BOB, upload(0)).unwrap();
+    trio.change(BOB, upload(1)).unwrap();
+    let Ok(Answer::Appended { uid, .. }) = trio.change(BOB, append_uploaded(2)) else {
+        panic!("not saved");
+    };
+    trio.change(BOB, copy(folder, set(uid.0..=uid.0), INBOX, false))
+        .unwrap();
+    trio.restart();
+    trio.lose(&[trio.page_with(&text(1, 600))]);
+    trio.scrub_until_named(1);
+    trio.change(BOB, give_up(uid.0)).unwrap();
+    trio.run_for(SECOND);
+    assert_eq!(trio.quarantined(), [BOB]);
+    trio.begin_and_crash(BOB, give_up(uid.0 + 1));
+    trio.change(BOB, letter(b'd')).unwrap();
+    assert_eq!(trio.messages(BOB), 2);
+    trio.run_for(10 * SECOND);
+    assert_eq!(trio.owners(), []);
 }
 
 #[test]

@@ -127,6 +127,14 @@ pub enum CopyState {
     Down,
 }
 
+impl ClusterStatus {
+    /// Whether the node is down, and all its copies have moved away.
+    pub fn may_hide_old_copies(&self, node: &NodeStatus) -> bool {
+        let mut copies = self.databases.iter().flat_map(|it| &it.copies);
+        !node.up && copies.all(|it| it.node != node.id)
+    }
+}
+
 impl DatabaseStatus {
     pub fn is_healthy(&self) -> bool {
         let is_healthy = |copy: &CopySummary| copy.state == CopyState::Healthy;

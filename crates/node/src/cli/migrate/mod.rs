@@ -2,6 +2,7 @@
 
 mod export;
 mod from;
+mod give_up;
 mod remote;
 mod report;
 mod salvage;

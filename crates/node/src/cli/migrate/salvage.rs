@@ -23,13 +23,17 @@ const TRIES: usize = 3;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "It changes nothing in the cluster. Exit code 3 means that something was left out."
+    after_help = "Without --accept-data-loss it changes nothing in the cluster. Exit code 3 means that \
+    something was left out, and has not been given up."
 )]
 pub struct Salvage {
     address: Address,
     /// The Maildir to write. It must be missing or empty
     #[arg(value_name = "MAILDIR")]
     target: PathBuf,
+    /// Then expunge the messages that are listed as lost, for good, so that the mailbox takes mail again
+    #[arg(long)]
+    accept_data_loss: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -54,7 +58,7 @@ impl Salvage {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let _: ClusterStatus = client.read(&["status"], &()).await?;
         let mut source = Readable {
-            account: Account::new(Impatient(Remote::new(client, 0)), self.address),
+            account: Account::new(Impatient(Remote::new(client, 0)), self.address.clone()),
             folder: String::new(),
             has_lost_subscriptions: false,
             lost_folders: Vec::new(),
@@ -94,6 +98,13 @@ impl Salvage {
                 "LOST: UID {} in {folder:?}, of {date} ({size})",
                 uid.0
             ));
+        }
+        if self.accept_data_loss {
+            let has_lost_index = source.has_lost_subscriptions
+                || !source.lost_folders.is_empty()
+                || !source.lost_entries.is_empty();
+            let lost = Vec::from_iter(source.lost_messages.into_keys());
+            return super::give_up::run(client, &self.address, lost, has_lost_index).await;
         }
         let is_whole = !source.has_lost_subscriptions
             && source.lost_folders.is_empty()

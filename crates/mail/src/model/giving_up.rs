@@ -1,0 +1,77 @@
+//! Giving up a message of which a page is lost, so that its mailbox can leave quarantine.
+
+use candor_store::{PageId, ReadPages, WritePages};
+use candor_tree::value::Value;
+use candor_tree::{KeyRange, Tree};
+
+use super::keys::{self, Part};
+use super::mailbox::{Entry, Mailbox};
+use super::owners::is_damaged;
+use super::stored::StoredMessage;
+use super::{Result, Stop, ledger, records, would_apply};
+use crate::{Call, Change, Owner};
+
+/// The lost pages of the message, by the large value that has them.
+#[derive(Default)]
+pub(crate) struct Losses(Vec<(Tree, Vec<u8>, Vec<PageId>)>);
+
+impl Losses {
+    /// Before the change. Refuses it if the message is whole. Any other change has none.
+    pub fn of(
+        pages: &mut dyn ReadPages,
+        call: &Call,
+        change: &Change,
+        is_lost: &dyn Fn(PageId) -> bool,
+    ) -> Result<Self> {
+        let Change::GiveUp { folder, uid } = change else {
+            return Ok(Self::default());
+        };
+        if !would_apply(pages, call)? {
+            return Ok(Self::default());
+        }
+        let mailbox = Mailbox::open(pages, &call.request.account)?;
+        let key = keys::entry(mailbox.folder_named(pages, folder)?.id, *uid);
+        let Some(tree) = mailbox.tree else {
+            return Ok(Self::default());
+        };
+        let Some(Entry { stored: id, .. }) = records::get(pages, tree, &key)? else {
+            return Ok(Self::default());
+        };
+        let stored: StoredMessage = records::require(pages, tree, &keys::stored(id, Part::Record))?;
+        let own = [Part::Structure, Part::LastPiece].map(|part| keys::stored(id, part));
+        let (mut values, mut is_whole) = (Vec::new(), true);
+        for key in own
+            .into_iter()
+            .chain(stored.uploaded.map(|it| keys::upload(it.0)))
+        {
+            let (mut chunks, mut lost) = (tree.forward(KeyRange::prefix(&key)), Vec::new());
+            while let Some(chunk) = chunks.next(pages)? {
+                let all = Value::new(tree, &key).pages_of_chunk(chunk);
+                lost.extend(all.into_iter().filter(|&page| is_lost(page)));
+            }
+            for &page in &lost {
+                is_whole = is_whole && !is_damaged(pages, page)?;
+            }
+            values.push((tree, key.to_vec(), lost));
+        }
+        match is_whole {
+            true => Err(Stop::invalid("that message needs no lost page")),
+            false => Ok(Self(values)),
+        }
+    }
+
+    /// After it. Returns the pages that no copy of the message needs any more. The ledger says so in
+    /// the same transaction, or the next active would hold the mailbox for them.
+    pub fn settle(self, pages: &mut dyn WritePages) -> Result<Vec<PageId>> {
+        let mut released = Vec::new();
+        for (tree, key, lost) in self.0 {
+            if tree.get(pages, &keys::record_of(&key))?.is_none() {
+                released.extend(lost);
+            }
+        }
+        for &page in &released {
+            ledger::save(pages, page, Some(&Owner::DeletedMail))?;
+        }
+        Ok(released)
+    }
+}

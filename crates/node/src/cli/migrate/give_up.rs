@@ -1,0 +1,67 @@
+//! `candor user salvage --accept-data-loss`: expunges the messages that the export found lost.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use candor_mail::{Address, Answer, Change, Operation, Query, Uid};
+use candor_protocol::MailService;
+use candor_replica::NodeId;
+
+use super::remote::Remote;
+use crate::admin::status::{ClusterStatus, CopyState};
+use crate::admin::users::User;
+use crate::cli::client::Client;
+use crate::cli::words::{count, name_nodes};
+use crate::process::say;
+
+/// A mailbox is held for a moment longer if it is still being searched for lost pages.
+const LOOKS: u32 = 20;
+const LOOK_AGAIN_DELAY: Duration = Duration::from_millis(250);
+const START_AFRESH: &str = "If its index has lost a page, only the whole mailbox can be given up: \
+    `candor user delete`, `candor user add`, and `candor migrate` from this Maildir";
+
+pub async fn run(
+    client: &Client,
+    address: &Address,
+    lost: Vec<(String, Uid)>,
+    has_lost_index: bool,
+) -> anyhow::Result<()> {
+    ensure!(!has_lost_index, "nothing was given up. {START_AFRESH}");
+    let unasked = unasked_sources(client, address).await?;
+    ensure!(
+        lost.is_empty() || unasked.is_empty(),
+        "nothing was given up, since {} may have the lost pages. Start it, or replace and remove it",
+        name_nodes(&unasked)
+    );
+    let remote = Remote::new(client, 0);
+    for (folder, uid) in lost.iter().cloned() {
+        let name = format!("UID {} in {folder:?}", uid.0);
+        let change = Operation::Change(Change::GiveUp { folder, uid });
+        let answer = remote.ask(address, change).await;
+        answer.with_context(|| format!("cannot give up {name}; try again. {START_AFRESH}"))?;
+        say(format_args!("GIVEN UP: {name}"));
+    }
+    let messages = count(lost.len() as u64, "message");
+    for _ in 0..LOOKS {
+        let answer = remote.ask(address, Operation::Query(Query::Quarantined));
+        if answer.await == Ok(Answer::Quarantined(false)) {
+            say(format_args!("gave up {messages}; {address} takes mail"));
+            return Ok(());
+        }
+        tokio::time::sleep(LOOK_AGAIN_DELAY).await;
+    }
+    bail!("gave up {messages}, but the mailbox is still read-only. {START_AFRESH}")
+}
+
+/// The database's copies that are down, and the dead nodes that may have only old copies.
+async fn unasked_sources(client: &Client, address: &Address) -> anyhow::Result<Vec<NodeId>> {
+    let user: User = client.read(&["users", address.as_str()], &()).await?;
+    let status: ClusterStatus = client.read(&["status"], &()).await?;
+    let own = status.databases.iter().filter(|it| it.id == user.database);
+    let down = (own.flat_map(|it| &it.copies)).filter(|it| it.state == CopyState::Down);
+    let emptied = (status.nodes.iter()).filter(|it| status.may_hide_old_copies(it));
+    Ok(down
+        .map(|it| it.node)
+        .chain(emptied.map(|it| it.id))
+        .collect())
+}
