@@ -128,3 +128,6 @@ These four mends were made by the one who checked. A third person has since chec
 | The tests of `disk_waits` name the request that hangs. `long_queues_that_are_over_excuse_no_page_file` hangs a write of pages, and a new test demands that a sync is still excused | They gave only "log or not", and a page file's write and sync must be told apart. No time changed. Not yet checked by another |
 | `a_deposed_active_finishes_no_move_alone_after_a_restore` no longer demands that its script fails when the restore is unseen, since that is fixed | The same script. It must now hold by the noticed restore alone, and its unseen twin must fail without the watch rule. The simulator hides more restores than before. Not yet checked by another |
 | `test_an_added_node_gets_no_used_number` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Not yet checked by another |
+| `receipts_of_settled_calls_and_of_old_runs_go` counts one more record: the graveyard's highest id, which now lies among the receipts too | The count is still exact, and those of receipts and floors are as before. Not yet checked by another |
+| `a_mailbox_takes_mail_again_once_its_lost_message_is_given_up` sends the operator's `GiveUp`. It expected a user's expunge to do that, which would need no consent | The same verdict. It also demands that the expunge gives nothing up, and that no copy awaits the page afterwards. Not yet checked by another |
+| `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` also looks after 50 of its 120 s, and demands that the copy is still there | One more assertion. Not yet checked by another |
