@@ -10,6 +10,7 @@ from harness.syncing.shuffler import multiappend
 from harness.system import wait_until
 
 USER = address(0)
+DIRECTORY_PAGE = 3
 
 
 class Salvage(ClusterCase):
@@ -94,3 +95,23 @@ class GivingUp(ArchiveCase):
         self.cluster.wait_healthy()
         self.flush()
         self.assertEqual(len(self.mailbox(USER)["INBOX"]), 2)
+
+
+class GivingUpAccounts(ClusterCase):
+    def test_a_lost_list_of_accounts_is_given_up_only_with_consent(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        self.cluster.checkpoint()
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
+        for node in self.cluster.nodes:
+            Pages(node, 0).put({DIRECTORY_PAGE: bytes(PAGE_BYTES)})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+        self.cluster.command("verify")
+        wait_until(lambda: "lists the database's accounts" in self.cluster.command("database give-up-accounts", 0).stdout, "its owner")
+        self.assertEqual(self.cluster.quarantine()["page_count"], 1)
+        result = self.cluster.command("database give-up-accounts", 0, "--accept-data-loss")
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(self.cluster.command("user add", USER, "--password", "new").returncode, 0)
+        self.cluster.living().lmtp().deliver(USER, mail.message("hello"))
+        self.cluster.wait_healthy()

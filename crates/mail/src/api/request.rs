@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_replica::NodeId;
-use candor_store::{Epoch, Position};
+use candor_store::{Epoch, PageId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -198,6 +198,9 @@ pub enum Change {
     /// `Done`, even if the message is gone. Expunges it from a quarantined mailbox, unless it needs
     /// no lost page. It is the operator's word that no source will return.
     GiveUp { folder: String, uid: Uid },
+    /// `Done`. The same for all the accounts that a lost page of the directory lists, as a report
+    /// names it. Refused unless the page is still damaged.
+    GiveUpAccounts { page: PageId, from: String },
 }
 
 impl Change {
@@ -224,10 +227,12 @@ impl Change {
             Self::Copy { remove, .. } => *remove,
             Self::NoteSending { step, .. } => matches!(step, SendingStep::Withdraw),
             // A rehash names the hash that it replaces, and a claimed upload can't be abandoned.
+            // Nothing is saved under a lost page.
             Self::Rehash { .. }
             | Self::AbandonUpload { .. }
             | Self::CreateAccounts(_)
             | Self::ConfirmAccounts
+            | Self::GiveUpAccounts { .. }
             | Self::ReviveAccount { .. }
             | Self::CreateFolder { .. }
             | Self::Upload { .. }

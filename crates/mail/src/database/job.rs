@@ -311,6 +311,9 @@ impl Database {
         {
             self.quarantine.note_deletion(&job.call.request.account);
         }
+        if new_end > end && matches!(operation, Operation::Change(Change::GiveUpAccounts { .. })) {
+            self.quarantine.load_again();
+        }
         if extends_lease(operation) {
             self.upkeep.note_lease(self.served.elapsed());
         }

@@ -1,7 +1,9 @@
 //! A forced activation or a restore may undo accounts. Their mail must not bounce, so in a new
 //! timeline no recipient is called unknown until an operator has confirmed the accounts.
 //!
-//! That word lies among the receipts. If they are lost, the doubt only returns.
+//! Giving up a page of the directory raises the same doubt.
+//!
+//! That word lies among the receipts. If they are lost, a new timeline's doubt only returns.
 
 use candor_store::{Epoch, ReadPages, WritePages};
 
@@ -12,15 +14,17 @@ use crate::{Answer, FolderId, Refusal};
 
 /// If the accounts are confirmed: those that were made since have a higher INBOX than this.
 fn confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<Option<FolderId>> {
-    if timeline == Epoch(0) {
-        return Ok(Some(FolderId(0)));
-    }
     let word: Option<(Epoch, FolderId)> = records::get(pages, TREE, CONFIRMED)?;
+    let word = word.or(Some((Epoch(0), FolderId(0))));
     Ok(word.filter(|it| it.0 == timeline).map(|it| it.1))
 }
 
 pub(super) fn are_confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
     Ok(confirmed(pages, timeline)?.is_some())
+}
+
+pub(super) fn raise(pages: &mut dyn WritePages) -> Result<()> {
+    records::put(pages, TREE, CONFIRMED, &(Epoch(u32::MAX), FolderId(0)))
 }
 
 pub(super) fn confirm(pages: &mut dyn WritePages, now: Time) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Giving up a message of which a page is lost, so that its mailbox can leave quarantine.
+//! Giving up what a lost page has taken, at the operator's word: a message, or a range of accounts.
 
 use candor_store::{PageId, ReadPages, WritePages};
 use candor_tree::value::Value;
@@ -8,8 +8,23 @@ use super::keys::{self, Part};
 use super::mailbox::{Entry, Mailbox};
 use super::owners::is_damaged;
 use super::stored::StoredMessage;
-use super::{Result, Stop, ledger, records, would_apply};
+use super::{Result, Stop, Time, directory, doubt, graveyard, ledger, records, would_apply};
 use crate::{Call, Change, Owner};
+
+/// Their trees stay allocated. Nobody knows their addresses, so no recipient is called unknown, and
+/// later accounts keep clear of any UIDVALIDITY that they can have had.
+pub(super) fn accounts(
+    pages: &mut dyn WritePages,
+    page: PageId,
+    from: &str,
+    now: Time,
+) -> Result<()> {
+    if directory::TREE.cut_out(pages, from.as_bytes())? != Some(page) {
+        return Err(Stop::invalid("that page is no longer lost"));
+    }
+    graveyard::bury_unknown(pages, now.unix_seconds)?;
+    doubt::raise(pages)
+}
 
 /// The lost pages of the message, by the large value that has them.
 #[derive(Default)]

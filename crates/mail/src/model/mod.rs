@@ -324,6 +324,7 @@ fn apply(
             return Ok(Some(Answer::Created(created)));
         }
         Change::ConfirmAccounts => doubt::confirm(pages, now)?,
+        Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
         Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
         Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
         Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,

@@ -82,6 +82,11 @@ impl Quarantine {
         }
     }
 
+    /// That finds the mailboxes whose accounts are gone.
+    pub fn load_again(&mut self) {
+        self.loading = Some(Vec::new());
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.loading.is_none()
     }

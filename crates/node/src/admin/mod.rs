@@ -76,6 +76,10 @@ impl Admin {
             .route("/v1/databases/{id}/archive/verify", post(archive::verify))
             .route("/v1/accounts-in-doubt", get(doubt::list))
             .route("/v1/databases/{id}/confirm-accounts", post(doubt::confirm))
+            .route(
+                "/v1/databases/{id}/give-up-accounts",
+                post(quarantine::give_up_accounts),
+            )
             .route("/v1/databases/{id}/checkpoint", post(chores::checkpoint))
             .route("/v1/databases/{id}/verify", post(chores::verify))
             .route("/v1/databases/{id}/switchover", post(switchover::run))

@@ -1,14 +1,17 @@
 //! `GET /v1/quarantine`: the pages that no source can supply, and the mailboxes that need them.
 
 use axum::Json;
-use axum::extract::State;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
 use candor_disk::DatabaseId;
-use candor_mail::{Address, LostPage, QuarantineReport, QuarantinedMailbox};
+use candor_mail::{Address, Change, LostPage, Operation, Owner};
+use candor_mail::{QuarantineReport, QuarantinedMailbox};
 use candor_store::PageId;
 use serde::{Deserialize, Serialize};
 
-use super::Shared;
+use super::error::parse_body;
 use super::status::Survey;
+use super::{ApiError, Shared};
 
 /// The most mailboxes, and the most pages, in one answer.
 const MAX_LISTED: usize = 4096;
@@ -47,6 +50,46 @@ pub async fn show(State(admin): Shared) -> Json<Quarantine> {
         }
     }
     Json(quarantine)
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Consent {
+    pub accept_data_loss: bool,
+}
+
+/// Answers with the lost pages of the database's directory. With consent, they have been given up.
+pub async fn give_up_accounts(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+    body: Bytes,
+) -> Result<Json<Vec<Page>>, ApiError> {
+    let (database, Consent { accept_data_loss }) = (admin.database(id)?, parse_body(&body)?);
+    if let Some(node) = admin.status().await.silent_sources(database).first() {
+        let why =
+            format!("node {node} may have the lost pages. Start it, or replace and remove it");
+        return Err(ApiError::Misplaced(why));
+    }
+    let survey = Survey::of_database(admin.host(), database).await;
+    let mut pages = Vec::new();
+    for lost in survey.quarantine(database).iter().flat_map(|it| &it.pages) {
+        // A new active may not have read the page yet.
+        let (Some(Owner::Directory { from, .. }), Some(_)) = (&lost.owner, &lost.damage) else {
+            continue;
+        };
+        let (page, from, reason) = (lost.page, from.clone(), page_reason(lost));
+        if accept_data_loss {
+            tracing::warn!("database {database}: asked to give up page {page}. {reason}");
+            let change = Operation::Change(Change::GiveUpAccounts { page, from });
+            admin.host().ask_database(database, change).await?;
+        }
+        pages.push(Page {
+            database,
+            page,
+            reason,
+        });
+    }
+    Ok(Json(pages))
 }
 
 impl Quarantine {

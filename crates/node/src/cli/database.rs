@@ -39,6 +39,14 @@ pub enum Command {
         #[arg(long, conflicts_with = "databases")]
         all: bool,
     },
+    /// Give up the accounts that a lost page lists, with all their mail, so that they can be made again
+    GiveUpAccounts {
+        /// The database's number
+        database: u32,
+        /// Do it. Without this, the command shows their range of addresses, and exits with 1
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
 }
 
 impl Command {
@@ -47,6 +55,13 @@ impl Command {
             Self::Move(arguments) => return arguments.run(client).await,
             Self::ConfirmAccounts { databases, .. } => {
                 return super::doubt::confirm(client, databases).await;
+            }
+            Self::GiveUpAccounts {
+                database,
+                accept_data_loss,
+            } => {
+                return super::quarantine::give_up_accounts(client, database, accept_data_loss)
+                    .await;
             }
             Self::ForceActivate {
                 databases,
@@ -172,7 +187,7 @@ pub fn notes(status: &ClusterStatus) -> Vec<String> {
             if copy.diverged {
                 notes.push(format!(
                     "{place}: the copy holds changes that the database does not. It is set aside \
-                     once the active lacks no page, and the third copy agrees."
+                     once it has no page that the active lacks, and the third copy agrees."
                 ));
             }
             notes.extend(copy.set_aside.iter().map(|path| {

@@ -1,8 +1,10 @@
-//! What `candor status` says of lost pages.
+//! What `candor status` says of lost pages, and `candor database give-up-accounts`.
+
+use anyhow::ensure;
 
 use super::client::Client;
 use super::words::name_nodes;
-use crate::admin::quarantine::Quarantine;
+use crate::admin::quarantine::{Consent, Page, Quarantine};
 use crate::admin::status::{ClusterStatus, DatabaseStatus};
 use crate::process::say;
 
@@ -19,6 +21,30 @@ pub async fn tell(client: &Client, status: &ClusterStatus) -> anyhow::Result<()>
             say(render(&quarantine, status));
         }
     }
+    Ok(())
+}
+
+pub async fn give_up_accounts(
+    client: &Client,
+    database: u32,
+    accept_data_loss: bool,
+) -> anyhow::Result<()> {
+    let path = ["databases", &database.to_string(), "give-up-accounts"];
+    let pages: Vec<Page> = (client.run_chore_with(&path, &Consent { accept_data_loss })).await?;
+    ensure!(
+        !pages.is_empty(),
+        "database {database} knows of no lost page that lists accounts"
+    );
+    (pages.iter()).for_each(|it| say(format_args!("Page {}: {}", it.page, it.reason)));
+    ensure!(
+        accept_data_loss,
+        "nothing was changed. If no source will ever return, --accept-data-loss gives up those \
+         accounts and all their mail"
+    );
+    say(format_args!(
+        "Those accounts are given up, with all their mail. {}",
+        super::doubt::ADVICE
+    ));
     Ok(())
 }
 

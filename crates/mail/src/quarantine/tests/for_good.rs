@@ -111,3 +111,37 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
         assert_ne!(fill(&mut trio, SOURCE), SOURCE);
     }
 }
+
+#[test]
+fn the_accounts_of_a_lost_directory_page_can_be_given_up_and_made_again() {
+    let (mut trio, inbox) = with_mail();
+    let give_up = Change::GiveUpAccounts {
+        page: DIRECTORY,
+        from: String::new(),
+    };
+    assert!(matches!(
+        trio.change(BOB, give_up.clone()),
+        Err(Refusal::Invalid(_))
+    ));
+    trio.lose(&[trio.body_page(b'a')]);
+    trio.scrub_until_named(1);
+    trio.lose(&[DIRECTORY]);
+    trio.scrub_until_named(2);
+    trio.run_for(600 * SECOND);
+    assert_eq!(trio.ask(BOB, Query::Recipient), TRY_AGAIN);
+
+    trio.change(BOB, give_up).unwrap();
+    assert_eq!(
+        trio.ask(BOB, Query::Recipient),
+        Err(Refusal::AccountsInDoubt)
+    );
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    let Ok(Answer::Appended { uid_validity, .. }) = trio.change(ANN, letter(b'd')) else {
+        panic!("no mail is taken");
+    };
+    assert!(uid_validity.0 > inbox.0.max(3 << 30));
+    trio.change(BOB, Change::ConfirmAccounts).unwrap();
+    assert_eq!(trio.ask(BOB, Query::Recipient), Err(Refusal::NoSuchAccount));
+    trio.run_for(320 * SECOND);
+    assert_eq!((trio.owners(), trio.pending_pages()), (vec![], 0));
+}

@@ -128,6 +128,16 @@ pub enum CopyState {
 }
 
 impl ClusterStatus {
+    /// The nodes that may have a page of the database, and cannot be asked for it.
+    pub fn silent_sources(&self, database: DatabaseId) -> Vec<NodeId> {
+        let own = self.databases.iter().filter(|it| it.id == database);
+        let down = (own.flat_map(|it| &it.copies)).filter(|it| it.state == CopyState::Down);
+        let emptied = self.nodes.iter().filter(|it| self.may_hide_old_copies(it));
+        down.map(|it| it.node)
+            .chain(emptied.map(|it| it.id))
+            .collect()
+    }
+
     /// Whether the node is down, and all its copies have moved away.
     pub fn may_hide_old_copies(&self, node: &NodeStatus) -> bool {
         let mut copies = self.databases.iter().flat_map(|it| &it.copies);

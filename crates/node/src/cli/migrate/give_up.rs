@@ -5,10 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use candor_mail::{Address, Answer, Change, Operation, Query, Uid};
 use candor_protocol::MailService;
-use candor_replica::NodeId;
 
 use super::remote::Remote;
-use crate::admin::status::{ClusterStatus, CopyState};
+use crate::admin::status::ClusterStatus;
 use crate::admin::users::User;
 use crate::cli::client::Client;
 use crate::cli::words::{count, name_nodes};
@@ -27,7 +26,9 @@ pub async fn run(
     has_lost_index: bool,
 ) -> anyhow::Result<()> {
     ensure!(!has_lost_index, "nothing was given up. {START_AFRESH}");
-    let unasked = unasked_sources(client, address).await?;
+    let user: User = client.read(&["users", address.as_str()], &()).await?;
+    let status: ClusterStatus = client.read(&["status"], &()).await?;
+    let unasked = status.silent_sources(user.database);
     ensure!(
         lost.is_empty() || unasked.is_empty(),
         "nothing was given up, since {} may have the lost pages. Start it, or replace and remove it",
@@ -51,17 +52,4 @@ pub async fn run(
         tokio::time::sleep(LOOK_AGAIN_DELAY).await;
     }
     bail!("gave up {messages}, but the mailbox is still read-only. {START_AFRESH}")
-}
-
-/// The database's copies that are down, and the dead nodes that may have only old copies.
-async fn unasked_sources(client: &Client, address: &Address) -> anyhow::Result<Vec<NodeId>> {
-    let user: User = client.read(&["users", address.as_str()], &()).await?;
-    let status: ClusterStatus = client.read(&["status"], &()).await?;
-    let own = status.databases.iter().filter(|it| it.id == user.database);
-    let down = (own.flat_map(|it| &it.copies)).filter(|it| it.state == CopyState::Down);
-    let emptied = (status.nodes.iter()).filter(|it| status.may_hide_old_copies(it));
-    Ok(down
-        .map(|it| it.node)
-        .chain(emptied.map(|it| it.id))
-        .collect())
 }
