@@ -269,13 +269,13 @@ class PausedNode(ClusterCase):
         # A node that is slow to get its links back asks for its client anyway, so there are several tries.
         self.assertFalse(any(self.loses_mail(f"Work{number}") for number in range(5)))
 
-    def leave_unseen(self, sender, client):
+    def leave_unseen(self, sender, client, *files):
         router = self.cluster.network.router
         time.sleep(0.1)
         router.run(f"ip link set {sender.host.cable} down")
-        client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        client.input.close()
-        client.socket.close()
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        for it in (*files, client):
+            it.close()
         router.run(f"ip link set {sender.host.cable} up")
 
     def active_and_passive(self):
@@ -289,7 +289,7 @@ class PausedNode(ClusterCase):
         sender.pause()
         waiter.socket.sendall(b'PUTSCRIPT "awaited" "keep;"\r\n')
         leaver.socket.sendall(b'DELETESCRIPT "saved"\r\n')
-        self.leave_unseen(sender, leaver)
+        self.leave_unseen(sender, leaver.socket, leaver.input)
         time.sleep(2.5)
         owner.ok('PUTSCRIPT "saved"', "keep;")
         sender.resume()
@@ -308,8 +308,21 @@ class PausedNode(ClusterCase):
         owner.ok("APPEND Work", mail.message("saved"))
         leaver.socket.sendall(b"a DELETE Work\r\n")
         waiter.socket.sendall(b"a DELETE Play\r\n")
-        self.leave_unseen(sender, leaver)
+        self.leave_unseen(sender, leaver.socket, leaver.input)
         sender.resume()
         self.assertIn(b"a OK", next(line for line in waiter.input if line.startswith(b"a ")))
         time.sleep(3 * SETTLE_SECONDS)
         self.assertEqual(owner.status("Work")["MESSAGES"], 1)
+
+    def test_a_request_that_looks_fresh_to_a_machine_that_was_frozen_deletes_no_account(self):
+        active, sender = self.active_and_passive()
+        owner, admin = active.imap(USER), connect(sender.entry["admin"], 10)
+        sender.pause()
+        wait_until(lambda: not any(sender.id in linked(it) for it in self.cluster.others(sender)), "its links to end")
+        owner.ok("APPEND INBOX", mail.message("saved"))
+        admin.sendall(f"DELETE /v1/users/{USER} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {sender.token}\r\n\r\n".encode())
+        self.leave_unseen(sender, admin)
+        sender.resume()
+        self.cluster.wait_healthy()
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertEqual(owner.status("INBOX")["MESSAGES"], 1)

@@ -91,6 +91,11 @@ impl SharedRoute {
 }
 
 impl Host {
+    /// The machine may have been frozen until so long ago, whatever its clocks say.
+    pub fn surely_awake(&self) -> Duration {
+        self.0.copies.surely_awake()
+    }
+
     pub(crate) fn call_database(
         &self,
         database: DatabaseId,
@@ -122,7 +127,7 @@ impl Host {
             match step {
                 Step::Send(way, id) => {
                     // Asked after the id was made, so the client outlasted the position that it names.
-                    if !caller.still_waits(self.0.copies.surely_awake()).await {
+                    if !caller.still_waits(self.surely_awake()).await {
                         return Err(pending.call.failure(Refusal::Unavailable));
                     }
                     sending.set(Some(

@@ -140,11 +140,12 @@ impl Doors {
         };
         // Anybody may stay for ever by asking for `/healthz`, so a plain limit would not do.
         let crowd = Crowd::new(ADMIN_SESSIONS);
+        let host = service.host.clone();
         tokio::spawn(self.admin.serve(move |stream, peer| {
-            let (entrance, router) = (entrance.clone(), router.clone());
+            let (entrance, router, host) = (entrance.clone(), router.clone(), host.clone());
             crowd.admit(peer.ip(), async move {
                 let socket = socket2::SockRef::from(&stream).try_clone().ok()?;
-                admin::serve(entrance.admit(stream).await?, socket, router)
+                admin::serve(entrance.admit(stream).await?, socket, router, host)
                     .await
                     .ok()
             })
