@@ -235,12 +235,14 @@ fn log_that_every_copy_has_lost_is_not_missed_again_at_a_restart() {
 fn force_without_a_page(
     cluster: &mut Cluster,
     nodes @ [dead, empty, stale]: [NodeId; 3],
+    is_rewritten: bool,
 ) -> PageId {
     const IDLE_ACCOUNT: usize = 40;
     cluster.set_load(false);
     cluster.run_for(2 * SECOND);
     let before = cluster.replica(dead).store().end().position;
-    cluster.deliver_to(dead, IDLE_ACCOUNT, 200_000).unwrap();
+    let bytes = if is_rewritten { 100 } else { 200_000 };
+    cluster.deliver_to(dead, IDLE_ACCOUNT, bytes).unwrap();
     cluster.save(&NODES);
     let written = cluster.replica(stale).store().written(0..u32::MAX);
     let (page, version) = written.filter(|&(_, at)| at >= before).last().unwrap();
@@ -248,6 +250,10 @@ fn force_without_a_page(
         log_rebuilds: false,
         ..Default::default()
     });
+    if is_rewritten {
+        cluster.isolate(stale);
+        cluster.deliver_to(dead, IDLE_ACCOUNT, bytes).unwrap();
+    }
     cluster.set_load(true);
     lose_newest_mail(cluster, nodes);
     cluster.kill(stale);
@@ -274,7 +280,7 @@ fn force_without_a_page(
 }
 
 fn return_with_the_last_good_page(cluster: &mut Cluster, nodes @ [dead, _, stale]: [NodeId; 3]) {
-    let page = force_without_a_page(cluster, nodes);
+    let page = force_without_a_page(cluster, nodes, false);
     cluster.start(dead);
     cluster.run_for(10 * SECOND);
     assert!(is_set_aside(cluster, dead));
@@ -290,7 +296,7 @@ fn a_diverged_copy_supplies_pages_before_it_is_set_aside() {
 #[test]
 fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
     let (mut cluster, nodes @ [dead, _, stale]) = start(0);
-    let page = force_without_a_page(&mut cluster, nodes);
+    let page = force_without_a_page(&mut cluster, nodes, false);
     let (disk, pages) = (cluster.disk(dead), cluster.file(FileKind::Pages));
     disk.flip_bit_at(pages, page.offset() + 100).unwrap();
     cluster.set_load(false);
@@ -298,6 +304,17 @@ fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
     cluster.run_for(50 * SECOND);
     assert!(!is_set_aside(&cluster, dead), "it had no time to supply");
     cluster.run_for(70 * SECOND);
+    assert!(cluster.replica(stale).store().pending().contains(page.0));
+    assert!(is_set_aside(&cluster, dead), "the diverged copy stays");
+}
+
+#[test]
+fn a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up() {
+    let (mut cluster, nodes @ [dead, _, stale]) = start(0);
+    let page = force_without_a_page(&mut cluster, nodes, true);
+    cluster.set_load(false);
+    cluster.start(dead);
+    cluster.run_for(120 * SECOND);
     assert!(cluster.replica(stale).store().pending().contains(page.0));
     assert!(is_set_aside(&cluster, dead), "the diverged copy stays");
 }
