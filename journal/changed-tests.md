@@ -132,3 +132,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_mailbox_takes_mail_again_once_its_lost_message_is_given_up` sends the operator's `GiveUp`. It expected a user's expunge to do that, which would need no consent | The same verdict. It also demands that the expunge gives nothing up, and that no copy awaits the page afterwards. Not yet checked by another |
 | `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` also looks after 50 of its 120 s, and demands that the copy is still there | One more assertion. Not yet checked by another |
 | `force_without_a_page` can rewrite the page in the log that is given up, for a new scenario | Its two earlier callers take the same steps as before. Not yet checked by another |
+| `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Not yet checked by another |

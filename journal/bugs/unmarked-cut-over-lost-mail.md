@@ -7,8 +7,7 @@ and said `identical`. So did one after a cut-over without `--final`.
 
 **Fix.** A folder in the older format counts as the mark, and the next `Begin` saves that
 (`an_account_that_an_earlier_build_migrated_counts_as_cut_over`). And a source with no mail at all empties no account without
-`--allow-deletions` (`a_source_without_any_mail_empties_no_account_unless_it_may`). Without `--final`, a source that still has some mail
-is mirrored, as the guide says: nothing tells that from a user's own expunges.
+`--allow-deletions` (`a_source_without_any_mail_empties_no_account_unless_it_may`). For a source that still has some mail, see
+[partly-purged-source-was-mirrored.md](partly-purged-source-was-mirrored.md).
 
-**Cost.** A migration that spans the upgrade needs `--allow-deletions`, and so does a user who has emptied all folders. A catch-up
-lists one small folder once more.
+**Cost.** A migration that spans the upgrade needs `--allow-deletions`, and so does a user who has emptied all folders.

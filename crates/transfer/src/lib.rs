@@ -12,6 +12,7 @@ pub mod maildir;
 mod pass;
 mod plan;
 mod pump;
+mod purge;
 mod source;
 mod steps;
 

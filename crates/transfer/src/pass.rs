@@ -9,8 +9,9 @@ use candor_mail::{FolderId, Packed, Uid, UidValidity, Update};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
-use crate::plan::{Plan, Planned, is_discarded, plan, source_validity};
+use crate::plan::{Planned, is_discarded, plan, source_validity};
 use crate::pump::{listed_bytes, take_batch};
+use crate::purge::check_not_purged;
 use crate::source::{find, same_flags};
 use crate::steps::{ClosedFolder, Steps};
 use crate::{Account, Error, Listing, Progress, Result, Source, Summary, Survey, compare, pump};
@@ -68,7 +69,7 @@ impl Pass<'_> {
         let here = account.origins(&folder_names(&here)).await?;
         let mut plan = plan(&survey, here, self)?;
         if !self.may_delete && !plan.keeps_all {
-            check_not_cleared(source, steps, &mut plan).await?;
+            check_not_purged(source, steps, &mut plan).await?;
         }
         let mut outcome = Outcome {
             left_out: survey.left_out.clone(),
@@ -238,43 +239,12 @@ impl Pass<'_> {
 
 const NOT_BEGUN: Error = Error::BadAnswer("a folder has not been begun");
 
-async fn list(source: &mut impl Source, folder: &Planned) -> Result<Listing> {
+pub(crate) async fn list(source: &mut impl Source, folder: &Planned) -> Result<Listing> {
     let listing = source.list(&folder.source).await?;
     match [folder.source.uid_validity.0, listing.uid_validity.0] {
         [from, to] if from != to => Err(Error::ValidityChanged { from, to }),
         _ => Ok(listing),
     }
-}
-
-/// A source without any mail has more likely been cleared, after a cut-over that left no mark, than
-/// emptied by its user.
-async fn check_not_cleared<S: MailService>(
-    source: &mut impl Source,
-    steps: &Steps<S>,
-    plan: &mut Plan,
-) -> Result<()> {
-    let here = plan.folders.iter().flat_map(|it| &it.here);
-    let mut here = here.chain(&plan.deletions).filter(|it| !is_discarded(it));
-    if here.all(|it| it.folder.messages == 0) {
-        return Ok(());
-    }
-    // Most often it takes one listing, of the smallest folder that had mail.
-    let mut folders = Vec::from_iter(&mut plan.folders);
-    let messages = |it: &Planned| it.here.as_ref().map_or(0, |it| it.folder.messages);
-    folders.sort_by_key(|it| (messages(it) == 0, messages(it)));
-    for folder in folders {
-        if messages(folder) > 0 && !folder.must_discard {
-            close_unless_whole(steps, folder).await?;
-        }
-        let listing = list(source, folder).await;
-        let listing = listing.map_err(Error::in_folder(&folder.source.name))?;
-        if !listing.messages.is_empty() {
-            return Ok(());
-        }
-    }
-    let why = "the source has no mail any more, so this may be the only copy. \
-               Take it off the list, or --allow-deletions empties it";
-    Err(Error::Clashes(vec![why.into()]))
 }
 
 /// Before a folder is emptied: tells whether the source has diverged from what sessions saw here.
@@ -343,7 +313,10 @@ pub(crate) fn check_expunged(listing: &Listing, missing: &[Summary]) -> Result<(
     }
 }
 
-async fn close_unless_whole<S: MailService>(steps: &Steps<S>, folder: &mut Planned) -> Result<()> {
+pub(crate) async fn close_unless_whole<S: MailService>(
+    steps: &Steps<S>,
+    folder: &mut Planned,
+) -> Result<()> {
     match &folder.here {
         Some(here) if folder.must_discard => discard(steps, here, folder.is_diverged).await?,
         // One that is closed is taken over now, so that no late step changes it after it is listed.

@@ -88,6 +88,25 @@ async fn a_source_without_any_mail_empties_no_account_unless_it_may() {
 }
 
 #[tokio::test]
+async fn a_source_that_has_lost_most_of_its_mail_is_not_mirrored_unless_it_may() {
+    let (source, target) = migrated().await;
+    (0..10).for_each(|_| source.append("a", 10, Vec::new()));
+    pass(&mut source.account(), &target).await.unwrap();
+    source.act((11, 1, 3));
+    pass(&mut source.account(), &target).await.unwrap();
+    let name = NAMES[3].into();
+    source.change(Change::DeleteFolder { name });
+    (0..10).for_each(|_| source.append(INBOX, 10, Vec::new()));
+    let error = pass(&mut source.account(), &target).await.unwrap_err();
+    assert!(error.to_string().contains("1 of the 12"), "{error}");
+    assert_eq!(target.counts().await, [11, 1]);
+    pass_with(&mut source.account(), &target, true)
+        .await
+        .unwrap();
+    assert_eq!(target.counts().await, [11]);
+}
+
+#[tokio::test]
 async fn a_folder_that_gave_out_uids_is_never_filled_afresh_under_the_same_validity() {
     let partings: [fn(&Store); 4] = [
         |target| target.expunge(1, 1 << 2),

@@ -188,6 +188,20 @@ async fn differences(from: &Store, to: &Store, outcome: &Outcome) -> Vec<(String
         .collect()
 }
 
+/// Whether the source is empty, or lacks ten of the copy's messages.
+fn may_look_purged(copy: &[(String, Listing)], source: &[(String, Listing)]) -> bool {
+    let is_there = |name: &String, listing: &Listing, uid| {
+        let mut same = source.iter().filter(|it| it.0 == *name);
+        same.any(|(_, it)| {
+            it.uid_validity == listing.uid_validity && it.messages.iter().any(|it| it.uid == uid)
+        })
+    };
+    let gone = copy.iter().flat_map(|(name, listing)| {
+        (listing.messages.iter()).filter(|it| !is_there(name, listing, it.uid))
+    });
+    gone.count() >= 10 || source.iter().all(|it| it.1.messages.is_empty())
+}
+
 fn block_on(test: impl Future<Output = ()>) {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().build().unwrap().block_on(test);
@@ -207,15 +221,16 @@ proptest! {
             let (source, target) = (Store::new(), Store::new());
             for (acts, changes) in rounds {
                 acts.into_iter().for_each(|act| source.act(act));
-                let whole = [target.listings().await, source.listings().await].concat();
+                let (old, new) = (target.listings().await, source.listings().await);
+                let may_delete = may_look_purged(&old, &new);
+                let whole = [old, new].concat();
                 target.changes_left.store(changes, Relaxed);
-                let is_empty = (source.listings().await.iter()).all(|it| it.1.messages.is_empty());
-                _ = pass_with(&mut source.account(), &target, is_empty).await;
+                _ = pass_with(&mut source.account(), &target, may_delete).await;
                 for folder in target.listings().await {
                     assert!(whole.contains(&folder), "{folder:?}");
                 }
                 target.changes_left.store(i64::MAX, Relaxed);
-                let outcome = pass_with(&mut source.account(), &target, is_empty).await.unwrap();
+                let outcome = pass_with(&mut source.account(), &target, may_delete).await.unwrap();
                 assert_eq!(differences(&source, &target, &outcome).await, []);
                 assert_eq!(target.listings().await, source.listings().await);
                 let again = pass(&mut source.account(), &target).await.unwrap();

@@ -81,7 +81,7 @@ pub struct Options {
     /// Copy afresh the folders that can't catch up. Never one that has received mail here
     #[arg(long)]
     replace: bool,
-    /// After --final, or if the source is empty: expunge and delete here what the source lacks, though it may be the only copy
+    /// After --final, or if the source has lost most of its mail: expunge and delete here what the source lacks, though it may be the only copy
     #[arg(long)]
     allow_deletions: bool,
     /// No mail app has used these accounts here. Say so to keep UIDVALIDITYs after a forced activation, a restore, or deletions by an earlier release
