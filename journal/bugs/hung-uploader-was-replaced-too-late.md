@@ -5,7 +5,8 @@
 **Cause.** An uploader called itself stuck after 10 s, and a partner stood in after hearing that twice, 2 s apart.
 
 **Fix.** It says so after 2 s, and a partner that can read the archive stands in for a hung one at once. With 5 s until the upload
-is due and 2 s until the partner asks, that makes 9 s, plus the partner's listing and upload.
+is due and 2 s until the partner asks, that makes 9 s, plus the partner's listing and upload:
+see [stand-in-listed-a-slow-archive-first.md](stand-in-listed-a-slow-archive-first.md).
 
 **Tests.** `an_uploader_that_hangs_says_so_within_the_ten_seconds_of_a_restore_point`, and `StalledUpload` in `tests/test_restore_points.py`.
 

@@ -327,3 +327,54 @@ async fn an_uploader_that_hangs_says_so_within_the_ten_seconds_of_a_restore_poin
         () = tokio::time::sleep(spare) => assert!(archiver.is_stuck(), "nobody stands in"),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_archive_has_all_but_ten_seconds_though_the_uploader_hangs() {
+    hang_beside_a_slow_archive(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn also_if_the_uploader_hangs_before_it_has_listed_the_archive() {
+    hang_beside_a_slow_archive(true).await;
+}
+
+async fn hang_beside_a_slow_archive(from_the_start: bool) {
+    let mut rig = archived().await;
+    rig.stop();
+    let through = |config| {
+        let objects = rig.objects.clone() as Arc<dyn object_store::ObjectStore>;
+        let objects = Arc::new(ThrottledStore::new(objects, config));
+        let bucket = Bucket::new("memory", objects.clone(), None);
+        let history = History::new(bucket, KEY, description(1, 1));
+        (objects, Rig::archiver(&history, &rig.copy))
+    };
+    let second = Duration::from_secs(1);
+    let (_, partner) = through(ThrottleConfig {
+        wait_get_per_call: second,
+        wait_list_per_call: second,
+        wait_list_with_delimiter_per_call: second,
+        wait_put_per_call: second,
+        ..ThrottleConfig::default()
+    });
+    *rig.copy.partner.lock() = Some(partner);
+    let (objects, uploader) = through(ThrottleConfig::default());
+    if from_the_start {
+        objects.config_mut(|it| it.wait_get_per_call = 3600 * second);
+        uploader.status();
+        uploader.note_archived(rig.archiver.archived().unwrap());
+    }
+    let clients = async {
+        rig.copy.edit(0..8, 1);
+        tokio::time::sleep(second / 10).await;
+        objects.config_mut(|it| it.wait_put_per_call = 3600 * second);
+        for _ in 0..3 {
+            rig.copy.edit(0..8, 1);
+            tokio::time::sleep(10 * second).await;
+            (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
+        }
+    };
+    tokio::select! {
+        never = uploader.run() => match never {},
+        () = clients => {}
+    }
+}

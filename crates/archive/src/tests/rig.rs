@@ -38,6 +38,7 @@ pub struct Lone {
     pub has_other_clocks: AtomicBool,
     pub began_elsewhere: Mutex<Option<UnixMs>>,
     pub timings_elsewhere: Mutex<Vec<Timings>>,
+    pub partner: Mutex<Option<Arc<Archiver<Arc<Lone>>>>>,
     dice: Mutex<u64>,
 }
 
@@ -88,6 +89,7 @@ impl Lone {
             has_other_clocks: AtomicBool::new(false),
             began_elsewhere: Mutex::default(),
             timings_elsewhere: Mutex::default(),
+            partner: Mutex::default(),
             dice: Mutex::new(1),
         }
     }
@@ -210,6 +212,11 @@ impl LiveCopy for Arc<Lone> {
 
     async fn timings_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Timings> {
         self.timings_elsewhere.lock().clone()
+    }
+
+    async fn relief(&self, timeline: Epoch, from: Position, _: usize) -> Option<Position> {
+        let partner = self.partner.lock().clone()?;
+        partner.relieve(timeline, from).await.ok()
     }
 
     async fn read_log(&self, _: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

@@ -49,7 +49,7 @@ pub(super) enum Task {
 #[derive(Default)]
 pub(super) struct State {
     /// The marks and the session are of this one.
-    timeline: Epoch,
+    pub timeline: Epoch,
     pub marks: Marks,
     /// The time of the last change in the archived log.
     pub last_change: UnixMs,
@@ -63,6 +63,8 @@ pub(super) struct State {
     pub is_outdated: bool,
     /// Of the last session, for the lag.
     restorable: Option<Position>,
+    /// How far any copy's session is known to have got.
+    pub archived: Option<Position>,
     pub awaited: Position,
     /// The next page set is due at once, and uses none of these packs.
     pub wanted_set: Option<BTreeSet<PackName>>,
@@ -133,6 +135,7 @@ impl<C: LiveCopy> Archiver<C> {
             tokio::select! {
                 () = work => {}
                 () = watch => {}
+                never = self.seek_relief(&timeline) => match never {},
             }
             let mut state = self.state.lock();
             (state.progress, state.is_outdated, state.waiting_since) = (None, false, None);

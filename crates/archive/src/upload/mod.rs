@@ -6,6 +6,7 @@
 mod archiver;
 mod log;
 mod page_sets;
+mod relief;
 mod upkeep;
 
 use std::ops::Range;
@@ -61,6 +62,14 @@ pub trait LiveCopy: Send + Sync + 'static {
 
     /// The [`Archiver::timings`] of each other copy.
     fn timings_elsewhere(&self, log: Range<Position>) -> impl Future<Output = Vec<Timings>> + Send;
+
+    /// Has another copy [`Archiver::relieve`] this one. Each `turn` asks the next.
+    fn relief(
+        &self,
+        timeline: Epoch,
+        from: Position,
+        turn: usize,
+    ) -> impl Future<Output = Option<Position>> + Send;
 
     /// About `max_bytes` of that timeline's committed log, from this copy or another.
     fn read_log(

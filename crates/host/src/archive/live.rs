@@ -10,7 +10,7 @@ use candor_disk::DatabaseId;
 use candor_store::{Epoch, Interrupt, JobId, PageId, Position, Record, Step, Store, VerifiedPage};
 use futures_util::future::join_all;
 
-use super::{Ask, Told};
+use super::{Ask, RELIEF_TIMEOUT, Told};
 use crate::Host;
 use crate::copy::HostedCopy;
 
@@ -122,6 +122,16 @@ impl LiveCopy for Live {
         };
         let copies = self.host.copies(self.database).into_iter();
         join_all(copies.filter(|&it| it != self.host.me()).map(ask)).await
+    }
+
+    async fn relief(&self, timeline: Epoch, from: Position, turn: usize) -> Option<Position> {
+        let partners = Vec::from_iter(self.host.partners([self.database]));
+        let node = partners[turn.checked_rem(partners.len())?];
+        let ask = Ask::Relieve(self.database, timeline, from);
+        match self.host.ask_archiver(node, ask, RELIEF_TIMEOUT).await? {
+            Told::Relieved(end) => Some(end),
+            _ => None,
+        }
     }
 
     async fn read_log(&self, timeline: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {

@@ -39,6 +39,7 @@ const SEARCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Flushes and verifications that other nodes wait for.
 const MAX_ORDERS: usize = 256;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const RELIEF_TIMEOUT: Duration = Duration::from_secs(10);
 /// The uploader gives up when it is stuck. This only bounds the wait for a lost response.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -62,6 +63,7 @@ pub(crate) enum Ask {
     /// When this cluster's history began, by the archive that the node sees.
     Began,
     Timings(DatabaseId, Position, Position),
+    Relieve(DatabaseId, Epoch, Position),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +76,7 @@ pub(crate) enum Told {
     Standing(Standing),
     Began(Option<UnixMs>),
     Timings(Timings),
+    Relieved(Position),
 }
 
 impl Host {
@@ -202,6 +205,11 @@ impl Host {
                 flushed.map(|()| Told::Flushed)
             }
             Ask::Timings(id, start, end) => Ok(Told::Timings(archiver(id)?.timings(start..end))),
+            Ask::Relieve(id, timeline, from) => {
+                let archiver = archiver(id)?;
+                let relief = tokio::time::timeout(RELIEF_TIMEOUT, archiver.relieve(timeline, from));
+                relief.await.ok()?.map(Told::Relieved)
+            }
             Ask::Verify(id) => archiver(id)?.verify().await.map(Told::Verified),
             Ask::Log(id, timeline, from) => {
                 let records = Live::new(self, id).lend_log(timeline, from).await;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use candor_archive::{UnixMs, agreed_time, uploader};
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
+use candor_store::{Epoch, Position};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,8 @@ pub(crate) struct Standing {
     stuck: BTreeSet<DatabaseId>,
     /// One of those waits for an answer, and is not merely about to try again.
     hangs: bool,
+    /// Where the archive's log ends, of those that it uploads.
+    archived: BTreeMap<DatabaseId, (Epoch, Position)>,
 }
 
 #[derive(Default)]
@@ -100,9 +103,12 @@ impl Host {
         let is_absent = |&id: &DatabaseId| self.assignment(id).is_none() || !is_open(id);
         let archivers = archive.archivers.lock().clone();
         let hangs = archivers.values().any(|it| it.hangs());
+        let archived = (archivers.iter()).filter_map(|(&id, it)| Some((id, it.archived()?)));
+        let archived = archived.collect();
         let archivers = archivers.into_iter();
         Standing {
             hangs,
+            archived,
             absent: self.hosted().filter(is_absent).collect(),
             stuck: (archivers.filter_map(|(id, it)| it.is_stuck().then_some(id))).collect(),
             clock: UnixMs::now(),
@@ -132,6 +138,14 @@ pub(super) async fn follow_partners(host: Host) {
             (node, told, asked_at, asked_at.elapsed())
         };
         let answers = join_all(asked.iter().copied().map(ask)).await;
+        let archivers = archive.archivers.lock().clone();
+        for (_, told, ..) in &answers {
+            if let Some(Told::Standing(standing)) = told {
+                for (id, &archived) in &standing.archived {
+                    archivers.get(id).inspect(|it| it.note_archived(archived));
+                }
+            }
+        }
         let (is_any_stuck, does_any_hang, is_early) = {
             let partners = &mut *archive.partners.write();
             partners.standings.clear();
