@@ -133,3 +133,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` also looks after 50 of its 120 s, and demands that the copy is still there | One more assertion. Not yet checked by another |
 | `force_without_a_page` can rewrite the page in the log that is given up, for a new scenario | Its two earlier callers take the same steps as before. Not yet checked by another |
 | `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Not yet checked by another |
+| The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Not yet checked by another |

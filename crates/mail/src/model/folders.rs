@@ -1,7 +1,7 @@
 //! Folders: their ids, their counters, and opening one.
 //!
 //! Ids rise within an account, and a new account starts above all that deleted accounts had. The
-//! `validity` of a folder follows from its id, unless a transfer brought one along. So neither a
+//! `validity` of a folder follows from its id, unless a transfer or a rename gave it another. So neither a
 //! client's cache nor an open session can take a new folder for an old one.
 
 use candor_store::{ReadPages, WritePages};
@@ -14,7 +14,7 @@ use super::origin::{Origin, trailing};
 use super::skips::Skips;
 use super::stop::increase;
 use super::{Result, Stop, expunges, keys, records};
-use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
+use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, UidValidity, Watch};
 use crate::{MAX_DESCRIBED, canonical_name};
 
 /// It bounds the bitmaps, which one job must be able to read.
@@ -43,6 +43,9 @@ pub(super) struct FolderState {
     /// [`Self::save`] adds it, unless it is the default.
     #[serde(skip_serializing, deserialize_with = "Skips::if_present")]
     pub skips: Skips,
+    /// What a rename gave it in place of its id. [`Self::save`] adds it too.
+    #[serde(skip_serializing, deserialize_with = "trailing::deserialize")]
+    pub raised_validity: Option<UidValidity>,
 }
 
 impl FolderState {
@@ -64,11 +67,20 @@ impl FolderState {
             recent: 0,
             origin: None,
             skips: Skips::default(),
+            raised_validity: None,
         }
     }
 
     pub fn save(&self, pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
         let key = keys::folder(self.id);
+        if let Some(raised) = self.raised_validity.filter(|_| self.origin.is_none()) {
+            return records::put(
+                pages,
+                tree,
+                &key,
+                &(self, trailing::ABSENT, self.skips, raised),
+            );
+        }
         match self.origin.and_then(|origin| origin.source) {
             _ if self.skips == Skips::default() => records::put(pages, tree, &key, self),
             Some(_) => records::put(pages, tree, &key, &(self, self.skips)),

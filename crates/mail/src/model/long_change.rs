@@ -36,7 +36,7 @@ impl Task {
     ) -> Result<Progress> {
         match self {
             Self::Messages(plan) | Self::EmptyInbox(plan) => plan.step(pages, mailbox, advance),
-            Self::Rename(renaming) => renaming.step(pages, mailbox.tree()?),
+            Self::Rename(renaming) => renaming.step(pages, mailbox),
             Self::Remove(folder) => removal::step(pages, mailbox.tree()?, *folder),
             Self::Append(batch) => batch.step(pages, mailbox),
         }

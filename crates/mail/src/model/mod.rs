@@ -54,6 +54,7 @@ pub(crate) mod tests;
 mod time;
 mod transfer;
 mod uploads;
+mod vacated;
 mod validity;
 
 use candor_store::{Epoch, PageId, ReadPages, WritePages};

@@ -1,16 +1,15 @@
 //! What a folder remembers of the transfer that filled it.
 
-use candor_store::{Epoch, ReadPages, WritePages};
-use candor_tree::Tree;
+use candor_store::{Epoch, ReadPages};
 use serde::{Deserialize, Serialize};
 
 use super::directory::Listing;
 use super::folders::FolderState;
 use super::mailbox::Mailbox;
 use super::marks::Mark;
-use super::past_transfers::{Past, note_parting};
-use super::{Result, Stop, keys, records};
-use crate::{FolderId, FolderOrigin, MAX_DESCRIBED, ModSeq, Phase, Refusal, TransferId};
+use super::past_transfers::Past;
+use super::{Result, Stop};
+use crate::{FolderOrigin, MAX_DESCRIBED, ModSeq, Phase, Refusal, TransferId};
 use crate::{Transferred, Uid, UidValidity, canonical_name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,21 +117,6 @@ impl Mailbox<'_> {
                 && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),
         }))
     }
-}
-
-/// A folder whose UIDVALIDITY is not its own alone could take the name of the other that has it, and
-/// pass for that one. So under a new name it goes by its id.
-pub(super) fn note_rename(pages: &mut dyn WritePages, tree: Tree, id: FolderId) -> Result<()> {
-    let mut folder: FolderState = records::require(pages, tree, &keys::folder(id))?;
-    note_parting(pages, tree, &folder)?;
-    let Some(origin) = &mut folder.origin else {
-        return Ok(());
-    };
-    origin.is_renamed = true;
-    if origin.is_validity_shared {
-        (origin.validity, origin.is_validity_shared) = (UidValidity(id.0), false);
-    }
-    folder.save(pages, tree)
 }
 
 /// A field at the end of a record, which takes no bytes if it is absent. So a folder that no transfer

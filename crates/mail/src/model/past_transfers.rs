@@ -1,4 +1,4 @@
-//! What an account remembers of transfers, beyond the life of any folder.
+//! What an account remembers of transfers and UIDVALIDITYs, beyond the life of any folder.
 //!
 //! A source's UIDVALIDITY is *spent* once a UID under it may have named other mail here than it does
 //! at the source. Apps remember that, so a folder that is filled afresh then gets another.
@@ -13,6 +13,7 @@ use super::folders::FolderState;
 use super::names::MAX_NAMES;
 use super::origin::Origin;
 use super::stop::unless_damaged;
+use super::vacated::Vacated;
 use super::{Result, Stop, doubt, keys, records, validity};
 use crate::{Phase, TransferId, Uid, UidValidity};
 
@@ -30,6 +31,7 @@ pub(super) struct Past {
     has_parted: bool,
     /// The only restore whose messages are taken.
     pub restorer: Option<TransferId>,
+    pub vacated: Vacated,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -103,6 +105,18 @@ impl Past {
         self.spent
     }
 
+    /// Before a folder gives up its name, in the deletion of `from` or in its rename.
+    pub fn note_parting(&mut self, folder: &FolderState, from: &str, to: Option<&str>) {
+        let own = validity::original(folder);
+        self.vacated.note(from, to, own);
+        self.has_parted |= folder.origin.is_some();
+        if folder.has_given_uids() || (folder.origin.is_none() && folder.uid_next > Uid(1)) {
+            // An export has the folder's own.
+            self.spent.insert(own);
+            (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
+        }
+    }
+
     pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {
         Ok(records::get(pages, tree, keys::PAST_TRANSFERS)?.unwrap_or_default())
     }
@@ -123,23 +137,4 @@ impl FolderState {
     pub fn has_given_uids(&self) -> bool {
         (self.origin).is_some_and(|it| it.phase == Phase::Whole && self.uid_next > it.uid_next)
     }
-}
-
-/// Before a folder gives up its name.
-pub(super) fn note_parting(
-    pages: &mut dyn WritePages,
-    tree: Tree,
-    folder: &FolderState,
-) -> Result<()> {
-    if folder.origin.is_none() && folder.uid_next == Uid(1) {
-        return Ok(());
-    }
-    Past::edit(pages, tree, |past| {
-        past.has_parted |= folder.origin.is_some();
-        if folder.origin.is_none() || folder.has_given_uids() {
-            // An export has the folder's own.
-            past.spent.insert(validity::original(folder));
-            (folder.origin.into_iter()).for_each(|it| past.spent.insert(it.source_validity()));
-        }
-    })
 }

@@ -9,6 +9,7 @@ use super::keys::{self, NameList};
 use super::long_change::Task;
 use super::mailbox::{Entry, Mailbox};
 use super::meter::{CHANGE_WORK, WriteMeter};
+use super::past_transfers::Past;
 use super::{Result, Stop, records, stored};
 use crate::{FolderId, INBOX, Refusal, canonical_name};
 
@@ -29,7 +30,7 @@ impl Mailbox<'_> {
             });
         };
         let (tree, folder) = (self.tree()?, self.folder(pages, named.id)?);
-        super::past_transfers::note_parting(pages, tree, &folder)?;
+        Past::edit(pages, tree, |it| it.note_parting(&folder, &name, None))?;
         records::delete(pages, tree, &NameList::Folders.key(&name))?;
         self.header.folders.remove(&name)?;
         if !Sabotage::KeepDeletedUsage.is_on() {

@@ -1,21 +1,23 @@
 //! Renaming a folder, with all that lies under it.
 //!
-//! Only names move. Each folder keeps its id, and so its UIDVALIDITY and the sessions that have it
-//! selected. No other folder ever has that id, so a name that is used again never repeats one.
+//! Only names move. Each folder keeps its id, and so the sessions that have it selected. It keeps its
+//! UIDVALIDITY too, unless its new name may have had a higher one, or the same for other mail.
 
 use candor_store::WritePages;
-use candor_tree::{Progress, Tree};
+use candor_tree::Progress;
 use serde::{Deserialize, Serialize};
 
 use super::bulk::Plan;
-use super::keys::NameList;
+use super::folders::{FolderState, id_after};
+use super::keys::{self, NameList};
 use super::long_change::Task;
 use super::mailbox::Mailbox;
 use super::marks::{self, Mark};
 use super::meter::{CHANGE_WORK, WriteMeter};
 use super::names::{self, MAX_NAMES, Named};
-use super::{Result, Stop, disk_space, origin, records};
-use crate::{INBOX, Refusal, SEPARATOR, Uses, canonical_name};
+use super::past_transfers::Past;
+use super::{Result, Stop, disk_space, records, validity};
+use crate::{FolderId, INBOX, Refusal, SEPARATOR, UidValidity, Uses, canonical_name};
 
 /// Neither name lies under the other, so what is left to do is what is left under `from`.
 #[derive(Serialize, Deserialize)]
@@ -70,20 +72,57 @@ impl Mailbox<'_> {
 }
 
 impl Renaming {
-    pub fn step(&self, pages: &mut WriteMeter, tree: Tree) -> Result<Progress> {
-        while let Some(key) = records::first_key(pages, tree, NameList::Folders.family(&self.from))?
-        {
+    pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
+        let (tree, family) = (mailbox.tree()?, NameList::Folders.family(&self.from));
+        let (mut past, mut progress) = (Past::read(pages, tree)?, Progress::Done);
+        while let Some(key) = records::first_key(pages, tree, family.clone())? {
             if pages.is_spent() {
-                return Ok(Progress::More);
+                progress = Progress::More;
+                break;
             }
             pages.charge(CHANGE_WORK);
             let named: Named = records::require(pages, tree, &key)?;
             tree.delete(pages, &key)?;
-            origin::note_rename(pages, tree, named.id)?;
             let (_, new) = self.names(&key)?;
+            self.carry_over(pages, mailbox, &mut past, named.id, &new)?;
             records::put(pages, tree, &NameList::Folders.key(&new), &named)?;
         }
-        Ok(Progress::Done)
+        records::put(pages, tree, keys::PAST_TRANSFERS, &past)?;
+        Ok(progress)
+    }
+
+    fn carry_over(
+        &self,
+        pages: &mut dyn WritePages,
+        mailbox: &mut Mailbox,
+        past: &mut Past,
+        id: FolderId,
+        name: &str,
+    ) -> Result<()> {
+        let tree = mailbox.tree()?;
+        let before: FolderState = records::require(pages, tree, &keys::folder(id))?;
+        past.note_parting(&before, &self.from, Some(&self.to));
+        let (mut folder, mut fresh) = (before, None);
+        // It could take the name of the other folder that has its UIDVALIDITY, and pass for that one.
+        let is_shared = before.origin.is_some_and(|it| it.is_validity_shared);
+        let own = validity::original(&before);
+        if (is_shared || past.vacated.bars(name, (&self.from, &self.to), own))
+            && let Ok(next) = id_after(mailbox.header.last_folder)
+        {
+            (mailbox.header.last_folder, fresh) = (next, Some(UidValidity(next.0)));
+            mailbox.save(pages)?;
+        }
+        match &mut folder.origin {
+            Some(origin) => {
+                (origin.is_renamed, origin.is_validity_shared) = (true, false);
+                origin.validity = fresh.unwrap_or(own);
+            }
+            None => folder.raised_validity = fresh.or(before.raised_validity),
+        }
+        match folder == before {
+            true => Ok(()),
+            false => folder.save(pages, tree),
+        }
     }
 
     /// The old name and the new.

@@ -6,7 +6,7 @@
 //! the activation, and above the last timeline's, by `Epoch::TIMELINE_GAP` at least.
 //!
 //! A folder that a transfer filled has its source's UIDVALIDITY in place of its id. A later timeline
-//! shifts that by as much as it does the ids.
+//! shifts that by as much as it does the ids. The same goes for one that a rename has raised.
 //!
 //! Nothing is written for this. The log says which timeline it is in, on every copy alike.
 
@@ -38,7 +38,8 @@ impl Listing {
 
 /// What answers and receipts hold until [`update`] has seen them.
 pub(super) fn original(folder: &FolderState) -> UidValidity {
-    (folder.origin).map_or(UidValidity(folder.id.0), |origin| origin.validity)
+    let given = (folder.origin.map(|it| it.validity)).or(folder.raised_validity);
+    given.unwrap_or(UidValidity(folder.id.0))
 }
 
 /// Gives an answer the UIDVALIDITYs of this timeline.

@@ -110,9 +110,7 @@ async fn there_is_one_namespace_and_status_knows_sizes() {
     (client.check("STATUS INBOX (SIZE DELETED)", &[&status, "a OK"])).await;
 }
 
-// Known issue, expected to fail: RFC 9051 (2.3.1.1) wants a name's UIDVALIDITY to rise, not just differ.
 #[tokio::test]
-#[should_panic(expected = "the name's UIDVALIDITY fell")]
 async fn a_rename_onto_a_name_that_was_used_raises_its_uid_validity() {
     let mut client = World::new().logged_in().await;
     client.run("CREATE older").await;
@@ -122,4 +120,19 @@ async fn a_rename_onto_a_name_that_was_used_raises_its_uid_validity() {
     client.run("RENAME older name").await;
     let after: u32 = client.uid_validity("name").await.parse().unwrap();
     assert!(after > before, "the name's UIDVALIDITY fell");
+}
+
+#[tokio::test]
+async fn a_rename_to_a_new_name_or_back_keeps_each_uid_validity() {
+    let mut client = World::new().logged_in().await;
+    client.run("CREATE a/child").await;
+    let before = [
+        client.uid_validity("a").await,
+        client.uid_validity("a/child").await,
+    ];
+    for (from, to) in [("a", "b"), ("b", "a"), ("a", "b")] {
+        client.run(&format!("RENAME {from} {to}")).await;
+        let child = client.uid_validity(&format!("{to}/child")).await;
+        assert_eq!([client.uid_validity(to).await, child], before);
+    }
 }

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use candor_mail::Uses;
 use candor_mail::{Address, Answer, Change, FolderId, InternalDate, Message, ModSeq, NewMessage};
 use candor_mail::{BatchMessage, NewBatch, Opened, Packed};
-use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UidValidity, UploadId};
+use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UploadId};
 use candor_store::Epoch;
 
 use super::history::Entry;
 use super::mail::{HEAD_BYTES, Mail, Marks};
-use super::mailbox::{Deed, Told};
+use super::mailbox::{Deed, Numbers, Told};
 use super::place::Place;
 use super::timelines::Validities;
 
@@ -216,27 +216,26 @@ impl Account {
     }
 }
 
-/// The UIDVALIDITY in an answer, and whose it is. The judge knows a folder by the one that it has
-/// in the first timeline, which is its id. `Validities` checks the others.
+/// The numbers in an answer, and whose they are. The judge knows only the UIDVALIDITYs of the first
+/// timeline. `Validities` checks the others.
 pub(super) fn validity(
     timeline: Epoch,
     place: Place,
     deed: &Deed,
     answer: &Answer,
-) -> Option<(Place, UidValidity)> {
-    match (deed, answer) {
-        (_, Answer::Opened(opened)) if timeline > Epoch(0) => {
-            Some((place, UidValidity(opened.folder.id.0)))
-        }
-        _ if timeline > Epoch(0) => None,
-        (_, Answer::Appended { uid_validity, .. }) => Some((place, *uid_validity)),
-        (Deed::Copy { to, .. }, Answer::Copied { uid_validity, .. }) => Some((*to, *uid_validity)),
-        (_, Answer::Opened(Opened { folder, .. })) => {
-            assert_eq!(folder.id.0, folder.uid_validity.0, "changed folder");
-            Some((place, folder.uid_validity))
-        }
-        _ => None,
-    }
+) -> Option<Numbers> {
+    let (place, id, validity) = match (deed, answer) {
+        (_, Answer::Appended { uid_validity, .. }) => (place, None, *uid_validity),
+        (Deed::Copy { to, .. }, Answer::Copied { uid_validity, .. }) => (*to, None, *uid_validity),
+        (_, Answer::Opened(Opened { folder, .. })) => (place, Some(folder.id), folder.uid_validity),
+        _ => return None,
+    };
+    let validity = (timeline == Epoch(0)).then_some(validity);
+    Some(Numbers {
+        place,
+        id,
+        validity,
+    })
 }
 
 /// The next call of an append. Its head goes as the prefix, as trace headers would.

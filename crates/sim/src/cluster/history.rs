@@ -9,11 +9,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use candor_mail::{FolderId, SKIPPED_UIDS, UidValidity};
+use candor_mail::{FolderId, SKIPPED_UIDS};
 use candor_store::Epoch;
 use rustc_hash::FxHashSet;
 
-use super::mailbox::{Deed, Mailbox, Told};
+use super::mailbox::{Deed, Mailbox, Numbers, Told};
 use super::place::Place;
 
 const MAX_STEPS: usize = 2_000_000;
@@ -33,7 +33,7 @@ pub(super) struct Entry {
     /// When the client heard the answer, or "try again", or lost its node.
     pub left: Duration,
     /// If the answer had one.
-    pub validity: Option<(Place, UidValidity)>,
+    pub validity: Option<Numbers>,
 }
 
 impl Entry {
@@ -47,7 +47,8 @@ impl Entry {
 
     /// The UIDs that its answer shows to be given out, each with its folder if that is known.
     fn uids(&self) -> Vec<(Option<u32>, u32)> {
-        let named = self.validity.map(|(_, validity)| validity.0);
+        let named =
+            (self.validity).and_then(|it| it.id.map(|id| id.0).or(it.validity.map(|it| it.0)));
         let selected = self.selected.map(|id| id.0);
         match self.ended.as_ref().map(|(_, told)| told) {
             Some(&Told::Appended(uid)) => vec![(named, uid)],
@@ -180,7 +181,7 @@ impl Partial {
             next.unplaced.retain(|&other| !is_over(&entries[other]));
             let ends_others = next.unplaced.len() + 1 < self.unplaced.len();
             let told = next.mailbox.apply(entry.place, entry.selected, &entry.deed);
-            let is_valid = (entry.validity).is_none_or(|(at, told)| next.mailbox.confirm(at, told));
+            let is_valid = (entry.validity).is_none_or(|told| next.mailbox.confirm(told));
             match &entry.ended {
                 Some((_, actual)) if *actual != told || !is_valid => {}
                 // A read that fits now can gain nothing by waiting, unless it is the first to tell
@@ -219,7 +220,11 @@ mod tests {
             began: Duration::ZERO,
             ended: Some((Duration::ZERO, opened(uid))),
             left: Duration::ZERO,
-            validity: Some((Place::Inbox, UidValidity(7))),
+            validity: Some(Numbers {
+                place: Place::Inbox,
+                id: Some(FolderId(7)),
+                validity: None,
+            }),
         };
         check_skips(0, &uids.map(entry));
     }

@@ -94,10 +94,22 @@ pub(super) enum Told {
     Content(Option<Mail>),
 }
 
+/// What an answer tells of the folder in that place.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Numbers {
+    pub place: Place,
+    pub id: Option<FolderId>,
+    pub validity: Option<UidValidity>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Folder {
-    /// Unknown until a client is told it. It is also the folder's id.
+    /// Both are unknown until a client is told them. They are equal unless a rename has raised it.
+    id: Option<u32>,
     validity: Option<u32>,
+    /// It has taken a name that was used before: since it was made, and since `validity` was told.
+    may_differ_from_id: bool,
+    may_have_risen: bool,
     last_uid: u32,
     messages: BTreeMap<u32, (Mail, Marks)>,
 }
@@ -113,8 +125,11 @@ impl Folder {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Mailbox {
     folders: BTreeMap<Place, Folder>,
-    /// Every UIDVALIDITY that a client has been told, also of folders that are gone.
+    /// Every UIDVALIDITY and id that a client has been told, also of folders that are gone.
     validities: BTreeSet<u32>,
+    ids: BTreeSet<u32>,
+    /// The places that folders have left, each with the highest UIDVALIDITY that is known of those.
+    vacated: BTreeMap<Place, Option<u32>>,
 }
 
 impl Mailbox {
@@ -122,20 +137,44 @@ impl Mailbox {
         Self {
             folders: [(Place::Inbox, Folder::default())].into(),
             validities: BTreeSet::new(),
+            ids: BTreeSet::new(),
+            vacated: BTreeMap::new(),
         }
     }
 
     pub fn validities_told(&self) -> usize {
-        self.validities.len()
+        self.validities.len() + self.ids.len()
     }
 
-    /// Whether the folder can have this UIDVALIDITY: it keeps one for life, and no other has it.
-    pub fn confirm(&mut self, place: Place, UidValidity(told): UidValidity) -> bool {
-        match self.folders.get_mut(&place).map(|it| &mut it.validity) {
-            Some(Some(known)) => *known == told,
-            Some(unknown) => self.validities.insert(*unknown.insert(told)),
-            None => false,
+    /// Whether the folder can have these. No other has them, and it keeps them for life, except that
+    /// a rename to a name that was used may raise its UIDVALIDITY. That of a name never falls.
+    pub fn confirm(&mut self, told: Numbers) -> bool {
+        let Some(folder) = self.folders.get_mut(&told.place) else {
+            return false;
+        };
+        let (id, validity) = (told.id.map(|it| it.0), told.validity.map(|it| it.0));
+        let implied = validity.filter(|_| !folder.may_differ_from_id);
+        let is_own_id = |id| match folder.id {
+            Some(known) => known == id,
+            None => self.ids.insert(*folder.id.insert(id)),
+        };
+        if !id.into_iter().chain(implied).all(is_own_id) {
+            return false;
         }
+        let Some(new) = validity else {
+            return true;
+        };
+        let known = folder.validity.replace(new);
+        let may_rise = std::mem::take(&mut folder.may_have_risen) || known.is_none();
+        let is_raised = may_rise && known < validity && self.validities.insert(new);
+        (known == validity || is_raised) && self.vacated.get(&told.place) <= Some(&validity)
+    }
+
+    fn vacate(&mut self, place: Place) -> Option<Folder> {
+        let folder = self.folders.remove(&place)?;
+        let highest = self.vacated.entry(place).or_default();
+        *highest = folder.validity.max(*highest);
+        Some(folder)
     }
 
     /// `selected` counts instead of `place`, if it is given.
@@ -148,7 +187,7 @@ impl Mailbox {
             _ => {}
         }
         let found = self.folders.iter_mut().find(|(at, folder)| match selected {
-            Some(FolderId(id)) => folder.validity == Some(id),
+            Some(FolderId(id)) => folder.id == Some(id),
             None => **at == place,
         });
         let Some((&place, folder)) = found else {
@@ -216,7 +255,7 @@ impl Mailbox {
     }
 
     fn delete(&mut self, place: Place) -> Told {
-        match self.folders.remove(&place) {
+        match self.vacate(place) {
             Some(_) => Told::Done,
             None if self.is_in_hierarchy(place) => Told::OnlyParent,
             None => Told::NoSuchFolder,
@@ -236,8 +275,12 @@ impl Mailbox {
             self.copy(from, &uids, to, true);
             return Told::Done;
         }
+        let was_used =
+            ([to].into_iter().chain(to.child())).any(|it| self.vacated.contains_key(&it));
         for (from, to) in [(from, to)].into_iter().chain(from.child().zip(to.child())) {
-            if let Some(folder) = self.folders.remove(&from) {
+            if let Some(mut folder) = self.vacate(from) {
+                folder.may_differ_from_id |= was_used;
+                folder.may_have_risen |= was_used;
                 self.folders.insert(to, folder);
             }
         }

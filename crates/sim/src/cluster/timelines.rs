@@ -131,10 +131,14 @@ impl Timelines {
 
 /// Every UIDVALIDITY that one account's clients have been told.
 #[derive(Default)]
-pub(super) struct Validities(BTreeMap<u32, (Epoch, Option<FolderId>)>);
+pub(super) struct Validities {
+    told: BTreeMap<u32, (Epoch, Option<FolderId>)>,
+    /// How many have been begun.
+    pub renames: usize,
+}
 
 impl Validities {
-    /// A UIDVALIDITY belongs to one timeline, and there to one folder, which has no other.
+    /// A UIDVALIDITY belongs to one timeline, and there to one folder, which gets another only by a rename.
     pub fn check(&mut self, timeline: Epoch, answer: &Answer) {
         let (told, folder) = match answer {
             Answer::Opened(opened) => (opened.folder.uid_validity, Some(opened.folder.id)),
@@ -143,14 +147,14 @@ impl Validities {
             }
             _ => return,
         };
-        let (first_in, owner) = self.0.entry(told.0).or_insert((timeline, folder));
+        let (first_in, owner) = self.told.entry(told.0).or_insert((timeline, folder));
         assert!(
             *first_in == timeline && folder.is_none_or(|it| *owner.get_or_insert(it) == it),
             "reused UIDVALIDITY: {told:?} in timelines {first_in} and {timeline}"
         );
-        let owners = self.0.values().filter(|&&it| it == (timeline, folder));
+        let owners = self.told.values().filter(|&&it| it == (timeline, folder));
         assert!(
-            folder.is_none() || owners.count() == 1,
+            folder.is_none() || owners.count() <= 1 + self.renames,
             "changed UIDVALIDITY: {folder:?}"
         );
     }

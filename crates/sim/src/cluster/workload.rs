@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use candor_mail::{
-    Answer, FlagEdit, Flags, FolderId, Incarnation, PIECE_BYTES, Refusal, UidValidity,
-};
+use candor_mail::{Answer, FlagEdit, Flags, FolderId, Incarnation, PIECE_BYTES, Refusal};
 use candor_replica::NodeId;
 use candor_store::Epoch;
 use rand::RngExt;
@@ -13,7 +11,7 @@ use super::Path;
 use super::account::{ACCOUNTS, Account, creation, login, validity};
 use super::history::Entry;
 use super::mail::{HEAD_BYTES, Mail, Marks};
-use super::mailbox::{Deed, Told};
+use super::mailbox::{Deed, Numbers, Told};
 use super::place::Place;
 use super::process::Local;
 use super::world::Cluster;
@@ -39,7 +37,7 @@ pub(super) struct Errand {
     place: Place,
     selected: Option<FolderId>,
     pub deed: Deed,
-    validity: Option<(Place, UidValidity)>,
+    validity: Option<Numbers>,
     uploaded: u64,
     began: Duration,
 }
@@ -297,6 +295,7 @@ impl Cluster {
         let (began, mut selected) = (self.now, None);
         if let Some(account) = account.map(|at| &mut self.workload.accounts[at]) {
             account.open_changes += usize::from(deed.is_change());
+            account.validities.renames += usize::from(matches!(deed, Deed::Rename { .. }));
             selected = deed.needs_selection().then(|| account.selected(place));
         }
         self.workload.errands += 1;

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+use crate::model::vacated::Vacated;
 use crate::*;
 
 #[derive(Clone)]
 pub struct PlainFolder {
     pub id: FolderId,
+    pub validity: UidValidity,
     pub uid_next: u32,
     pub modseq: u64,
     pub first_recent: Uid,
@@ -24,12 +26,16 @@ pub struct PlainAccount {
     pub folders: BTreeMap<String, PlainFolder>,
     pub last_folder: u32,
     pub subscriptions: BTreeSet<String>,
+    /// It says which renames raise a UIDVALIDITY. `last_validities` shows that those are enough.
+    pub(super) vacated: Vacated,
+    pub last_validities: BTreeMap<String, u32>,
 }
 
 impl PlainFolder {
     pub fn new(id: FolderId) -> Self {
         Self {
             id,
+            validity: UidValidity(id.0),
             uid_next: 1,
             modseq: 1,
             first_recent: Uid(1),
@@ -84,7 +90,7 @@ impl PlainAccount {
                     Bytes::from([&message.prefix, uploaded, &message.last_piece].concat());
                 let bytes = content.len() as u64;
                 let folder = self.admit(folder, Some(bytes))?;
-                let (uid_validity, uid) = (UidValidity(folder.id.0), Uid(folder.uid_next));
+                let (uid_validity, uid) = (folder.validity, Uid(folder.uid_next));
                 folder.modseq += 1;
                 folder.add(Message {
                     uid,
@@ -100,7 +106,7 @@ impl PlainAccount {
             Change::AppendBatch { folder, batch } => {
                 let bytes = batch.messages.iter().map(BatchMessage::bytes).sum();
                 let folder = self.admit(folder, Some(bytes))?;
-                let (uid_validity, uid) = (UidValidity(folder.id.0), Uid(folder.uid_next));
+                let (uid_validity, uid) = (folder.validity, Uid(folder.uid_next));
                 let mut spool = Bytes::from([uploaded, &batch.end_of_spool].concat());
                 folder.modseq += 1;
                 for message in &batch.messages {
@@ -155,7 +161,7 @@ impl PlainAccount {
                 let is_counted = *remove && target == *folder;
                 let target = self.by_id(target);
                 target.modseq += u64::from(!source.is_empty() && !is_counted);
-                let (uid_validity, first) = (UidValidity(target.id.0), Uid(target.uid_next));
+                let (uid_validity, first) = (target.validity, Uid(target.uid_next));
                 copies.into_values().for_each(|copy| target.add(copy));
                 return Ok(Answer::Copied {
                     uid_validity,

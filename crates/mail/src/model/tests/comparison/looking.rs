@@ -41,7 +41,7 @@ impl World<'_> {
         let expected = Folder {
             id: plain.id,
             name: name.into(),
-            uid_validity: UidValidity(plain.id.0),
+            uid_validity: plain.validity,
             uid_next: Uid(plain.uid_next),
             highest_modseq: ModSeq(plain.modseq),
             messages: plain.messages.len() as u32,

@@ -74,7 +74,11 @@ impl PlainAccount {
             Change::CreateFolder { name, .. } => self.create(name),
             Change::DeleteFolder { name } => {
                 return match self.folders.remove(name) {
-                    Some(folder) => Ok(Answer::FolderDeleted(folder.id)),
+                    Some(folder) => {
+                        self.vacated.note(name, None, folder.validity);
+                        self.last_validities.insert(name.clone(), folder.validity.0);
+                        Ok(Answer::FolderDeleted(folder.id))
+                    }
                     None if self.family(name).is_empty() => Err(Refusal::NoSuchFolder),
                     None => Err(Refusal::OnlyParent),
                 };
@@ -108,7 +112,8 @@ impl PlainAccount {
     }
 
     fn rename(&mut self, from: &str, to: &str) -> Result<(), Refusal> {
-        let family = self.family(from);
+        let mut family = self.family(from);
+        family.sort_by(|a, b| a.split('/').cmp(b.split('/')));
         if family.is_empty() {
             return Err(Refusal::NoSuchFolder);
         }
@@ -126,8 +131,18 @@ impl PlainAccount {
         }
         self.create_parent(to);
         for name in family {
-            let folder = self.folders.remove(&name).unwrap();
-            self.folders.insert(name.replacen(from, to, 1), folder);
+            let (mut folder, new) = (
+                self.folders.remove(&name).unwrap(),
+                name.replacen(from, to, 1),
+            );
+            self.vacated.note(from, Some(to), folder.validity);
+            self.last_validities.insert(name, folder.validity.0);
+            if self.vacated.bars(&new, (from, to), folder.validity) {
+                self.last_folder += 1;
+                folder.validity = UidValidity(self.last_folder);
+            }
+            assert!(self.last_validities.get(&new) <= Some(&folder.validity.0));
+            self.folders.insert(new, folder);
         }
         Ok(())
     }

@@ -1,0 +1,82 @@
+//! The names that folders have given up, so that a folder that is renamed to one of them never lowers
+//! its UIDVALIDITY (RFC 9051, 2.3.1.1). The record is small, and so may tell too high a value, never too low a one.
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::accounts::MAX_SEED;
+use crate::{SEPARATOR, UidValidity};
+
+/// With this limit the record never spills.
+const MAX_DEPARTURES: usize = 128;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Vacated {
+    /// The oldest is first.
+    departures: Vec<Departure>,
+    /// The highest of those that have been dropped. It holds for every name.
+    floor: Option<u32>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Departure {
+    from: u32,
+    /// Of a rename. Then it stands for the names under `from` too.
+    to: Option<u32>,
+    highest: u32,
+}
+
+fn hash(name: &str) -> u32 {
+    XxHash3_64::oneshot(name.as_bytes()) as u32
+}
+
+/// A transfer can bring a value that no fresh one is above, or that a timeline's shift wraps around.
+fn rank(validity: UidValidity) -> Option<u32> {
+    (u64::from(validity.0) <= MAX_SEED).then_some(validity.0)
+}
+
+impl Vacated {
+    /// A folder has gone in the deletion of `from`, or in its rename.
+    pub fn note(&mut self, from: &str, to: Option<&str>, validity: UidValidity) {
+        let (from, to, mut highest) = (hash(from), to.map(hash), rank(validity).unwrap_or(0));
+        let is_same = |it: &Departure| (it.from, it.to) == (from, to);
+        if let Some(at) = self.departures.iter().position(is_same) {
+            highest = highest.max(self.departures.remove(at).highest);
+        } else if self.departures.len() >= MAX_DEPARTURES {
+            self.floor = self.floor.max(Some(self.departures.remove(0).highest));
+        }
+        self.departures.push(Departure { from, to, highest });
+    }
+
+    /// Whether a folder needs a fresh UIDVALIDITY to take `name`, in a rename of `from` to `to`.
+    pub fn bars(&self, name: &str, (from, to): (&str, &str), validity: UidValidity) -> bool {
+        let parents = name
+            .match_indices(SEPARATOR)
+            .map(|(end, _)| hash(&name[..end]));
+        let (parents, name) = (Vec::from_iter(parents), hash(name));
+        // What went the other way has kept its UIDVALIDITY since, or has a higher one.
+        let reverse = (hash(to), Some(hash(from)));
+        let had_it = |it: &&Departure| {
+            (it.from == name || (it.to.is_some() && parents.contains(&it.from)))
+                && (it.from, it.to) != reverse
+        };
+        let highest = self.departures.iter().filter(had_it).map(|it| it.highest);
+        highest.chain(self.floor).max() > rank(validity)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_is_no_longer_listed_still_bars_lower_values() {
+        let mut vacated = Vacated::default();
+        for number in 0..=MAX_DEPARTURES as u32 {
+            assert!(!vacated.bars("unused", ("a", "unused"), UidValidity(1)));
+            vacated.note(&number.to_string(), None, UidValidity(10 + number));
+        }
+        assert!(vacated.bars("0", ("a", "0"), UidValidity(9)));
+        assert!(!vacated.bars("0", ("a", "0"), UidValidity(11)));
+    }
+}
