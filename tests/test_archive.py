@@ -15,6 +15,7 @@ from harness.cluster import PASSWORD, address, candor
 from harness.disk import PAGE_BYTES, Pages, holding
 from harness.imap import ImapError
 from harness.lmtp import LmtpError
+from harness.sieve import ManageSieve
 from harness.system import wait_until
 from test_sabotage import SABOTAGED
 
@@ -196,6 +197,7 @@ class InAFolder(Anywhere, ArchiveCase):
 
         do("CREATE Old", "CREATE Gone", "SELECT INBOX", "UID STORE 2 +FLAGS ($Work \\Seen)")
         do("SELECT INBOX", "UID COPY 4:5 Old", "UID COPY 1 Gone")
+        ManageSieve(self.cluster.living(), user).install("keep;")
         then, old, bystander = moment(), self.mailbox(user), self.mailbox(other)
         do("RENAME Old New", "DELETE Gone", "SELECT INBOX", "UID MOVE 3 New", "UID STORE 1 +FLAGS $Later")
         do("SELECT INBOX", "UID STORE 2,6 +FLAGS \\Deleted", "EXPUNGE")
@@ -209,6 +211,8 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertEqual(restore(), expected)
         self.assertEqual(self.cluster.command("user delete", user).returncode, 0)
         self.assertEqual(restore(), old)
+        scripts = ManageSieve(self.cluster.living(), user).ok("LISTSCRIPTS")
+        self.assertIn('"main"', scripts)
         self.assertEqual(self.mailbox(other), bystander)
         for command in (("user delete", user), ("user add", user, "--password", PASSWORD)):
             self.assertEqual(self.cluster.command(*command).returncode, 0)

@@ -17,7 +17,9 @@ changed frames. The trailer's list has another form; no release had the first.
 
 **What can't be known.** An active that dies just before its `250`, and one that dies just after, leave the same log on the other disks.
 One group can hold both kinds, and then no part of the log is what the clients were told. So such a change counts from when two copies had it.
-If two copies restart between a stall and its upload, nobody remembers the stall, and the change counts from its logging.
+If two copies restart between a stall and its upload, nobody remembers the stall, and the change counts from its logging
+(`a_stall_is_remembered_though_all_copies_restart_before_the_upload`, expected to fail). Only a second record could tell, and it would
+have to be committed before the `250`, and could stall in turn.
 
 **Wrong guesses.** Giving the record that opens an epoch a time: two copies may open one epoch, and their records must be equal.
 Refusing each time at which the end of an epoch is in doubt: that would be every moment of every outage.

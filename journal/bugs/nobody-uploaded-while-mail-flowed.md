@@ -10,7 +10,7 @@ that can read the archive then uploads too, and the stuck one goes on reporting 
 
 **Tests.** `test_archive.OneUploaderFails`.
 
-**Cost.** A new frame. A request that hangs is noticed only after 10 s, so the restore point falls back that far for a moment.
+**Cost.** A new frame. For requests that hang, see [hung-uploader-was-replaced-too-late.md](hung-uploader-was-replaced-too-late.md).
 
 **Wrong guesses.** That a problem on record means stuck. It outlasts an outage, so a second copy uploaded everything too. Now the
 uploader must still be failing, in two rounds in which the other copy could read the archive.

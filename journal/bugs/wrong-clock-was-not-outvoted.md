@@ -9,9 +9,6 @@ restore refused the whole hour before. One round of slow answers did the same.
 
 **Test.** `host::archive::partners::tests`, for the readings. The power cut is a race, and was tried by hand.
 
-**What remains.** With only two clocks that differ, nothing says which is right. And a change whose commit stalls counts from when
-it was logged: `a_change_whose_commit_stalls_is_not_restored_too_early`, expected to fail. A record is sealed before its commit, and
-when a passive hears of a commit says too little. The active would have to log the time of a late commit in a further record,
-and if it dies first, nobody can know whether its client had been answered.
+**What remains.** With only two clocks that differ, nothing says which is right.
 
 **Cost.** None.

@@ -212,6 +212,21 @@ async fn a_dead_leaders_change_counts_from_when_another_copy_got_it() {
     }
 }
 
+// Known issue, expected to fail: only the copies' memory tells of a stall.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has a change that was saved later")]
+async fn a_stall_is_remembered_though_all_copies_restart_before_the_upload() {
+    let mut rig = begun().await;
+    let old = rig.copy.contents();
+    rig.copy.log_without_commit(PageId(0));
+    let then = moment().await;
+    rig.copy.lead(Epoch(2));
+    rig.start();
+    rig.flush().await;
+    let restored = rig.restore(then).await.unwrap();
+    assert!(restored == old, "it has a change that was saved later");
+}
+
 #[test]
 fn one_wrong_clock_is_outvoted() {
     let agreed = |clocks: &[u64]| agreed_time(&Vec::from_iter(clocks.iter().copied().map(UnixMs)));
