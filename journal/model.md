@@ -63,7 +63,7 @@ Symmetry is only partly removed, so counts vary a little from run to run.
 | a cancelled move and a restore (c) | 1.1 M |
 | a move or a cancel with two copies absent, mail and a liar (c) | 801,000 |
 | a move or a cancel with two copies absent, and a noticed restore (c) | 1.1 M |
-| an unseen restore, and then a move or a cancel with two copies absent (c) | 1.5 M |
+| an unseen restore, and then a move or a cancel with two copies absent (c) | 1.9 M |
 
 `cargo run --release -p candor-model --example deep`, run once (7 minutes on a busy machine). The four moves
 were searched later, and took 13 minutes on four cores:

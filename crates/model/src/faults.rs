@@ -100,8 +100,9 @@ impl World {
             ..backup
         });
         (self.noted_commit, self.is_coordinator_harmed) = (0, true);
+        // Where restores are noticed, that must be enough without the watch.
         for active in self.copies.iter_mut().filter_map(Replica::active_mut) {
-            active.has_lost_watch = scenario.moves_with_two_absent;
+            active.has_lost_watch = scenario.moves_with_two_absent && !scenario.notices_restores;
         }
         if !scenario.swaps_outlive_restores {
             self.held

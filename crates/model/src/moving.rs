@@ -58,6 +58,10 @@ impl World {
             (_, false, Stage::Closing) if behind == all => {
                 let all_but_one = Nodes::ORIGINAL.iter().map(|node| all.without(node));
                 steps.extend(all_but_one.map(Step::SavePlacement));
+                if scenario.moves_with_two_absent && !scenario.notices_restores {
+                    let alone = Nodes::from_iter([self.record.active, JOINING]);
+                    steps.push(Step::SavePlacement(alone));
+                }
             }
             (_, false, _) => {}
         }

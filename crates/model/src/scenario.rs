@@ -65,7 +65,8 @@ pub struct Scenario {
     pub moves_a_copy: bool,
     pub cancels_the_move: bool,
     /// Any node saves any placement at any time. Without this, all but one old copy save together
-    /// that the move is closing, and the leaving copy alone that it has finished.
+    /// that the move is closing, and the leaving copy alone that it has finished. Before an unseen
+    /// restore, an active that may move alone may also be the only old copy to save it.
     pub saves_one_by_one: bool,
     /// The active may take any two copies for absent, and end the move without them.
     pub moves_with_two_absent: bool,

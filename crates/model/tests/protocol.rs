@@ -353,6 +353,16 @@ fn promises_hold_through_an_unseen_restore_and_then_a_move_with_two_copies_absen
     assert_holds(REBUILD_AFTER_UNSEEN_RESTORE);
 }
 
+/// A known issue: the two old copies fail over.
+#[test]
+fn an_unseen_restore_that_undoes_a_lone_move_forks_the_database() {
+    let scenario = Scenario {
+        keeps_lone_moves: false,
+        ..REBUILD_AFTER_UNSEEN_RESTORE
+    };
+    assert_breaks(OneHistory, scenario);
+}
+
 #[test]
 fn ignoring_a_broken_watch_lets_a_deposed_active_move_alone() {
     assert_breaks(
