@@ -17,6 +17,7 @@ changed frames. The trailer's list has another form; no release had the first.
 
 **What can't be known.** An active that dies just before its `250`, and one that dies just after, leave the same log on the other disks.
 One group can hold both kinds, and then no part of the log is what the clients were told. So such a change counts from when two copies had it.
+The same goes for a `250` that waits in the node that the client is talking to, while that node hangs.
 If two copies restart between a stall and its upload, nobody remembers the stall, and the change counts from its logging
 (`a_stall_is_remembered_though_all_copies_restart_before_the_upload`, expected to fail). Only a second record could tell, and it would
 have to be committed before the `250`, and could stall in turn.
