@@ -15,9 +15,17 @@ fn a_forced_activation_loses_no_more_than_was_shown() {
         totals += result.unwrap_or_else(|failure| panic!("{failure}"));
         ControlFlow::Continue(())
     });
-    for path in [Path::Forced, Path::CommitsGivenUp, Path::CopySetAside] {
+    for path in [
+        Path::Forced,
+        Path::CommitsGivenUp,
+        Path::CopySetAside,
+        Path::RunWithSeveralLiars,
+    ] {
         assert!(totals.path(path) >= 20, "too little of {path:?}");
     }
+    // Such a run is excused from recovering, so it has to stay the exception.
+    let lost = totals.path(Path::PageLostToLies) + totals.path(Path::PageLostBeyondHelp);
+    assert!(lost < SEEDS / 20);
 }
 
 #[test]
