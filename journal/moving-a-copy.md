@@ -61,6 +61,7 @@ seven finished moves a run). Within the 200 seeds of its test it catches a finis
 It found four faults:
 
 - Two passives whose disks lied handed the database back to C, which handed over again: 2,111 epochs, and no finish. A working active now shuns C for a while.
-- D verified before a new active had told it what was committed, and so checked older pages than it should have. It waits for that.
+- D verified before a new active had told it what was committed, and so checked older pages than it should have. It waits for that,
+  and if no acker answers in time, verifies again once one has.
 - After a restore, a recalled placement waited for D, which runs no copy until a record names it. After 3 s the placement is now claimed, even if nobody can activate yet. A copy that hears no other claims it after 10 s.
 - A node had saved a placement that a restore then undid for good, and so would never join again. A joining copy now runs on any record.

@@ -80,6 +80,8 @@ pub(crate) struct Context {
     /// The number of the one on the node's disk.
     pub saved_placement: u64,
     pub verification: Verification,
+    /// The log that it had caught up with, if that was not known to be committed when it began.
+    pub verified_short_of: Option<Position>,
     /// The move that `verification` belongs to.
     pub verified_move: u64,
     /// The pages that it may join without: no source has them, and the active has lost just these.
@@ -133,6 +135,7 @@ impl Context {
             placement: Placement::default(),
             saved_placement: 0,
             verification: Verification::default(),
+            verified_short_of: None,
             verified_move: 0,
             lost_everywhere: RoaringBitmap::new(),
             dismissals: Dismissals::default(),

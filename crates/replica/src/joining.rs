@@ -8,7 +8,6 @@ use candor_store::PageId;
 
 use crate::chores::Chores;
 use crate::context::Context;
-use crate::passive::Passive;
 use crate::roles::Role;
 use crate::{Assignment, Chore, ChoreId, Message, NodeId};
 
@@ -22,8 +21,10 @@ const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) enum Verification {
     #[default]
     Due,
+    /// Until the next patrol, at least.
+    AwaitsCommits,
     Running,
-    /// A seed has come meanwhile, so the result will say nothing.
+    /// A seed or older commits have come meanwhile, so the result will say nothing.
     Spoilt,
     FailedAt(Duration),
     Passed,
@@ -73,22 +74,39 @@ impl Context {
         if std::mem::replace(&mut self.verified_move, begun_in) != begun_in {
             self.spoil_verification();
         }
+        // It went ahead for want of an acker, and one has answered since.
+        let committed = self.store.committed();
+        if (self.verified_short_of)
+            .take_if(|end| committed >= *end)
+            .is_some()
+        {
+            self.spoil_verification();
+        }
+        let Role::Passive(passive) = role else {
+            return;
+        };
+        let Some(end) = passive.caught_up_with() else {
+            return;
+        };
+        let has_commits = committed >= end;
         let is_due = match self.verification {
-            Verification::Due => true,
+            // Under load they are only moments behind, and then one verification is enough.
+            Verification::Due if !has_commits => {
+                self.verification = Verification::AwaitsCommits;
+                false
+            }
+            Verification::Due | Verification::AwaitsCommits => true,
             Verification::FailedAt(at) => self.since(at) >= VERIFY_AGAIN_DELAY,
             Verification::Running | Verification::Spoilt | Verification::Passed => false,
         };
-        let has_commits = |passive: &Passive| {
-            let is_lone = self.since(passive.began) >= FIRST_COMMIT_TIMEOUT;
-            (passive.caught_up_with()).is_some_and(|end| self.store.committed() >= end || is_lone)
-        };
         if is_due
-            && matches!(role, Role::Passive(passive) if has_commits(passive))
+            && (has_commits || self.since(passive.began) >= FIRST_COMMIT_TIMEOUT)
             && self.store.has_pages()
             && self.store.pending().is_subset(&self.lost_everywhere)
         {
             self.verification = Verification::Running;
-            let (through, verify) = (self.store.committed(), true);
+            self.verified_short_of = (!has_commits).then_some(end);
+            let (through, verify) = (committed, true);
             chores.start(self, VERIFICATION, Chore { through, verify });
         }
     }

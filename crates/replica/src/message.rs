@@ -199,6 +199,8 @@ pub struct Ack {
     pub(crate) is_sound: bool,
     /// It is joining, and has read every page back during the move with this `move_begun_in`.
     pub(crate) verified_for: Option<u64>,
+    /// It did so before it knew that the log which it had caught up with was committed.
+    pub(crate) is_verified_short: bool,
     /// The number of the placement that its node has saved.
     pub(crate) placement: u64,
 }

@@ -186,6 +186,7 @@ impl Passive {
                 room: cx.room(),
                 is_sound: false,
                 verified_for: None,
+                is_verified_short: false,
                 placement: 0,
             },
             sent: None,
@@ -417,6 +418,7 @@ impl Stream {
         self.ack.room = cx.room();
         self.ack.is_sound = cx.is_sound();
         self.ack.verified_for = cx.is_verified().then_some(cx.verified_move);
+        self.ack.is_verified_short = cx.verified_short_of.is_some();
         self.ack.placement = cx.saved_placement;
         self.ack.caught_up = self.trusted_at.is_some_and(|end| self.ack.durable >= end);
         if self.ack.caught_up && !cx.trusted {

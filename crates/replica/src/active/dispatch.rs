@@ -160,6 +160,7 @@ mod tests {
             room: Ok(0),
             is_sound: true,
             verified_for: None,
+            is_verified_short: false,
             placement: 0,
         }
     }

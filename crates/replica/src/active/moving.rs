@@ -219,8 +219,11 @@ impl Active {
         let is_remembered = staying.all(|(_, feed)| has_saved(feed))
             || (self.copy_feeds()).all(|(_, feed)| has_saved(feed) || is_excused(feed));
         let is_alone = !self.copy_feeds().any(|(_, feed)| has_saved(feed));
+        // An acker that answers will commit more, and the new copy then reads its pages again.
+        let joining = self.feeds[&closing.joining].ack;
         is_remembered
             && (!is_alone || self.has_watched(cx, version))
+            && (is_overdue || joining.is_some_and(|ack| !ack.is_verified_short))
             && cx.saved_placement >= number
             && has_saved(&self.feeds[&closing.joining])
             && self.is_fit_to_join(cx, closing.joining)

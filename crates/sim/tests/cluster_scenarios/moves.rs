@@ -38,6 +38,32 @@ fn await_closing(cluster: &mut Cluster) {
     assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_some()));
 }
 
+/// A new active does not know that the last message was committed, until an acker answers.
+#[test]
+fn a_copy_that_was_verified_before_the_active_knew_its_commits_is_verified_again() {
+    moving(|cluster, [old, one, other]| {
+        stop_clients(cluster);
+        cluster.kill(NEW);
+        cluster.deliver_to(old, COLD, 100_000).unwrap();
+        cluster.isolate(old);
+        cluster.begin_move(old, NEW);
+        let epoch = cluster.assignment().epoch;
+        cluster.kill(old);
+        cluster.heal_network();
+        assert!(cluster.run_until(5 * SECOND, |it| it.assignment().published_epoch > epoch));
+        let acker = if cluster.assignment().active == one {
+            other
+        } else {
+            one
+        };
+        cluster.pause(acker);
+        cluster.start(NEW);
+        await_closing(cluster);
+        cluster.resume(acker);
+        cluster.await_move();
+    });
+}
+
 #[test]
 fn mail_flows_promptly_while_a_passive_moves() {
     moving(|cluster, [active, leaving, _]| {
