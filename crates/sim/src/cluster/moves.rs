@@ -200,6 +200,7 @@ impl Cluster {
     pub(super) fn check_move(&mut self, new: &Assignment) {
         let old = self.assignment().clone();
         if let Some(begun) = new.moving.filter(|_| old.moving.is_none())
+            && new.move_begun_in == new.version
             && !self.has_files(begun.joining)
             && let Some(active) = self.nodes[new.active].replica()
         {
