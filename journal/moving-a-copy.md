@@ -15,6 +15,7 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
    that neither it nor the active finds a source for. If C is the active, it then hands over.
 3. **Closing.** The record gets `closing`, and D is fenced like the others. A failover must hear two of A, B and C, and two of
    A, B and D. Two of the latter must hold an opening record before it is published, and an acker's mark before that acker counts.
+   From here on, log is kept for D as for any copy that is behind.
 4. **Finish** with one swap that puts D in C's place, among the ackers too, once:
    - D is still verified, and D or a staying acker holds every commit. C stops counting first, and needs a new mark if the swap fails;
    - D, the active and one more old copy have saved that the move is closing. That is the other staying copy, unless it is absent for 5 s.

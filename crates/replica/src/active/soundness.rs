@@ -21,8 +21,11 @@ impl Soundness {
 
 impl Active {
     pub(super) fn soundness(&self, cx: &Context) -> Soundness {
-        // A joining copy is counted on for nothing, and the leaving one for as much as ever.
-        let passives = self.copy_feeds().map(|(&node, feed)| {
+        // The leaving copy counts as much as ever. The joining one counts too once the move is
+        // closing, since it may have finished without this active knowing.
+        let joining =
+            (self.assignment.closing).and_then(|it| self.feeds.get_key_value(&it.joining));
+        let passives = self.copy_feeds().chain(joining).map(|(&node, feed)| {
             let ack = feed.ack.filter(|ack| ack.caught_up && ack.is_sound);
             (node, ack.map(|ack| ack.durable))
         });

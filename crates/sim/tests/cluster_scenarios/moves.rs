@@ -58,9 +58,22 @@ fn a_copy_that_was_verified_before_the_active_knew_its_commits_is_verified_again
         };
         cluster.pause(acker);
         cluster.start(NEW);
-        await_closing(cluster);
+        cluster.run_for(4 * SECOND);
         cluster.resume(acker);
         cluster.await_move();
+    });
+}
+
+/// The move may have finished without the active knowing yet.
+#[test]
+fn log_is_kept_for_a_new_copy_that_falls_behind_while_its_move_is_closing() {
+    moving(|cluster, [active, leaving, _]| {
+        cluster.begin_move(leaving, NEW);
+        await_closing(cluster);
+        cluster.pause(NEW);
+        lap_the_ring(cluster);
+        assert!(cluster.assignment().closing.is_some());
+        assert!(cluster.replica(active).store().has_segments());
     });
 }
 
