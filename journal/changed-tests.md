@@ -110,8 +110,8 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_restore_points.StalledUpload` takes the node after the active for the uploader. Just after the start the active may be standing in, and a like set-up that took it once waited in vain | No limit or assertion changed. It fails without the fix, and passed 5 of 5 with it. Checked by another: as strict, since only the choice of the node in the set-up changed |
 | `test_restore_points.StalledCommit`, new in this round, kills etcd before it pauses the passives, and so no longer waits for health. It failed 4 runs of 10: the waking passives can take over, and a failover forgets the stall | The same stall and the same assertion. The failover is an open bug, which `a_change_whose_stall_ends_in_a_failover_is_not_restored_too_early` now shows every time. Checked: narrower by just that failover, which the other test has |
 | `cluster.rs` demands no `LastSourceDismissed`. That path is new and needs a move, and its runs have none | Every earlier path has its least count as before, and `moving.rs` demands the new one. Checked: as strict |
-| `test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page` shares its set-up with a new test | No step or assertion changed. Not yet checked by another |
-| `test_a_session_ends_with_its_token` is no longer expected to fail, and has moved to `test_logins` | The same token, wait and assertion. It now also has an idler, a ManageSieve session, and a token that lasts. Not yet checked by another |
+| `test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page` shares its set-up with a new test | No step or assertion changed. Checked by another: as strict. The same steps run in the same order |
+| `test_a_session_ends_with_its_token` is no longer expected to fail, and has moved to `test_logins` | The same token, wait and assertion. It now also has an idler, a ManageSieve session, and a token that lasts. Checked by another: stricter |
 | The two `lost_frames` scenarios of a leader that closes unheard send one delivery as the frames begin to be lost. They had left the write that meets the disk's fault to the clients, and in one run of a hundred all six were stuck in reads | The same faults, seeds, load and limits. Not yet checked by another |
 | `promising_one_epoch_to_two_leaders…` cuts the old active off from the coordinator, so that it hears of the second leader by its fence. On 6 of 20 other seeds the record came first, and the replica's own check gave another verdict | The same sabotage and verdict. The scenario without sabotage runs both as before and with that cut. Not yet checked by another |
 | The excuse under `FullCoordinator` and `DeadCoordinator` for a claim by the preferred copy is gone. A return now begins with a trial write, so none is under way once the record has been still for 2 s | The text of 509fc70 again. Not yet checked by another |
@@ -119,18 +119,18 @@ These four mends were made by the one who checked. A third person has since chec
 | A precaution is waived only for the records that a copy lets go while its alarm for room stands and has a cause: its budget or disk is nearly full, or its last segment failed. A lost page is excused only if its own log went so. The replaced copy counts only for records that were let go before the move finished | Only takes excuses away. `an_alarm_for_room_excuses_no_log…` shows the first. Not yet checked by another |
 | `two_liars` takes the reason for the wait from the second liar if the first gives none, and now also demands that no copy is active. Either may have claimed the epoch, and on 10 of 20 other seeds it was the second | The same faults, time and reason. Not yet checked by another |
 | `a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch` also runs with the passive's first segment refused, and demands the newer patch there. On 3 of 20 other seeds the segment let the log pass before the patch came, which was then an exact one | The same 2 s to catch up, and every other assertion, in both runs. Not yet checked by another |
-| `test_restore_points.StalledCommit` shares its set-up with two new cases, which allow and force a failover, and reads the mailbox before the flush. The two Rust tests of a deposed leader inject their stall in the new form of the answer | The same stall and the same assertions. Not yet checked by another |
-| `a_deleted_folder_leaves_no_key_behind` deletes one folder before it counts, since the first deletion now makes one record in the account. `a_forced_activation_raises_kept_validities_but_not_those_brought_later` vouches for its later folder: without that, it demanded the very bug of a migration that forcing has undone | The same assertions. Not yet checked by another |
-| Where a mixed run takes a node's `log` away, it takes the new hard link `ring` too | Else the start would put the log back, and the fault would be none. Not yet checked by another |
-| `test_a_node_that_keeps_crashing_is_rebuilt` lets the crashes go on until the rebuild has ended, where it asked after four whether one had begun | The same outages and wait. The old form passed with the fix too, but left the planner about a second, and skipped itself on a slow machine. Not yet checked by another |
-| `test_an_empty_mailbox_takes_mail_for_more_than_a_lap_of_the_ring` demands that disks of 48 MiB refuse at once and say why. It then enlarges them to 96, and demands the same two laps, with no retry. The gauge's unit test demands no spare room on such disks | No ring of 64 MiB fits in 48. Not yet checked by another |
-| `test_one_small_disk_is_logged_and_refuses_no_mail` has disks of 176 and 512 MiB, not 64 and 400, and twice the mail | A disk of 64 now gives up its active from the start, which would race with the first assertion. The old form still passed once. No assertion changed. Not yet checked by another |
-| The tests of `disk_waits` name the request that hangs. `long_queues_that_are_over_excuse_no_page_file` hangs a write of pages, and a new test demands that a sync is still excused | They gave only "log or not", and a page file's write and sync must be told apart. No time changed. Not yet checked by another |
-| `a_deposed_active_finishes_no_move_alone_after_a_restore` no longer demands that its script fails when the restore is unseen, since that is fixed | The same script. It must now hold by the noticed restore alone, and its unseen twin must fail without the watch rule. The simulator hides more restores than before. Not yet checked by another |
-| `test_an_added_node_gets_no_used_number` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Not yet checked by another |
-| `receipts_of_settled_calls_and_of_old_runs_go` counts one more record: the graveyard's highest id, which now lies among the receipts too | The count is still exact, and those of receipts and floors are as before. Not yet checked by another |
-| `a_mailbox_takes_mail_again_once_its_lost_message_is_given_up` sends the operator's `GiveUp`. It expected a user's expunge to do that, which would need no consent | The same verdict. It also demands that the expunge gives nothing up, and that no copy awaits the page afterwards. Not yet checked by another |
-| `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` also looks after 50 of its 120 s, and demands that the copy is still there | One more assertion. Not yet checked by another |
+| `test_restore_points.StalledCommit` shares its set-up with two new cases, which allow and force a failover, and reads the mailbox before the flush. The two Rust tests of a deposed leader inject their stall in the new form of the answer | The same stall and the same assertions. Checked by another: as strict. The case without a failover has its old steps and one more assertion |
+| `a_deleted_folder_leaves_no_key_behind` deletes one folder before it counts, since the first deletion now makes one record in the account. `a_forced_activation_raises_kept_validities_but_not_those_brought_later` vouches for its later folder: without that, it demanded the very bug of a migration that forcing has undone | The same assertions. Checked by another: as strict for every deletion but an account's first, whose one record is not counted. The folder that nobody vouches for has its own test |
+| Where a mixed run takes a node's `log` away, it takes the new hard link `ring` too | Else the start would put the log back, and the fault would be none. Checked by another: as strict. The fault is the old one |
+| `test_a_node_that_keeps_crashing_is_rebuilt` lets the crashes go on until the rebuild has ended, where it asked after four whether one had begun | The same outages and wait. The old form passed with the fix too, but left the planner about a second, and skipped itself on a slow machine. Checked by another: it demands more, a finished rebuild, but gives that 60 s of crashes. Where one outage outlasts the wait it now passes without showing anything, as it used to skip |
+| `test_an_empty_mailbox_takes_mail_for_more_than_a_lap_of_the_ring` demands that disks of 48 MiB refuse at once and say why. It then enlarges them to 96, and demands the same two laps, with no retry. The gauge's unit test demands no spare room on such disks | No ring of 64 MiB fits in 48. Checked by another: the product's answer has changed, and the test is as strict about the new one. A disk that cannot hold its rings takes no mail at all |
+| `test_one_small_disk_is_logged_and_refuses_no_mail` has disks of 176 and 512 MiB, not 64 and 400, and twice the mail | A disk of 64 now gives up its active from the start, which would race with the first assertion. The old form still passed once. No assertion changed. Checked by another: as strict. The small disk must still fill, raise its alarm and log the cause |
+| The tests of `disk_waits` name the request that hangs. `long_queues_that_are_over_excuse_no_page_file` hangs a write of pages, and a new test demands that a sync is still excused | They gave only "log or not", and a page file's write and sync must be told apart. No time changed. Checked by another: as strict for reads and writes, but **narrower** than the test of the known issue: a page file's hung sync is still excused after long queues |
+| `a_deposed_active_finishes_no_move_alone_after_a_restore` no longer demands that its script fails when the restore is unseen, since that is fixed | The same script. It must now hold by the noticed restore alone, and its unseen twin must fail without the watch rule. The simulator hides more restores than before. Checked by another: stricter. Each of the two defences must hold alone, and the script fails without both |
+| `test_an_added_node_gets_no_used_number` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Checked by another: the same text |
+| `receipts_of_settled_calls_and_of_old_runs_go` counts one more record: the graveyard's highest id, which now lies among the receipts too | The count is still exact, and those of receipts and floors are as before. Checked by another: as strict |
+| `a_mailbox_takes_mail_again_once_its_lost_message_is_given_up` sends the operator's `GiveUp`. It expected a user's expunge to do that, which would need no consent | The same verdict. It also demands that the expunge gives nothing up, and that no copy awaits the page afterwards. Checked by another: stricter, but for the operator's step |
+| `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` also looks after 50 of its 120 s, and demands that the copy is still there | One more assertion. Checked by another: stricter, with the same 120 s |
 | `force_without_a_page` can rewrite the page in the log that is given up, for a new scenario | Its two earlier callers take the same steps as before. Not yet checked by another |
 | `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Not yet checked by another |
 | The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Not yet checked by another |
