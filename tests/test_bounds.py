@@ -51,8 +51,6 @@ class Bounds(ClusterCase):
         print(f"peak memory of the nodes: {[peak // 1_000_000 for peak in peaks]} MB")
         self.assertLess(max(peaks), PEAK_LIMIT_BYTES)
 
-    # Known issue: the allocator holds on to freed memory, much of it in huge pages.
-    @unittest.expectedFailure
     def test_a_node_with_one_copy_stays_within_its_cache_and_64_mib(self):
         cache_mib, senders = 8, 32
         cluster = self.start(users=senders, cache_mib=cache_mib, databases=1)

@@ -14,7 +14,7 @@ struct Block([u8; BLOCK_BYTES]);
 
 static ZEROS: Block = Block([0; BLOCK_BYTES]);
 
-const SPARE_BYTES_A_SIZE: usize = 4 << 20;
+const SPARE_BYTES_A_SIZE: usize = 1 << 20;
 
 type Spares = Mutex<Vec<Box<[Block]>>>;
 

@@ -224,6 +224,10 @@ impl Host {
         (self.0.copies.values()).any(|copy| copy.inspect(has_commit) == Ok(true))
     }
 
+    pub fn copy_count(&self) -> usize {
+        self.0.copies.len()
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         node == self.me() || self.0.links.is_up(node)
     }

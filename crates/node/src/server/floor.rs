@@ -50,7 +50,10 @@ impl Floor {
         Builder::new_multi_thread()
             .worker_threads(cores.min(MAX_THREADS))
             .event_interval(TASKS_BETWEEN_POLLS)
-            .on_thread_park(move || floor.stand_by())
+            .on_thread_park(move || {
+                super::memory::tidy_up();
+                floor.stand_by();
+            })
             .enable_all()
             .build()
     }

@@ -8,6 +8,7 @@ mod entrance;
 mod floor;
 mod layout;
 mod listener;
+mod memory;
 mod mounts;
 mod parting;
 mod proxy;
@@ -48,6 +49,7 @@ const EARLIER_WRITES_PATIENCE: Duration = Duration::from_secs(60);
 const EARLY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn run(file: &Path) -> anyhow::Result<()> {
+    memory::set_up();
     process::queue_output()?;
     process::log_to_stderr("info");
     let config = Config::load(file)?;
@@ -151,6 +153,7 @@ async fn serve(
     };
     let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
     tokio::spawn(files.clone().keep_looking(host.clone()));
+    memory::keep_within_bound(host.clone(), config.cache_bytes() as u64)?;
     if let Some((history, settings)) = archive {
         host.start_archiving(history, settings)?;
     }

@@ -1,0 +1,67 @@
+//! Keeps what the allocator holds from taking a node past its cache and 64 MiB for each copy.
+//!
+//! Under load it keeps over 100 MiB of freed memory for some seconds, which saves page faults. A
+//! node that is near its bound turns *frugal*, and gives such memory back at once.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use candor_host::Host;
+use mimalloc::{option_get, option_set, sys};
+
+use crate::process;
+
+const BYTES_A_COPY: u64 = 64 << 20;
+/// About how much more the allocator can come to hold between two looks.
+const HEADROOM_BYTES: u64 = 32 << 20;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Giving memory back takes the node away from its bound, but the load may still be there.
+const FRUGAL_FOR: Duration = Duration::from_secs(10);
+/// No delay; a thread soon takes up what others have freed; and it fills the fullest pages first.
+const FRUGAL_OPTIONS: [(sys::mi_option_t, std::ffi::c_long); 3] = [
+    (sys::mi_option_purge_delay, 0),
+    (sys::mi_option_generic_collect, 100),
+    (sys::mi_option_page_max_candidates, 32),
+];
+
+static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
+
+/// Call this before any thread starts.
+pub fn set_up() {
+    // A huge page stays whole for the sake of a few bytes.
+    _ = rustix::thread::disable_transparent_huge_pages(true);
+    option_set(sys::mi_option_arena_purge_min_size, 64);
+    option_set(sys::mi_option_page_full_retain, 0);
+}
+
+/// For a thread that is out of work. Nobody else can give its memory back.
+pub fn tidy_up() {
+    if IS_FRUGAL.load(Relaxed) {
+        mimalloc::collect(false);
+    }
+}
+
+pub fn keep_within_bound(host: Host, cache_bytes: u64) -> io::Result<()> {
+    let builder = thread::Builder::new().name("memory".into());
+    builder.spawn(move || watch(&host, cache_bytes)).map(drop)
+}
+
+fn watch(host: &Host, cache_bytes: u64) {
+    let usual = FRUGAL_OPTIONS.map(|(option, _)| (option, option_get(option)));
+    let mut near_at = None;
+    loop {
+        thread::sleep(LOOK_EVERY);
+        let bound = cache_bytes + BYTES_A_COPY * host.copy_count().max(1) as u64;
+        if process::own_bytes().is_some_and(|it| it + HEADROOM_BYTES > bound) {
+            near_at = Some(Instant::now());
+        }
+        let is_frugal = near_at.is_some_and(|at| at.elapsed() < FRUGAL_FOR);
+        if IS_FRUGAL.swap(is_frugal, Relaxed) != is_frugal {
+            for (option, value) in if is_frugal { FRUGAL_OPTIONS } else { usual } {
+                option_set(option, value);
+            }
+            mimalloc::collect(true);
+        }
+    }
+}
