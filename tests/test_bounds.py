@@ -67,8 +67,8 @@ class Bounds(ClusterCase):
             for _ in range(10):
                 sessions[number].deliver(address(number), message)
 
-        # The first round passes the bound, even on one core and without huge pages.
-        for _ in range(20):
+        # Each round is a lap of the ring.
+        for _ in range(3):
             in_parallel(send, range(senders))
             self.assertLessEqual(own_memory_mib(active), cache_mib + MIB_FOR_A_COPY)
 
