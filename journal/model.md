@@ -87,7 +87,7 @@ were searched later, and took 13 minutes on four cores:
 | a move, mail, an acker change and a liar (c) | 2.4 M |
 | two restores, two failovers and a restart (c) | 30.6 M |
 | a restore and three failovers (c) | 9.6 M |
-| a move, a noticed restore and a liar at once (c, i), searched later | 39.8 M |
+| a move, a noticed restore and a liar at once (c, i), searched later | 40.2 M |
 | a cluster from an archive, a failover, three new folders and one return (c, i), searched later | 11.5 M |
 
 **The search can fail.** Each of the rules in `Mutation` is broken in a test, and must give a

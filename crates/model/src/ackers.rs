@@ -131,6 +131,7 @@ impl World {
             let expected = active.record;
             active.is_reopening |= (expected.stage, new.stage) == (Stage::Closing, Stage::Reopened);
             let finishes = (expected.stage, new.stage) == (Stage::Closing, Stage::After);
+            active.has_tried_to_finish |= finishes && scenario.notices_restores;
             if finishes && !scenario.has(Mutation::KeepLeavingMark) {
                 let feed = &mut active.feeds[LEAVING.index()];
                 (feed.mark, feed.awaits_new_copies) = (None, false);
@@ -146,6 +147,7 @@ impl World {
         let last = std::mem::replace(&mut active.record, record);
         active.is_in_doubt = false;
         active.is_unwatched |= active.has_lost_watch && record.stage != last.stage;
+        active.has_tried_to_finish &= record.stage == Stage::Closing;
         active.is_reopening &= record.stage == Stage::Closing;
         for (feed, node) in active.feeds.iter_mut().zip((0..).map(Node)) {
             let is_same = record.names(node, last.members[node.index()].identity);

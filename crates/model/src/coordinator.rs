@@ -102,7 +102,11 @@ impl World {
             ours.names(node, self[node].identity)
                 && feed.is_some_and(|it| it.mark.is_some() && !it.awaits_new_copies)
         };
+        let copies = ours.stage.copies().without(me);
+        let may_have_finished = self[me].active().is_some_and(|it| it.has_tried_to_finish)
+            || copies.iter().any(|node| self[node].saved > ours.stage);
         !scenario.notices_restores
+            || (!may_have_finished && copies.iter().all(echoes))
             || scenario.has(Mutation::PutBackWithoutProof)
             || ours.ackers.iter().any(|node| counts(node) && echoes(node))
             || ours.stage.peers().without(me).iter().all(echoes)

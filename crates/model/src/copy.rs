@@ -77,6 +77,8 @@ pub struct Active {
     pub read: Option<Read>,
     /// It has proposed to give up the closing move.
     pub is_reopening: bool,
+    /// It has proposed to finish it. Kept only where restores are noticed.
+    pub has_tried_to_finish: bool,
     /// It has seen another record than its own, and lacks the proof to put that back.
     pub is_in_doubt: bool,
     /// A restore has broken its watch since an acker last echoed. It may not have noticed yet.

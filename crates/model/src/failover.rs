@@ -124,6 +124,7 @@ impl World {
             feeds: Default::default(),
             read: None,
             is_reopening: false,
+            has_tried_to_finish: false,
             is_in_doubt: false,
             has_lost_watch: false,
             is_unwatched: false,

@@ -119,6 +119,7 @@ impl World {
             feeds,
             read: None,
             is_reopening: false,
+            has_tried_to_finish: false,
             is_in_doubt: false,
             has_lost_watch: false,
             is_unwatched: false,

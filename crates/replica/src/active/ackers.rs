@@ -243,8 +243,10 @@ impl Active {
         let generation = known.generation;
         self.ackers.rollback = Some((known, proof));
         let has_echoed = |feed: &Feed| feed.ack.is_some_and(|ack| ack.probe >= proof.0);
-        // A closing move may have finished, so its new copy is one of them.
-        let placement = self.assignment.placement();
+        // If a closing move may have finished, its new copy is one of them. If not, the older record
+        // may have dismissed that.
+        let mut placement = self.assignment.placement();
+        placement.closing.take_if(|_| !self.may_have_finished());
         let mut voters = self
             .feeds
             .iter()
@@ -414,6 +416,7 @@ mod tests {
             ..active.assignment
         };
         let mut active = Active::new(&cx, own);
+        active.mover.has_tried_to_finish = true;
         for node in [1, 2, 3].map(NodeId) {
             assert!(!puts_back(&mut cx, &mut active, &old));
             let echo = ack(Session(7), active.dispatch.probe());

@@ -31,6 +31,8 @@ pub(super) struct Mover {
     closing_since: Option<(Duration, u64)>,
     /// The probe that was sent after it decided to reopen the move, and the record's version then.
     reopening: Option<(Proof, u64)>,
+    /// This active has proposed the swap that finishes the closing move.
+    pub has_tried_to_finish: bool,
     /// A number beyond a placement that a restore has undone, and the probe that was sent since.
     outnumbering: Option<(u64, Proof)>,
 }
@@ -57,7 +59,7 @@ impl Active {
         }
         if next.placement_number != self.assignment.placement_number {
             (self.mover.closing_since, self.mover.reopening) = (None, None);
-            self.mover.outnumbering = None;
+            (self.mover.outnumbering, self.mover.has_tried_to_finish) = (None, false);
         }
         let is_fed = |node: &NodeId| next.hosts().any(|host| host == *node);
         self.feeds.retain(|node, _| is_fed(node));
@@ -164,6 +166,14 @@ impl Active {
         })
     }
 
+    /// Whether a closing move may have finished, though every old copy still obeys this active.
+    /// A successor's epoch would be on both others, unless one has since saved that it has left.
+    pub(super) fn may_have_finished(&self) -> bool {
+        let mut acks = self.copy_feeds().filter_map(|(_, feed)| feed.ack);
+        self.mover.has_tried_to_finish
+            || acks.any(|ack| ack.placement > self.assignment.placement_number)
+    }
+
     /// The leaving copy would hand the database straight back. So an active that still works gives
     /// the move time to finish first.
     pub(super) fn shunned_successor(&self, cx: &Context) -> Option<NodeId> {
@@ -256,6 +266,7 @@ impl Active {
         next.members.remove(&closing.leaving);
         next.enrol(closing.joining, joining.follower.0, joining.follower.1);
         self.ackers.forget_mark(closing.leaving);
+        self.mover.has_tried_to_finish = true;
         Some(next)
     }
 

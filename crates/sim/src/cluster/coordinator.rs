@@ -20,7 +20,7 @@ pub(super) struct Coordinator {
     state: CoordinatorReply,
     backup: CoordinatorReply,
     is_cut_off: PerNode<bool>,
-    /// How often each node's watch has broken.
+    /// How often each node's watch has broken. It outlasts being cut off.
     pub breaks: PerNode<u64>,
     room: Room,
     has_stopped_noting: bool,
@@ -69,7 +69,6 @@ impl Cluster {
     pub fn cut_off_coordinator(&mut self, node: NodeId) {
         self.totals.hit(Path::CoordinatorCutOff);
         self.coordinator.is_cut_off[node] = true;
-        self.coordinator.breaks[node] += 1;
     }
 
     fn break_watches(&mut self) {
