@@ -179,7 +179,7 @@ impl Cluster {
             copies.retain(|&node| node != record.active);
             for &node in &copies {
                 self.kill(node);
-                let away = millis(&mut self.random, 6_000, 24_000);
+                let away = millis(&mut self.random, 10_000, 24_000);
                 self.after(away, Event::Relief(Relief::Start(node)));
             }
         }
