@@ -4,6 +4,7 @@ import os
 import time
 import unittest
 
+import test_members
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.fleet import Fleet
@@ -47,3 +48,65 @@ class RemovedNode(Fleet, Moves, ClusterCase):
 
     def test_it_gets_no_link_to_a_node_that_is_starting(self):
         self.assertFalse(happens(lambda: self.removed.id in linked(self.starting), 20))
+
+
+class MissedRemoval(Fleet, Moves, ClusterCase):
+    uses_etcd = True
+
+    def setUp(self):
+        super().setUp()
+        self.start(nodes=5, databases=1, users=1).wait_healthy()
+        self.removed, self.away = self.strangers()
+        self.removed.kill()
+        self.away.kill()
+        self.succeed("node drain", self.removed.id, "--wait")
+        self.succeed("node remove", self.removed.id)
+        self.etcd.kill()
+        self.away.start()
+        self.removed.start()
+
+    # Known issue: only etcd tells a node of a removal, though its peers know of it.
+    @unittest.expectedFailure
+    def test_a_removed_node_gets_no_link_to_one_that_missed_its_removal(self):
+        self.assertFalse(happens(lambda: self.removed.id in linked(self.away), 60))
+
+
+class WipedCoordinator(Moves, ClusterCase):
+    uses_etcd = True
+    add = test_members.RestoredCoordinator.add
+
+    def setUp(self):
+        super().setUp()
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (spare,) = self.strangers()
+        holders = self.cluster.others(spare)
+        for node in holders:
+            node.kill()
+        self.used = self.add(spare)
+        spare.kill()
+        self.etcd.wipe()
+        for node in holders:
+            node.start()
+        self.cluster.wait_healthy()
+        self.number = self.add(self.cluster.node(self.cluster.databases()[0]["active"]))
+
+    # Known issue: once every database is online again, nothing shows the wipe.
+    @unittest.expectedFailure
+    def test_a_number_that_only_a_silent_node_knows_is_not_used_again(self):
+        self.assertNotEqual(self.number, self.used)
+
+
+class RenamedFolder(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        session = self.start(databases=1, users=1).living().imap(USER)
+        session.ok("CREATE Old")
+        self.before = session.status("Old")["UIDVALIDITY"]
+        for command in ("CREATE Parent", "RENAME Parent Other", "RENAME Old Parent/New"):
+            session.ok(command)
+        self.after = session.status("Parent/New")["UIDVALIDITY"]
+
+    # Known issue: the record of names that were used is too coarse.
+    @unittest.expectedFailure
+    def test_it_keeps_its_uid_validity_under_a_name_that_was_never_used(self):
+        self.assertEqual(self.after, self.before)
