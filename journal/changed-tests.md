@@ -137,4 +137,5 @@ These four mends were made by the one who checked. A third person has since chec
 | The simulator notes the pages that a new copy owes only at the swap that begins its move. It did so again when an active put its record back, if a faulty cache still held all of that copy's files, and then demanded versions from after the verification (`moving` 52001647) | The same demand as in every other move. Not yet checked by another |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Checked by another: **narrower**, as it says |
 | `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Checked by another: as strict once a finish has been proposed. It says nothing of the time before |
-| When a run of `moving` loses both passives, they stay away for at least 10 s, not 6, so that the active has time to rebuild alone. It did that 15 times in 200 seeds on average, where 10 are demanded, and now does 30 times | The same seeds and least counts. Shorter absences still come from the other harms. Not yet checked by another |
+| When a run of `moving` loses both passives, they stay away for at least 10 s, not 6, so that the active has time to rebuild alone. It did that 15 times in 200 seeds on average, where 10 are demanded, and now does 30 times | The same seeds and least counts. Shorter absences still come from the other harms. Checked by another: no verdict or excuse has changed, and absences of 6 to 8 s now come as a move closes |
+| `moving` also loses both passives as one move in ten begins to close, and leaves the dismissed copy as a page's last source twice as often. One block of 200 seeds had reached that only 12 times, where 10 are demanded | More faults. The same seeds and least counts. Not yet checked by another |

@@ -44,6 +44,8 @@ pub(super) enum Step {
     Order,
     /// A fault, aimed at the moments in which a move closes.
     Strike,
+    /// As a move begins to close, so that they have not saved that.
+    LosePassives,
 }
 
 impl Moves {
@@ -160,8 +162,10 @@ impl Cluster {
         if self.swarm.harms.is_empty() {
             return;
         }
-        if let Step::Strike = step {
-            return self.strike();
+        match step {
+            Step::Strike => return self.strike(),
+            Step::LosePassives => return drop(self.lose_passives(6_000, 8_000)),
+            Step::Order => {}
         }
         let delay = millis(&mut self.random, 200, 6_000);
         self.after(delay, Event::Move(Step::Order));
@@ -174,18 +178,24 @@ impl Cluster {
         }
         let (mut free, mut copies) = (MACHINES.to_vec(), record.copies.clone());
         free.retain(|node| !copies.contains(node));
-        // Both passives are lost, for long enough that the active rebuilds without them.
         if self.random.random_bool(0.2) {
-            copies.retain(|&node| node != record.active);
-            for &node in &copies {
-                self.kill(node);
-                let away = millis(&mut self.random, 10_000, 24_000);
-                self.after(away, Event::Relief(Relief::Start(node)));
-            }
+            copies = self.lose_passives(10_000, 24_000);
         }
         let mut any = |nodes: &[NodeId]| *nodes.choose(&mut self.random).expect("there are some");
         let (leaving, joining) = (any(&copies), any(&free));
         self.order_move(Some(Move { leaving, joining }));
+    }
+
+    /// Both, for long enough that the active rebuilds without them.
+    fn lose_passives(&mut self, shortest_ms: u32, longest_ms: u32) -> Vec<NodeId> {
+        let mut passives = self.assignment().copies.clone();
+        passives.retain(|&node| node != self.assignment().active);
+        for &node in &passives {
+            self.kill(node);
+            let away = millis(&mut self.random, shortest_ms, longest_ms);
+            self.after(away, Event::Relief(Relief::Start(node)));
+        }
+        passives
     }
 
     fn strike(&mut self) {
@@ -245,12 +255,17 @@ impl Cluster {
             let is_alone = self.rememberers(&last) < 2;
             self.totals
                 .add(Path::RebuiltFromActiveAlone, is_alone.into());
-            if !self.swarm.harms.is_empty() && self.random.random_bool(0.1) {
+            if !self.swarm.harms.is_empty() && self.random.random_bool(0.2) {
                 self.leave_last_source(leaving);
             }
             self.moves.closed.push(last);
         } else if last.closing.is_some() {
             self.totals.hit(Path::MoveReopened);
+        } else if new.closing.is_some()
+            && !self.swarm.harms.is_empty()
+            && self.random.random_bool(0.1)
+        {
+            self.after(Duration::ZERO, Event::Move(Step::LosePassives));
         }
         if !self.swarm.harms.is_empty() && self.random.random() {
             if self.random.random_bool(0.3) {
