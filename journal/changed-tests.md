@@ -139,3 +139,5 @@ These four mends were made by the one who checked. A third person has since chec
 | `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Checked by another: as strict once a finish has been proposed. It says nothing of the time before |
 | When a run of `moving` loses both passives, they stay away for at least 10 s, not 6, so that the active has time to rebuild alone. It did that 15 times in 200 seeds on average, where 10 are demanded, and now does 30 times | The same seeds and least counts. Shorter absences still come from the other harms. Checked by another: no verdict or excuse has changed, and absences of 6 to 8 s now come as a move closes |
 | `moving` also loses both passives as one move in ten begins to close, and leaves the dismissed copy as a page's last source twice as often. One block of 200 seeds had reached that only 12 times, where 10 are demanded | More faults. The same seeds and least counts. Not yet checked by another |
+| The servers of the `coordinator` tests no longer wait for the disk: etcd does not sync, and the built-in one has its file in memory. On a saturated disk a sync outlasted a call's 1.5 s | The same steps and limits. They kill processes and never cut the power, so none could see a sync. Not yet checked by another |
+| `test_an_idle_cluster_says_what_is_wrong…` lets etcd's raft index be stored for 2 s after the last notes, and its etcd does not sync. The index follows a note by up to 0.5 s, which left a margin of 0.5 s | Every other key must rest from the same moment, for 6 s and not 4. The index must rest for 4 s as before, beginning 2 s later. Not yet checked by another |

@@ -10,11 +10,12 @@ import threading
 import time
 import tomllib
 from pathlib import Path
+from unittest import mock
 
 from harness import mail, names
 from harness.case import ClusterCase
 from harness.cluster import CANDOR, PASSWORD, Cluster, Node, address, candor
-from harness.etcd import Etcd
+from harness.etcd import Etcd, decoded
 from harness.namespace import Namespace, gain_privileges
 from harness.system import connect, wait_until
 
@@ -193,11 +194,14 @@ def listens(node):
 class FullEtcd(ClusterCase):
     uses_etcd = True
 
+    # A busy disk would hold up the last notes.
+    @mock.patch.dict(os.environ, ETCD_UNSAFE_NO_FSYNC="true")
     def test_an_idle_cluster_says_what_is_wrong_and_what_to_do(self):
         nodes = self.start().nodes
-        revision = self.etcd_revision_at_rest()
-        time.sleep(4)
-        self.assertEqual(self.etcd_revision(), revision, "an idle cluster fills etcd")
+        # Each node notes its last commits within 3 s. Only etcd's raft index may be stored after that.
+        noted, at_rest, later = (self.etcd_writes_after(seconds) for seconds in (4, 2, 4))
+        self.assertEqual(at_rest["others"], noted["others"], "an idle cluster fills etcd")
+        self.assertEqual(later, at_rest, "an idle cluster fills etcd")
 
         self.etcd.fill_up()
         for node in nodes:
@@ -214,10 +218,8 @@ class FullEtcd(ClusterCase):
         self.etcd.make_room()
         wait_until(lambda: "Coordinator: up" in self.cluster.command("status").stdout, "recovery", 20)
 
-    def etcd_revision(self):
-        return json.loads(self.etcd.ask("get", "none", "--write-out=json"))["header"]["revision"]
-
-    def etcd_revision_at_rest(self):
-        """Each node notes its last commits within 3 s."""
-        time.sleep(4)
-        return self.etcd_revision()
+    def etcd_writes_after(self, seconds):
+        time.sleep(seconds)
+        found = json.loads(self.etcd.ask("get", "--prefix", "", "--write-out=json"))
+        index = sum(it["version"] for it in found["kvs"] if decoded(it["key"]).endswith("/generation"))
+        return {"raft index": index, "others": found["header"]["revision"] - index}

@@ -6,7 +6,6 @@ use std::path::Path;
 use candor_cluster::{
     BuiltInCoordinator, Coordinator, CoordinatorAddress, CoordinatorError, Secret,
 };
-use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -28,7 +27,7 @@ async fn failure(server: JoinHandle<CoordinatorError>) -> CoordinatorError {
 
 #[tokio::test]
 async fn any_damage_to_the_file_is_reported_and_the_file_kept() {
-    let folder = TempDir::new().unwrap();
+    let folder = Kind::BuiltIn.folder();
     let (good, bad) = (folder.path().join("good"), folder.path().join("bad"));
     advance(&serve(&good).await.0).await;
     let whole = fs::read(good).unwrap();
@@ -49,7 +48,7 @@ async fn any_damage_to_the_file_is_reported_and_the_file_kept() {
 
 #[tokio::test]
 async fn a_swap_that_cannot_be_saved_is_never_acknowledged() {
-    let folder = TempDir::new().unwrap();
+    let folder = Kind::BuiltIn.folder();
     let file = folder.path().join("coordinator");
     let (client, server) = serve(&file).await;
     let saved = advance(&client).await;
@@ -67,7 +66,7 @@ async fn a_swap_that_cannot_be_saved_is_never_acknowledged() {
 
 #[tokio::test]
 async fn a_file_has_one_server() {
-    let folder = TempDir::new().unwrap();
+    let folder = Kind::BuiltIn.folder();
     let file = folder.path().join("coordinator");
     let (client, _server) = serve(&file).await;
     advance(&client).await;

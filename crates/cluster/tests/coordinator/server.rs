@@ -34,6 +34,13 @@ impl Kind {
         };
         Coordinator::new(address, layout).unwrap()
     }
+
+    /// On a busy disk a sync can outlast a call's patience, and no test here cuts the power.
+    /// etcd's files may be too large for memory, so it is told not to sync them.
+    pub fn folder(self) -> TempDir {
+        let in_memory = matches!(self, Kind::BuiltIn).then(|| TempDir::new_in("/dev/shm").ok());
+        (in_memory.flatten()).unwrap_or_else(|| TempDir::new().unwrap())
+    }
 }
 
 pub fn url(address: SocketAddr) -> String {
@@ -61,7 +68,7 @@ impl Server {
             address: free_address(),
             peer_address: *peer_address,
             members: members.clone(),
-            folder: TempDir::new().unwrap(),
+            folder: kind.folder(),
             process: None,
         };
         let mut servers: Vec<_> = members.iter().map(server).collect();
@@ -149,6 +156,7 @@ impl Server {
             .env("ETCD_ADVERTISE_CLIENT_URLS", url(self.address))
             .env("ETCD_LISTEN_PEER_URLS", url(self.peer_address))
             .env("ETCD_INITIAL_ADVERTISE_PEER_URLS", url(self.peer_address))
+            .env("ETCD_UNSAFE_NO_FSYNC", "true")
             .env("NO_PROXY", "*");
         command
     }
