@@ -110,3 +110,26 @@ class RenamedFolder(ClusterCase):
     @unittest.expectedFailure
     def test_it_keeps_its_uid_validity_under_a_name_that_was_never_used(self):
         self.assertEqual(self.after, self.before)
+
+
+class LoneActive(Moves, ClusterCase):
+    uses_etcd = True
+
+    def setUp(self):
+        super().setUp()
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (self.joining,), active, passives = self.strangers(), self.active(), self.passives()
+        for node in passives:
+            node.kill()
+        self.etcd.kill()
+        self.etcd.start()
+        request = {"from": passives[0].id, "to": self.joining.id}
+        begin = lambda: active.http("POST", "/v1/databases/0/move", f"Bearer {active.token}", request)
+        wait_until(lambda: begin()[0] < 300, "the move to begin", pause=0.5)
+        gives_up = lambda: "rebuilds none alone" in self.cluster.command("status").stdout
+        wait_until(lambda: self.joining.id in self.holders() or gives_up(), "the move to end or wait", pause=0.2)
+
+    # Known issue: it can't tell a restart of etcd from a restore that has undone its replacement.
+    @unittest.expectedFailure
+    def test_it_rebuilds_a_copy_though_etcd_has_restarted(self):
+        self.assertTrue(happens(lambda: self.joining.id in self.holders(), 3))
