@@ -141,3 +141,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `moving` also loses both passives as one move in ten begins to close, and leaves the dismissed copy as a page's last source twice as often. One block of 200 seeds had reached that only 12 times, where 10 are demanded | More faults. The same seeds and least counts. Not yet checked by another |
 | The servers of the `coordinator` tests no longer wait for the disk: etcd does not sync, and the built-in one has its file in memory. On a saturated disk a sync outlasted a call's 1.5 s | The same steps and limits. They kill processes and never cut the power, so none could see a sync. Not yet checked by another |
 | `test_an_idle_cluster_says_what_is_wrong…` lets etcd's raft index be stored for 2 s after the last notes, and its etcd does not sync. The index follows a note by up to 0.5 s, which left a margin of 0.5 s | Every other key must rest from the same moment, for 6 s and not 4. The index must rest for 4 s as before, beginning 2 s later. Not yet checked by another |
+| `test_node_that_restarts_without_etcd_passes_mail_to_its_peers_and_none_to_a_clone` commits a change in each database before it pauses the nodes | It paused a new active before that had heard from etcd that its epoch was published, and then took etcd away, so the failover waited, as promised. The same faults and assertions. Not yet checked by another |

@@ -111,6 +111,9 @@ class OwnCoordinator(ClusterCase):
         records = lambda: [json.loads(it) for key, it in self.etcd.contents().items() if "/databases/" in key]
         is_left_out = lambda it: third.id not in (it["active"], *it["ackers"])
         wait_until(lambda: all(is_left_out(it["assignment"]) for it in records()), "failovers")
+        # An active that is paused before it hears that its epoch is published gives it up, and then needs etcd.
+        for user in self.cluster.one_user_per_database().values():
+            originals[0].imap(user).ok("CREATE AfterFailover")
         # With the files of before those failovers, the clone would wait for the third node.
         for node in originals:
             node.pause()
