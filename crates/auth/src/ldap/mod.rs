@@ -32,6 +32,8 @@ use wire::{INVALID_CREDENTIALS, NO_PASSWORD, Reply, SUCCESS};
 const MAX_CONNECTIONS: usize = 32;
 /// For connecting to one server and all that a login asks of it.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this a new connection is tried too.
+const REUSE_PATIENCE: Duration = Duration::from_secs(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A firewall may have forgotten an older one, and using it would take the whole timeout.
 const MAX_IDLE: Duration = Duration::from_secs(60);
@@ -258,22 +260,29 @@ impl Directory {
     }
 
     async fn ask(&self, server: &Server, question: &mut Question<'_>) -> io::Result<Outcome> {
-        // A connection that the server has closed fails at this bind, and another is made.
-        let mut reused = server.take_idle();
-        if let Some(connection) = &mut reused
-            && self.bind_for_search(connection).await.is_err()
-        {
-            reused = None;
-        }
-        let mut connection = match reused {
-            Some(connection) => connection,
-            None => self.connect(server).await?,
-        };
+        let mut connection = self.reuse_or_connect(server).await?;
         question.was_heard = true;
         self.is_down.store(false, Ordering::Relaxed);
         let outcome = decide(&mut connection, &self.settings.base, question).await?;
         server.idle.lock().push((connection, Instant::now()));
         Ok(outcome)
+    }
+
+    /// A connection that the server has closed fails at the bind. One that a firewall has forgotten
+    /// stays silent, which must not pass for an outage.
+    async fn reuse_or_connect(&self, server: &Server) -> io::Result<Connection> {
+        let Some(mut idle) = server.take_idle() else {
+            return self.connect(server).await;
+        };
+        let mut reuse = Box::pin(async { self.bind_for_search(&mut idle).await.map(|()| idle) });
+        match timeout(REUSE_PATIENCE, &mut reuse).await {
+            Ok(Ok(reused)) => Ok(reused),
+            Ok(Err(_)) => self.connect(server).await,
+            Err(_) => tokio::select! {
+                Ok(reused) = reuse => Ok(reused),
+                fresh = self.connect(server) => fresh,
+            },
+        }
     }
 
     async fn connect(&self, server: &Server) -> io::Result<Connection> {

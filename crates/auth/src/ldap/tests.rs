@@ -78,6 +78,21 @@ fn an_entry_opens_only_the_account_that_it_spells() {
     }
 }
 
+fn directory_at(listener: &TcpListener) -> Directory {
+    let settings = Settings {
+        urls: vec![format!("ldap://{}", listener.local_addr().unwrap())],
+        cleartext: true,
+        ..settings("(mail=%u)")
+    };
+    #[allow(deprecated, reason = "no handshake is made")]
+    let provider = rustls::crypto::ring::default_provider().into();
+    let tls = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty());
+    Directory::new(settings, tls.with_no_client_auth()).unwrap()
+}
+
 /// Takes each bind, and answers each search with "busy".
 async fn fail_searches(listener: TcpListener) {
     while let Ok((mut socket, _)) = listener.accept().await {
@@ -94,22 +109,11 @@ async fn an_entry_is_taken_on_trust_only_while_no_server_can_be_reached() {
     let undecided = Outcome::Undecided { was_tried: false };
     for (is_up, expected) in [(true, undecided), (false, Outcome::Right)] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let settings = Settings {
-            urls: vec![format!("ldap://{}", listener.local_addr().unwrap())],
-            cleartext: true,
-            ..settings("(mail=%u)")
-        };
+        let directory = directory_at(&listener);
         match is_up {
             true => tokio::spawn(fail_searches(listener)),
             false => tokio::spawn(async move { while listener.accept().await.is_ok() {} }),
         };
-        #[allow(deprecated, reason = "no handshake is made")]
-        let provider = rustls::crypto::ring::default_provider().into();
-        let tls = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_root_certificates(rustls::RootCertStore::empty());
-        let directory = Directory::new(settings, tls.with_no_client_auth()).unwrap();
         assert_eq!(directory.check("twice@b", b"guess").await, undecided);
 
         let full_queue = directory.turns.acquire_many(MAX_CONNECTIONS as u32).await;
@@ -118,5 +122,26 @@ async fn an_entry_is_taken_on_trust_only_while_no_server_can_be_reached() {
         tokio::time::resume();
         drop(full_queue);
         assert_eq!(directory.check_entry("gone@b").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_connection_that_has_gone_silent_is_no_outage() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let directory = directory_at(&listener);
+    // Each connection takes one bind, finds no entry, and then says no more.
+    tokio::spawn(async move {
+        let mut silent = Vec::new();
+        while let Ok((mut socket, _)) = listener.accept().await {
+            for (id, tag) in [(1, 0x61), (2, 0x65)] {
+                assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+                let reply = [0x30, 12, 2, 1, id, tag, 7, 10, 1, 0, 4, 0, 4, 0];
+                socket.write_all(&reply).await.unwrap();
+            }
+            silent.push(socket);
+        }
+    });
+    for address in ["gone@b", "also-gone@b"] {
+        assert_eq!(directory.check_entry(address).await, Outcome::Wrong);
     }
 }
