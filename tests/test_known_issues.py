@@ -71,6 +71,23 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         self.assertFalse(happens(lambda: self.removed.id in linked(self.away), 60))
 
 
+class SharedSecrets(Fleet, Moves, ClusterCase):
+    uses_etcd = True
+
+    def setUp(self):
+        super().setUp()
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (removed,) = self.strangers()
+        self.succeed("node drain", removed.id, "--wait")
+        self.succeed("node remove", removed.id)
+        self.code, _ = self.cluster.others(removed)[0].http("GET", "/v1/status", f"Bearer {removed.token}")
+
+    # Known issue: all nodes have the same, and only the operator can change it.
+    @unittest.expectedFailure
+    def test_a_removed_nodes_admin_token_opens_nothing(self):
+        self.assertEqual(self.code, 401)
+
+
 class WipedCoordinator(Moves, ClusterCase):
     uses_etcd = True
     add = test_members.RestoredCoordinator.add
