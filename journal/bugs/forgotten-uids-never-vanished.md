@@ -9,6 +9,6 @@
 **Wrong guesses.** Recording the gap at the first arrival misses a client that resumes before that, and stays. Telling it later would need a `VANISHED (EARLIER)` that nobody asked for.
 
 **Cost.** One long range for each client and changed folder after a restart of all nodes. The answer to an opening has a new field on links. Nothing new is stored.
-Forgotten changes of flags are still not told.
+[Flags](forgotten-flags-were-never-told.md) came later.
 
 **Test.** `uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip`.

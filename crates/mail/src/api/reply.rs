@@ -128,6 +128,8 @@ pub struct Opened {
     pub last_expunge: ModSeq,
     /// What the next arrival will get. It is above UIDNEXT while a skip is still to be made.
     pub next_uid: Uid,
+    /// The highest MODSEQ before the last skip, made or due. Zero if there is none.
+    pub before_skip: ModSeq,
     /// Keywords used in the folder since it was last empty. Of very many, some are left out.
     pub keywords: Vec<String>,
     /// For asking what has happened since.

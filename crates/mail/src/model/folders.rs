@@ -189,13 +189,15 @@ impl Mailbox<'_> {
         };
         let first_unseen = self.first_marked(pages, &folder, Mark::Unseen);
         let uids = self.marked(pages, &folder, Mark::Present, marks::ALL);
+        let heeding = folder.heeding(skips).unwrap_or(folder);
         Ok(Opened {
             folder: folder.describe(canonical_name(name)),
             uids: uids?,
             first_unseen: first_unseen?,
             first_recent: folder.first_recent,
             last_expunge: folder.last_expunge,
-            next_uid: folder.heeding(skips).unwrap_or(folder).next_uid(),
+            next_uid: heeding.next_uid(),
+            before_skip: heeding.skips.left_at,
             keywords: keywords?.unwrap_or_default(),
             watch: folder.watch(),
         })

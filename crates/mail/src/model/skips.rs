@@ -25,6 +25,8 @@ pub fn may_have_skipped(from: ModSeq, to: ModSeq) -> bool {
 pub(super) struct Skips {
     modseqs: u64,
     uids: u64,
+    /// The highest MODSEQ before the last skip, or zero.
+    pub left_at: ModSeq,
 }
 
 impl Skips {
@@ -39,6 +41,9 @@ impl FolderState {
     pub fn heeding(mut self, count: u64) -> Result<Self> {
         let steps = count.saturating_sub(self.skips.modseqs);
         let skipped = steps.saturating_mul(SKIPPED_MODSEQS);
+        if steps > 0 {
+            self.skips.left_at = self.highest_modseq;
+        }
         self.highest_modseq.0 = increase(self.highest_modseq.0, skipped)?;
         self.skips.modseqs += steps;
         Ok(self)
@@ -47,6 +52,9 @@ impl FolderState {
     /// The same for a long change, whose `modseq` tells what it saw when it began.
     pub fn heeding_as_for(mut self, modseq: ModSeq) -> Self {
         let steps = modseq.0.saturating_sub(self.highest_modseq.0) / SKIPPED_MODSEQS;
+        if steps > 0 {
+            self.skips.left_at = self.highest_modseq;
+        }
         self.highest_modseq.0 += steps * SKIPPED_MODSEQS;
         self.skips.modseqs = self.skips.modseqs.saturating_add(steps);
         self

@@ -49,6 +49,7 @@ pub struct View {
     watch: Watch,
     /// As of the opening. The UIDs from UIDNEXT up to this will be skipped.
     next_uid: Uid,
+    before_skip: ModSeq,
     /// The latest news was incomplete.
     is_behind: bool,
     is_folder_gone: bool,
@@ -78,6 +79,7 @@ impl View {
             progress: Progress::new(opened.folder.highest_modseq, enabled),
             watch: opened.watch,
             next_uid: opened.next_uid,
+            before_skip: opened.before_skip,
             is_behind: false,
             is_folder_gone: false,
         }
@@ -150,6 +152,21 @@ impl View {
         let is_ahead = known > highest && self.next_uid > uid_next;
         (is_ahead || candor_mail::may_have_skipped(known, highest))
             .then(|| set.to_bitmap(self.next_uid.max(uid_next).0.saturating_sub(1)))
+    }
+
+    /// From where a client that has `known` must be told of flags: from the start, if it may have
+    /// seen changes which every disk has since forgotten.
+    pub fn flags_known(&self, known: ModSeq) -> ModSeq {
+        let (highest, before) = (self.watch.known.0, self.before_skip);
+        let is_forgotten = match known > before {
+            true => known > highest || candor_mail::may_have_skipped(known, highest),
+            // Only the last skip is on record.
+            false => candor_mail::may_have_skipped(known, before),
+        };
+        match is_forgotten && before > ModSeq(0) {
+            true => ModSeq(0),
+            false => known,
+        }
     }
 
     /// What `*` stands for. Zero in an empty folder.

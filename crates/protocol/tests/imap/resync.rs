@@ -361,7 +361,7 @@ async fn uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip() {
     assert!(resync(&world, cache).await.is_empty());
     world.mail.skip();
     assert!(resync(&world, "3 1:3").await.is_empty());
-    assert_eq!(resync(&world, cache).await, [vanished]);
+    assert_eq!(resync(&world, cache).await[0], vanished);
     client.run(r"STORE 1 +FLAGS \Seen").await;
     assert_eq!(resync(&world, cache).await[0], vanished);
     client.append("INBOX", &message(4)).await;
@@ -375,4 +375,21 @@ async fn uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip() {
     let highest = highest_modseq(&client.run("SELECT INBOX").await);
     let text = resync(&world, &format!("{} 1:3", highest - 1)).await;
     assert!(text.is_empty(), "{text:?}");
+}
+
+#[tokio::test]
+async fn only_a_client_that_saw_forgotten_changes_is_told_all_flags() {
+    // One client has also seen the first message flagged, at MODSEQ 4.
+    let (world, mut writer) = World::with_messages(2).await;
+    world.mail.skip();
+    for changed in 0..2 {
+        for (known, told) in [(3, changed), (4, 2)] {
+            let lines = resync(&world, &format!("{known} 1:2")).await;
+            assert_eq!(lines.len(), told, "{lines:?}");
+            let fetch = format!("UID FETCH 1:2 FLAGS (CHANGEDSINCE {known})");
+            let text = enabled(&world, "CONDSTORE").await.run(&fetch).await;
+            assert_eq!(text.matches(" FETCH (").count(), told, "{text}");
+        }
+        writer.run(r"STORE 2 +FLAGS \Seen").await;
+    }
 }

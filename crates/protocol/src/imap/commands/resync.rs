@@ -22,11 +22,12 @@ pub async fn update(
     if cache.modseq < last_expunge || forgotten.is_some() {
         tell_vanished(selection, &cache.uids, cache.modseq, cache.samples.as_ref()).await?;
     }
-    if cache.modseq >= selection.view.watch().known.0 {
+    let changed_since = selection.view.flags_known(cache.modseq);
+    if changed_since >= selection.view.watch().known.0 {
         return Ok(());
     }
     let extras = Extras {
-        changed_since: cache.modseq,
+        changed_since,
         ..Extras::default()
     };
     Rows::of(uids, extras).tell_flags(selection).await

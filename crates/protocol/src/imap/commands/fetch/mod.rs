@@ -29,7 +29,7 @@ pub async fn fetch(
     command: &Fetch,
 ) -> Outcome {
     let target = &command.target;
-    let extras = extras(command);
+    let mut extras = extras(command);
     let enabled = &mut selection.connection.out.enabled;
     let vanished_since = command.changed_since.filter(|since| since.with_vanished);
     if vanished_since.is_some() && !enabled.qresync {
@@ -44,6 +44,13 @@ pub async fn fetch(
             None,
         ))
         .await?;
+    }
+    if command.excerpts.is_empty() && command.attributes.contains(&Attribute::Flags) {
+        // The client may have its MODSEQ from another connection.
+        if selection.view.flags_known(extras.changed_since) != extras.changed_since {
+            selection.refresh().await?;
+        }
+        extras.changed_since = selection.view.flags_known(extras.changed_since);
     }
     let (mut rows, mut missing);
     if target.has_sequence_numbers() {
