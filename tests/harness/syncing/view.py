@@ -2,6 +2,7 @@
 
 import math
 import re
+from bisect import bisect_left, bisect_right
 from collections import deque
 from dataclasses import dataclass
 
@@ -120,7 +121,10 @@ class View:
         """Takes the answer to a SELECT, and returns how many known messages have gone."""
         earlier = {line: found for line in lines if (found := VANISHED.match(line)) and found[1]}
         self.transcript.extend(line[:200] for line in earlier)
-        gone = {uid for found in earlier.values() for uid in numbers_in(found[2].decode())}
+        # After a skip a range has millions of UIDs.
+        runs = [sorted(map(int, run.split(b":"))) for found in earlier.values() for run in found[2].split(b",")]
+        known = sorted(slot.uid for slot in self.slots if slot.uid)
+        gone = {uid for run in runs for uid in known[bisect_left(known, run[0]) : bisect_right(known, run[-1])]}
         before = len(self.slots)
         self.slots = [slot for slot in self.slots if slot.uid not in gone]
         vanished = before - len(self.slots)
