@@ -145,6 +145,6 @@ These four mends were made by the one who checked. A third person has since chec
 | When a run of `moving` loses both passives, they stay away for at least 10 s, not 6, so that the active has time to rebuild alone. It did that 15 times in 200 seeds on average, where 10 are demanded, and now does 30 times | The same seeds and least counts. Shorter absences still come from the other harms. Not yet checked by another |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Not yet checked by another |
 | `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Not yet checked by another |
-| `test_it_gets_no_link_to_a_node_that_is_starting` and `test_a_delivery_waits_for_a_long_copy` each share their set-up with new tests | No step or assertion changed. Not yet checked by another |
+| `test_a_delivery_waits_for_a_long_copy` shares its set-up with a new test | No step or assertion changed. Not yet checked by another |
 | `uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip` looks only at the first line before the skip too, since flags now follow it | `only_a_client_that_saw_forgotten_changes_is_told_all_flags` counts those lines. Not yet checked by another |
 | A mirror no longer spells out each range of `VANISHED (EARLIER)`, which after a skip has 65,536 UIDs for each epoch | It drops the same messages. Not yet checked by another |

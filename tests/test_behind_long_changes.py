@@ -6,13 +6,14 @@ import threading
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
+from harness.lmtp import stuffed
 
 USER = address(0)
 
 
 class SlowDisks(ClusterCase):
-    def test_a_delivery_waits_for_a_long_copy(self):
-        first, second, _ = self.start(databases=1, users=1, faulty_disks=True).nodes
+    def prepare_long_copy(self, users, delay_ms=300):
+        first, second, _ = self.start(databases=1, users=users, faulty_disks=True).nodes
         session = first.imap(USER, timeout=300)
         for number in range(15):
             session.ok("APPEND INBOX", mail.message(number))
@@ -20,7 +21,11 @@ class SlowDisks(ClusterCase):
             session.ok(command)
         # The copy then takes about a minute.
         for node in self.cluster.nodes:
-            node.fault("slow", delay_ms=300)
+            node.fault("slow", delay_ms=delay_ms)
+        return session, second
+
+    def test_a_delivery_waits_for_a_long_copy(self):
+        session, second = self.prepare_long_copy(users=1)
 
         def copy():
             with contextlib.suppress(ConnectionError):
@@ -31,3 +36,21 @@ class SlowDisks(ClusterCase):
         lmtp = second.lmtp(timeout=300)
         while copying.is_alive():
             lmtp.deliver(USER, mail.message("meanwhile"))
+
+    def test_no_delivery_waits_on_for_a_sender_that_has_left_or_beside_another_accounts(self):
+        session, second = self.prepare_long_copy(users=2, delay_ms=500)
+        leaver, shared = second.lmtp(), second.lmtp(timeout=300)
+        leaver.begin(USER)
+        for line in ("MAIL FROM:<>", f"RCPT TO:<{address(1)}>", f"RCPT TO:<{USER}>"):
+            self.assertEqual(shared.code_for(line.encode()), 250)
+        session.socket.sendall(b"a COPY 1:* Copies\r\n")
+        self.assertIn(b"Still working", session.input.readline())
+        leaver.send(stuffed(mail.message("given up")))
+        leaver.close()
+        self.assertEqual(shared.code_for(b"DATA"), 354)
+        shared.send(stuffed(mail.message("to both")))
+        self.assertEqual([shared.reply()[0] for _ in range(2)], [250, 451])
+        for node in self.cluster.nodes:
+            node.fault("slow", delay_ms=0)
+        self.assertIn(b"a OK", next(line for line in session.input if line.startswith(b"a ")))
+        self.assertEqual(session.status("INBOX")["MESSAGES"], 15 << 13)

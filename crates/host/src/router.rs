@@ -20,6 +20,11 @@ use crate::wire::{Question, Response};
 pub trait Caller: Send {
     /// No sign of life counts that is older than `awake`.
     fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send;
+
+    /// Asked whenever the call has waited for a while behind another's long change.
+    fn is_patient(&self) -> bool {
+        true
+    }
 }
 
 /// For a caller that gives up only by dropping its call.
@@ -147,7 +152,12 @@ impl Host {
             };
             let event = tokio::select! {
                 biased;
-                Some(event) = answer => event,
+                Some(event) = answer => match event {
+                    Event::Answer(Err(Refusal::Behind)) if !caller.is_patient() => {
+                        Event::Answer(Err(Refusal::Unavailable))
+                    }
+                    event => event,
+                },
                 _ = active_changed.changed() => Event::ActiveChanged,
                 () = tokio::time::sleep_until(started + pending.call.wake_at()) => Event::Timer,
             };

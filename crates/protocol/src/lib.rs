@@ -8,9 +8,11 @@ pub mod intake;
 pub mod lmtp;
 pub mod managesieve;
 mod pace;
+mod patience;
 pub mod sasl;
 mod service;
 mod transport;
 
+pub use patience::Patience;
 pub use service::{Caller, Claim, Denial, Login, Lookout, MailService, Pass, Push};
 pub use transport::{Tls, Transport};

@@ -4,6 +4,8 @@ use std::time::Duration;
 use candor_mail::{Address, Answer, Incarnation, Operation, Refusal, Reply, Request};
 use tokio::time::Instant;
 
+use crate::Patience;
+
 /// Dropping it tells the service that an operation has ended.
 pub type Pass = Box<dyn Send + Sync>;
 
@@ -38,6 +40,11 @@ pub trait MailService: Clone + Send + Sync + 'static {
                 false => Err(Refusal::Unavailable),
             }
         }
+    }
+
+    /// One whose [`Self::call`] waits behind others' long changes only while `patience` lasts.
+    fn with_patience(&self, _patience: Patience) -> Self {
+        self.clone()
     }
 
     /// A call on the server's own behalf: it rests on no login, and watches no folder.

@@ -164,6 +164,7 @@ async fn serve(
             host: host.clone(),
             floor,
             master: Default::default(),
+            patience: None,
         },
         coordinator.clone(),
         injector,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use candor_host::Host;
 use candor_mail::{Address, Operation, Query, Refusal, Reply, Request};
-use candor_protocol::{Caller, Lookout, MailService, Pass, Push};
+use candor_protocol::{Caller, Lookout, MailService, Pass, Patience, Push};
 
 use super::floor::Floor;
 use crate::login::Master;
@@ -15,6 +15,7 @@ pub struct HostService {
     pub host: Host,
     pub floor: Arc<Floor>,
     pub master: Master,
+    pub patience: Option<Patience>,
 }
 
 pub struct HostLookout(candor_host::Lookout, HostService);
@@ -24,6 +25,16 @@ struct HostCaller<'a, C>(&'a mut C);
 impl<C: Caller> candor_host::Caller for HostCaller<'_, C> {
     fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send {
         self.0.still_waits(awake)
+    }
+}
+
+impl candor_host::Caller for &HostService {
+    async fn still_waits(&mut self, _: Duration) -> bool {
+        true
+    }
+
+    fn is_patient(&self) -> bool {
+        self.patience.as_ref().is_none_or(Patience::lasts)
     }
 }
 
@@ -58,9 +69,9 @@ impl MailService for HostService {
         // A master is checked before a change and after a read, which may have waited.
         if matches!(request.operation, Operation::Change(_)) {
             self.check_master().await?;
-            return self.host.call(request).await;
+            return self.host.call_for(request, self).await;
         }
-        let reply = self.host.call(request).await?;
+        let reply = self.host.call_for(request, self).await?;
         self.check_master().await.map(|()| reply)
     }
 
@@ -68,6 +79,13 @@ impl MailService for HostService {
         let _busy = self.floor.busy();
         self.check_master().await?;
         self.host.call_for(request, HostCaller(caller)).await
+    }
+
+    fn with_patience(&self, patience: Patience) -> Self {
+        Self {
+            patience: Some(patience),
+            ..self.clone()
+        }
     }
 }
 

@@ -60,6 +60,10 @@ impl<T: Transport> Connection<T> {
         }
     }
 
+    pub fn has_hung_up(&self) -> bool {
+        self.stream.has_hung_up()
+    }
+
     pub fn tls(&self) -> Tls {
         self.stream.tls()
     }

@@ -1,7 +1,7 @@
 use std::iter;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
 use candor_mail::{Flags, InternalDate, Refusal};
@@ -19,11 +19,15 @@ use super::shutdown::Delivery;
 use super::trace::{HostName, Trace};
 use crate::filter::{Filtering, Transcript};
 use crate::intake::{Budget, Intake, Target};
-use crate::{MailService, Pass, Tls, Transport};
+use crate::{MailService, Pass, Patience, Tls, Transport};
 
 const MAX_ERRORS_IN_A_ROW: usize = 20;
 const MAX_LOOKUPS_AT_ONCE: usize = 64;
 const MESSAGE_READ_BYTES: usize = 64 * 1024;
+/// For all calls of a message together. Mail servers wait five minutes or more for the replies.
+const PATIENCE: Duration = Duration::from_secs(240);
+/// Meanwhile the other accounts have the message, and a crash would bring it to them twice.
+const PATIENCE_WITH_OTHERS: Duration = Duration::from_secs(8);
 
 pub(super) struct Session<T, S> {
     connection: Connection<T>,
@@ -54,6 +58,14 @@ struct Transaction {
 }
 
 impl Transaction {
+    fn patience(&self) -> Patience {
+        let is_alone = (self.recipients.iter()).all(|it| it.account == self.recipients[0].account);
+        Patience::of(match is_alone {
+            true => PATIENCE,
+            false => PATIENCE_WITH_OTHERS,
+        })
+    }
+
     fn accept(&mut self, recipient: Recipient) -> Reply {
         let known = self.recipients.iter().position(|other| *other == recipient);
         self.accepted.push(known.unwrap_or(self.recipients.len()));
@@ -264,20 +276,28 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let targets = self.targets(&transaction);
         let filterings = self.filterings(&transaction, &targets);
         let mut transcript = Transcript::new(&self.settings.filter.memory, &filterings);
-        let intake = Intake::new(self.service.clone(), self.budget.clone(), targets);
-        let replies = match self.read_message(intake, &mut transcript).await? {
-            Some(intake) if filterings.is_empty() => (intake.finish().await.into_iter())
-                .map(|it| Ok(Reply::to_saving(it)))
-                .collect(),
-            Some(intake) => {
-                let (service, settings) = (&self.service, &self.settings.filter);
-                Box::pin(filing::file(
-                    intake, filterings, transcript, service, settings,
-                ))
-                .await
+        let patience = transaction.patience();
+        let service = self.service.with_patience(patience.clone());
+        let intake = Intake::new(service.clone(), self.budget.clone(), targets);
+        let intake = self.read_message(intake, &mut transcript).await?;
+        let (connection, settings) = (&mut self.connection, &*self.settings);
+        let saving = async {
+            match intake {
+                Some(intake) if filterings.is_empty() => (intake.finish().await.into_iter())
+                    .map(|it| Ok(Reply::to_saving(it)))
+                    .collect(),
+                Some(intake) => {
+                    let settings = &settings.filter;
+                    Box::pin(filing::file(
+                        intake, filterings, transcript, &service, settings,
+                    ))
+                    .await
+                }
+                None => vec![Ok(Reply::TOO_BIG); transaction.recipients.len()],
             }
-            None => vec![Ok(Reply::TOO_BIG); transaction.recipients.len()],
         };
+        let must_end = move || connection.has_hung_up() || settings.shutdown.has_begun();
+        let replies = patience.during(Box::pin(saving), must_end).await;
         for place in transaction.accepted {
             match &replies[place] {
                 Ok(reply) => self.reply(*reply),

@@ -233,7 +233,7 @@ async fn a_change_that_may_have_been_made_ends_the_session_and_gets_no_no() {
 
 #[tokio::test(start_paused = true)]
 async fn a_client_hears_from_the_server_while_a_long_change_is_made() {
-    for command in &CHANGES[..2] {
+    for command in &CHANGES[..3] {
         let (mut world, _) = World::with_messages(1).await;
         world.delay = Duration::from_secs(12);
         let text = world.selected().await.run(command).await;

@@ -37,7 +37,8 @@ pub async fn append(
     let mut intake = Intake::new(user.service.clone(), budget.clone(), vec![target.clone()]);
     let mut next = receive(connection, &message, &mut intake).await?;
     let (result, count) = if next.is_none() {
-        (intake.finish().await.pop().expect("there is one target"), 1)
+        let saving = async { intake.finish().await.pop().expect("there is one target") };
+        (connection.keep_alive(saving).await, 1)
     } else {
         let mut batch = Batch::new(user.service.clone(), budget, target, intake);
         loop {
