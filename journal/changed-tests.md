@@ -134,6 +134,9 @@ These four mends were made by the one who checked. A third person has since chec
 | `force_without_a_page` can rewrite the page in the log that is given up, for a new scenario | Its two earlier callers take the same steps as before. Checked by another: as strict |
 | `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Checked by another: as strict. The consent changes only the rounds that would now be refused, and a new test demands that refusal |
 | The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Checked by another: the simulator's judge is as strict in the first timeline, but for the rise that is now right. In later ones it is narrowly **looser**: any rename in the account excuses one change of any of its folders. The plain model was not read |
+| `force_without_a_page` can rewrite the page in the log that is given up, for a new scenario | Its two earlier callers take the same steps as before. Checked by another: as strict. Both pass `false`, which leaves the old size and steps |
+| `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Not yet checked by another |
+| The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Not yet checked by another |
 | The simulator notes the pages that a new copy owes only at the swap that begins its move. It did so again when an active put its record back, if a faulty cache still held all of that copy's files, and then demanded versions from after the verification (`moving` 52001647) | The same demand as in every other move. Not yet checked by another |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Checked by another: **narrower**, as it says |
 | `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Checked by another: as strict once a finish has been proposed. It says nothing of the time before |

@@ -117,6 +117,29 @@ class MovedCopies(Moves, ClusterCase):
         self.assertEqual(removal.returncode, 1)
         self.assertIn("may have a copy of database 0", removal.stderr)
 
+    def test_no_message_is_given_up_while_a_dead_node_with_other_copies_may_have_its_page(self):
+        self.start(nodes=4, databases=2, users=1, cache_mib=4, faulty_disks=True).wait_healthy()
+        precious, database = mail.message("precious", 200_000), self.cluster.database_of(address(0))
+        self.cluster.living().lmtp().deliver(address(0), precious)
+        self.cluster.checkpoint()
+        old = next(it for it in self.passives(database) if it.id in self.holders(1 - database))
+        pages, (new,) = sorted(holding(Pages(old, database).get(range(200)), [precious])), self.strangers(database)
+        old.kill()
+        self.begin(old, new, database)
+        self.await_move(old, new, database)
+        for node in self.cluster.others(old):
+            node.set_repair(log_rebuilds=False)
+        for node in self.cluster.others(old):
+            Pages(node, database).put({pages[len(pages) // 2]: bytes(16384)})
+        for node in self.cluster.others(old):
+            node.fault("drop-page-cache")
+        self.cluster.command("verify")
+        result = self.cluster.command("user salvage", address(0), self.folder / "maildir", "--accept-data-loss")
+        self.assertIn(f"nothing was given up, since node {old.id}", result.stderr, result.stdout)
+        old.start()
+        wait_until(lambda: not self.cluster.quarantine()["mailboxes"], "the repair")
+        self.assert_has_the_mail()
+
     def drain_the_dead_holder_of_a_page(self):
         """The other copies then lose that page, and none has met the loss yet."""
         self.start(nodes=4, databases=1, users=2, cache_mib=4, faulty_disks=True).wait_healthy()

@@ -96,6 +96,28 @@ class GivingUp(ArchiveCase):
         self.flush()
         self.assertEqual(len(self.mailbox(USER)["INBOX"]), 2)
 
+    def test_no_message_is_given_up_while_the_archive_is_away(self):
+        self.start(databases=1, users=1, faulty_disks=True).wait_healthy()
+        kept = mail.message("kept", 100_000)
+        self.cluster.living().lmtp().deliver(USER, kept)
+        self.cluster.checkpoint()
+        self.flush()
+        body = sorted(holding(Pages(self.cluster.living(), 0).get(range(200)), [kept]))
+        self.archive.cut_off()
+        for node in self.cluster.nodes:
+            node.set_repair(log_rebuilds=False, **NO_SCRUBBING)
+        for node in self.cluster.nodes:
+            Pages(node, 0).put({body[len(body) // 2]: bytes(PAGE_BYTES)})
+        for node in self.cluster.nodes:
+            node.fault("drop-page-cache")
+        self.assertEqual(self.cluster.command("verify").returncode, 3)
+        result = self.cluster.command("user salvage", USER, self.folder / "maildir", "--accept-data-loss", seconds=200)
+        self.assertNotIn("GIVEN UP", result.stdout)
+        self.assertIn("the archive", result.stderr)
+        self.archive.reconnect()
+        wait_until(lambda: not self.cluster.quarantine()["mailboxes"], "the repair", 60, pause=0.2)
+        self.assertEqual(len(self.mailbox(USER)["INBOX"]), 1)
+
 
 class GivingUpAccounts(ClusterCase):
     def test_a_lost_list_of_accounts_is_given_up_only_with_consent(self):

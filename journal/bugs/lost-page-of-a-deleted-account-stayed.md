@@ -9,4 +9,5 @@ have not met is overwritten, but only if the second looked under every node of t
 
 **Tests.** `a_lost_page_of_a_deleted_accounts_tree_is_forgotten`, `a_lost_leaf_is_cut_out_of_a_deleted_account_and_a_lost_page_under_it_is_forgotten`.
 
-**Cost.** The pages under the node stay allocated for good: for a root, the whole account. Up to three more walks of the database. A new active begins the five minutes again.
+**Cost.** The pages under the node stay allocated for good: for a root, the whole account. Up to three more walks of the database. A new active begins the five minutes again,
+and none cuts [while a source is down](mail-was-given-up-though-a-source-was-only-down.md).

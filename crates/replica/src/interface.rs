@@ -62,7 +62,8 @@ pub enum Input {
     /// Stops the copy with `StoreError::Moved`. See [`crate::Assignment::dismisses`].
     Dismiss,
     /// What the archive had, if anything. A second answer may bring what came too late for the first.
-    Archived(ReadId, Vec<(PageId, Bytes)>),
+    /// Then the pages that it was searched for, unless the search has failed or not ended.
+    Archived(ReadId, Vec<(PageId, Bytes)>, Vec<PageId>),
 }
 
 #[derive(Debug)]

@@ -112,7 +112,9 @@ impl Replica {
                 cx.coordinator.ask_again();
                 cx.coordinator.refresh();
             }
-            Input::Archived(id, images) => self.repair.fetcher.archive_answered(cx, id, images),
+            Input::Archived(id, images, searched) => {
+                (self.repair.fetcher).archive_answered(cx, id, images, searched)
+            }
             Input::Force(order) => self.role.force(cx, order),
             Input::Move(order) => {
                 if let Role::Active(active) = &mut self.role {
@@ -341,6 +343,16 @@ impl Replica {
     /// Repair goes on trying, and a page leaves the set when it succeeds.
     pub fn unrepairable(&self) -> (&BTreeSet<PageId>, u64) {
         self.repair.fetcher.unrepairable()
+    }
+
+    /// Those of them that may be given up: no source is merely down, or has yet to answer.
+    pub fn pages_without_source(&self) -> BTreeSet<PageId> {
+        let pages = self.unrepairable().0.iter().copied();
+        pages.filter(|&it| self.has_no_source(it)).collect()
+    }
+
+    pub fn has_no_source(&self, page: PageId) -> bool {
+        self.repair.fetcher.has_no_source(&self.cx, page)
     }
 
     pub fn new_job(&mut self) -> JobId {

@@ -238,24 +238,28 @@ impl Host {
         let (host, history) = (self.clone(), archive.history.clone());
         let room = archive.searches.clone().try_acquire_owned();
         archive.runtime.spawn(async move {
-            let answer = |images| {
-                let work = Work::Result(generation, Input::Archived(id, images));
+            let answer = |images, searched| {
+                let work = Work::Result(generation, Input::Archived(id, images, searched));
                 copy.post(host.clone(), work);
             };
             let Ok(_room) = room else {
-                return answer(Vec::new());
+                return answer(Vec::new(), Vec::new());
             };
             let search = history.find_own_pages(copy.id, host.identity(copy.id), &wanted);
             let mut search = std::pin::pin!(search);
             let found = match tokio::time::timeout(SEARCH_ANSWER_TIMEOUT, &mut search).await {
                 Ok(found) => found,
                 Err(_) => {
-                    answer(Vec::new());
+                    answer(Vec::new(), Vec::new());
                     search.await
                 }
             };
-            let images = found.unwrap_or_default().into_iter();
-            answer((images.map(|(page, it)| (page, Bytes::copy_from_slice(it.image())))).collect());
+            let Ok(found) = found else {
+                return answer(Vec::new(), Vec::new());
+            };
+            let images =
+                (found.iter()).map(|(&page, it)| (page, Bytes::copy_from_slice(it.image())));
+            answer(images.collect(), wanted.iter().map(|it| it.0).collect());
         });
     }
 }

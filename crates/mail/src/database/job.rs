@@ -1,5 +1,6 @@
 //! One call on its way through the database, a transaction at a time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use candor_replica::Proof;
@@ -190,6 +191,12 @@ impl Database {
             (Stage::Run, Operation::Change(change)) => {
                 let turn = self.late_changes.turn(call, change);
                 let mut released = Vec::new();
+                let without_source = match change {
+                    Change::GiveUp { .. } | Change::GiveUpAccounts { .. } => {
+                        replica.pages_without_source()
+                    }
+                    _ => BTreeSet::new(),
+                };
                 let next = replica.write(id, |pages| {
                     // An earlier sending began it.
                     if call.id.is_retry && !job.has_begun && model::has_begun(pages, call)? {
@@ -201,7 +208,8 @@ impl Database {
                     {
                         return Ok(None);
                     }
-                    let losses = Losses::of(pages, call, change, &|it| self.quarantine.lists(it))?;
+                    let is_lost = |page| self.quarantine.lists(page);
+                    let losses = Losses::of(pages, call, change, &is_lost, &without_source)?;
                     let reply =
                         model::change(pages, call, change, time, self.stride, is_quarantined)?;
                     released = losses.settle(pages)?;
@@ -240,7 +248,10 @@ impl Database {
                 })
                 .map(|progress| match progress {
                     Progress::More => Stage::Resume,
-                    Progress::Done => Stage::Run,
+                    Progress::Done => {
+                        self.quarantine.search_again(&call.request.account);
+                        Stage::Run
+                    }
                 }),
             // Run again afterwards: the receipt gives the answer, and another copy may have won.
             (Stage::RecordRefusal(refusal), _) => replica

@@ -1,5 +1,7 @@
 //! Giving up what a lost page has taken, at the operator's word: a message, or a range of accounts.
 
+use std::collections::BTreeSet;
+
 use candor_store::{PageId, ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{KeyRange, Tree};
@@ -9,7 +11,7 @@ use super::mailbox::{Entry, Mailbox};
 use super::owners::is_damaged;
 use super::stored::StoredMessage;
 use super::{Result, Stop, Time, directory, doubt, graveyard, ledger, records, would_apply};
-use crate::{Call, Change, Owner};
+use crate::{Call, Change, Owner, Refusal};
 
 /// Their trees stay allocated. Nobody knows their addresses, so no recipient is called unknown, and
 /// later accounts keep clear of any UIDVALIDITY that they can have had.
@@ -32,12 +34,20 @@ pub(crate) struct Losses(Vec<(Tree, Vec<u8>, Vec<PageId>)>);
 
 impl Losses {
     /// Before the change. Refuses it if the message is whole. Any other change has none.
+    /// Nothing is given up but for a page that is `without_source`.
     pub fn of(
         pages: &mut dyn ReadPages,
         call: &Call,
         change: &Change,
         is_lost: &dyn Fn(PageId) -> bool,
+        without_source: &BTreeSet<PageId>,
     ) -> Result<Self> {
+        if let Change::GiveUpAccounts { page, .. } = change
+            && !without_source.contains(page)
+            && is_damaged(pages, *page)?
+        {
+            return Err(Refusal::Unavailable.into());
+        }
         let Change::GiveUp { folder, uid } = change else {
             return Ok(Self::default());
         };
@@ -54,7 +64,7 @@ impl Losses {
         };
         let stored: StoredMessage = records::require(pages, tree, &keys::stored(id, Part::Record))?;
         let own = [Part::Structure, Part::LastPiece].map(|part| keys::stored(id, part));
-        let (mut values, mut is_whole) = (Vec::new(), true);
+        let (mut values, mut is_whole, mut may_return) = (Vec::new(), true, true);
         for key in own
             .into_iter()
             .chain(stored.uploaded.map(|it| keys::upload(it.0)))
@@ -65,12 +75,15 @@ impl Losses {
                 lost.extend(all.into_iter().filter(|&page| is_lost(page)));
             }
             for &page in &lost {
-                is_whole = is_whole && !is_damaged(pages, page)?;
+                if may_return && is_damaged(pages, page)? {
+                    (is_whole, may_return) = (false, !without_source.contains(&page));
+                }
             }
             values.push((tree, key.to_vec(), lost));
         }
         match is_whole {
             true => Err(Stop::invalid("that message needs no lost page")),
+            false if may_return => Err(Refusal::Unavailable.into()),
             false => Ok(Self(values)),
         }
     }

@@ -19,7 +19,7 @@ use super::{Result, Stop, keys, receipts, records};
 use crate::{Address, FolderId};
 
 pub(super) const TREE: Tree = Tree::fixed(2);
-const HIGHEST_FOLDER: &[u8] = &[0];
+pub(super) const HIGHEST_FOLDER: &[u8] = &[0];
 const GRAVE: u8 = 1;
 const FORMER: u8 = 2;
 const MAX_GRAVES_AT_ONCE: usize = 256;
@@ -57,7 +57,6 @@ pub(super) fn back_up(pages: &mut dyn WritePages) -> Result<()> {
 
 /// After a node has been cut out.
 pub(super) fn make_up_for_loss(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<()> {
-    while TREE.cut_out(pages, HIGHEST_FOLDER)?.is_some() {}
     let known = match records::get(pages, TREE, HIGHEST_FOLDER)? {
         None => records::get(pages, receipts::TREE, receipts::HIGHEST_BURIED)?,
         kept => kept,

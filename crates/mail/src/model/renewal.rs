@@ -1,7 +1,9 @@
 //! Makes a lost page anew, if every mailbox needs it and it holds nothing of any.
 
-use candor_store::{PageId, WritePages};
-use candor_tree::{Tree, space};
+use std::collections::BTreeSet;
+
+use candor_store::{Interrupt, PageId, WritePages};
+use candor_tree::{Tree, space, value};
 
 use super::owners::{Node, is_damaged};
 use super::stop::unless_damaged;
@@ -39,17 +41,30 @@ pub(crate) fn renew(
     Ok(true)
 }
 
-/// Cuts the node out of its tree. False if it is sound, or is no longer there.
-pub(crate) fn cut_out(pages: &mut dyn WritePages, node: &Node, unix_seconds: u64) -> Result<bool> {
+/// Cuts the node out of its tree. False if it is sound, or is no longer there. It stops at a node
+/// that is not `without_source`.
+pub(crate) fn cut_out(
+    pages: &mut dyn WritePages,
+    node: &Node,
+    without_source: &BTreeSet<PageId>,
+    unix_seconds: u64,
+) -> Result<bool> {
     let Node { page, tree, key } = node;
+    let cut = |pages: &mut dyn WritePages, key: &[u8]| -> Result<bool> {
+        match tree.cut_out(pages, key)? {
+            Some(page) if !without_source.contains(&page) => Err(Interrupt::Damaged(page).into()),
+            page => Ok(page.is_some()),
+        }
+    };
     let is_fixed = [graveyard::TREE, ledger::TREE].contains(tree);
     if !is_fixed && !graveyard::holds(pages, *tree)?
         || tree.survey(pages, key, |_| {})?.path.last() != Some(page)
-        || tree.cut_out(pages, key)?.is_none()
+        || !cut(pages, key)?
     {
         return Ok(false);
     }
     if *tree == graveyard::TREE {
+        while cut(pages, graveyard::HIGHEST_FOLDER)? {}
         graveyard::make_up_for_loss(pages, unix_seconds)?;
     }
     Ok(true)
@@ -59,6 +74,7 @@ pub(crate) fn cut_out(pages: &mut dyn WritePages, node: &Node, unix_seconds: u64
 pub(crate) fn forget(pages: &mut dyn WritePages, page: PageId) -> Result<bool> {
     let is_lost = !space::is_reserved(page) && is_damaged(pages, page)?;
     if is_lost {
+        value::forget_drafts_near(pages, page)?;
         pages.overwrite(page)?;
     }
     Ok(is_lost)

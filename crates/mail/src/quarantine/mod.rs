@@ -133,6 +133,18 @@ impl Quarantine {
         }
     }
 
+    /// A long change has ended, and may have deleted the mail that had the mailbox's lost pages.
+    pub fn search_again(&mut self, address: &Address) {
+        if !self.register.has_mailbox(address) {
+            return;
+        }
+        for page in self.register.pages_of(address) {
+            self.register.remove(page);
+            self.register.unowned.insert(page);
+        }
+        (self.suspects).insert(address.clone(), Walk::of_account(address.clone()));
+    }
+
     pub fn lists(&self, page: PageId) -> bool {
         self.register.contains(page)
     }
@@ -162,7 +174,7 @@ impl Quarantine {
         });
         self.to_recheck = may_have_changed.map(|(page, _)| page).collect();
         self.plan_renewals(now);
-        self.write_offs.plan(&mut self.register, now);
+        self.write_offs.plan(replica, &mut self.register, now);
         self.next_review = now + REVIEW_EVERY + REVIEW_REST_A_PAGE * self.register.len() as u32;
     }
 

@@ -1,7 +1,7 @@
 //! Gives up the lost pages that hold no mailbox's mail, and that nothing else has made sound.
 //!
-//! Such a page is *written off* once a source has had some time to return, and is then looked for
-//! again. A node of a deleted account, of the graveyard or of the ledger is cut out of its tree.
+//! Such a page is *written off* once a source has had some time to return and none is down. It is
+//! then looked for again. A node of a deleted account, of the graveyard or of the ledger is cut out.
 //! A page that two walks have not met is overwritten, if the second could look under every node.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,7 +33,7 @@ enum Due {
 }
 
 impl WriteOffs {
-    pub fn plan(&mut self, register: &mut Register, now: Duration) {
+    pub fn plan(&mut self, replica: &Replica, register: &mut Register, now: Duration) {
         let mut overdue = Vec::new();
         for (page, owner) in register.iter() {
             let holds_no_mail = matches!(
@@ -41,7 +41,10 @@ impl WriteOffs {
                 Some(Owner::DeletedMail | Owner::Graveyard | Owner::QuarantineList)
                     | Some(Owner::Receipts | Owner::Drafts)
             );
-            if holds_no_mail && *self.look_at.entry(page).or_insert(now + AWAIT_SOURCE) <= now {
+            if holds_no_mail
+                && *self.look_at.entry(page).or_insert(now + AWAIT_SOURCE) <= now
+                && replica.has_no_source(page)
+            {
                 overdue.push(page);
             }
         }
@@ -89,10 +92,13 @@ impl Quarantine {
         unix_seconds: u64,
     ) -> Result<Outcome, Stop> {
         let (page, is_done) = match *self.write_offs.due.last().expect("the task is due") {
-            Due::Node(ref node) => (
-                node.page,
-                replica.write(job, |pages| renewal::cut_out(pages, node, unix_seconds))?,
-            ),
+            Due::Node(ref node) => {
+                let without_source = replica.pages_without_source();
+                let is_cut = replica.write(job, |pages| {
+                    renewal::cut_out(pages, node, &without_source, unix_seconds)
+                })?;
+                (node.page, is_cut)
+            }
             Due::Unreferenced(page, version) => (
                 page,
                 self.register.hidden.contains(&page)

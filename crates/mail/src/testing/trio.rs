@@ -144,6 +144,12 @@ impl Trio {
             .extend(NODES.map(|peer| (peer, Input::PeerDown(node))));
     }
 
+    /// A dead copy's node is back, and the copy does not answer yet.
+    pub fn link(&mut self, node: NodeId) {
+        self.inputs
+            .extend(NODES.map(|peer| (peer, Input::PeerUp(node))));
+    }
+
     fn serving(&self) -> Option<NodeId> {
         let mut copies = self.copies.iter();
         copies.find_map(|(&node, copy)| copy.replica().serving().map(|_| node))

@@ -151,6 +151,7 @@ impl Admin {
                     rack: self.overseer.rack_of(id),
                     draining: draining.contains(&id),
                     old_copies: survey.old_copies(host, id),
+                    silent_old_copies: survey.silent_old_copies(host, id),
                     ..survey.node(id, suspects.remove(&id))
                 })
                 .collect(),

@@ -1,13 +1,16 @@
 //! `GET /v1/quarantine`: the pages that no source can supply, and the mailboxes that need them.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_disk::DatabaseId;
-use candor_mail::{Address, Change, LostPage, Operation, Owner};
+use candor_mail::{Address, Answer, Change, LostPage, Operation, Owner, Refusal};
 use candor_mail::{QuarantineReport, QuarantinedMailbox};
 use candor_store::PageId;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use super::error::parse_body;
 use super::status::Survey;
@@ -15,6 +18,11 @@ use super::{ApiError, Shared};
 
 /// The most mailboxes, and the most pages, in one answer.
 const MAX_LISTED: usize = 4096;
+/// After a node's return or a verification, the active needs a moment to ask every source again.
+const SOURCES_PATIENCE: Duration = Duration::from_secs(15);
+const ASK_AGAIN_DELAY: Duration = Duration::from_millis(500);
+pub const AWAITS_SOURCES: &str = "the active has yet to hear from every other copy, and from the \
+    archive if there is one, that they lack the page. See `candor status`, and try again";
 
 /// The lists may be cut short. The counts never are. A database that has no active is left out.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -81,7 +89,13 @@ pub async fn give_up_accounts(
         if accept_data_loss {
             tracing::warn!("database {database}: asked to give up page {page}. {reason}");
             let change = Operation::Change(Change::GiveUpAccounts { page, from });
-            admin.host().ask_database(database, change).await?;
+            match once_sources_answer(|| admin.host().ask_database(database, change.clone())).await
+            {
+                Err(Refusal::Unavailable) => {
+                    return Err(ApiError::Misplaced(AWAITS_SOURCES.into()));
+                }
+                answer => answer?,
+            };
         }
         pages.push(Page {
             database,
@@ -90,6 +104,19 @@ pub async fn give_up_accounts(
         });
     }
     Ok(Json(pages))
+}
+
+/// Repeats an order to give something up while the active says to try again.
+pub async fn once_sources_answer<Asking: Future<Output = Result<Answer, Refusal>>>(
+    ask: impl Fn() -> Asking,
+) -> Result<Answer, Refusal> {
+    let deadline = Instant::now() + SOURCES_PATIENCE;
+    loop {
+        match ask().await {
+            Err(Refusal::Unavailable) if Instant::now() < deadline => sleep(ASK_AGAIN_DELAY).await,
+            answer => return answer,
+        }
+    }
 }
 
 impl Quarantine {

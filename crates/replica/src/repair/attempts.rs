@@ -28,6 +28,8 @@ struct Attempt {
     /// A short walk of the log has failed. A long one comes after the peers.
     needs_long_walk: bool,
     failed_rounds: u32,
+    /// How many rounds had failed when the archive was first, and last, searched to the end.
+    archive_searched_after: Option<(u32, u32)>,
     rests_until: Duration,
 }
 
@@ -50,6 +52,23 @@ impl Attempts {
 
     pub fn is_exhausted(&self, page: PageId) -> bool {
         (self.pages.get(&page)).is_some_and(|attempt| attempt.failed_rounds >= ROUNDS_TO_DESPAIR)
+    }
+
+    /// Whole rounds have failed between two searches. So the log has had time to roll an older image
+    /// forward, and they did not both go by one listing of a folder that was just going away.
+    pub fn has_exhausted_archive(&self, page: PageId) -> bool {
+        self.pages.get(&page).is_some_and(|attempt| {
+            (attempt.archive_searched_after)
+                .is_some_and(|(first, last)| last - first >= ROUNDS_TO_DESPAIR)
+        })
+    }
+
+    pub fn archive_searched(&mut self, page: PageId) {
+        if let Some(attempt) = self.pages.get_mut(&page) {
+            let rounds = attempt.failed_rounds;
+            let first = attempt.archive_searched_after.map_or(rounds, |it| it.0);
+            attempt.archive_searched_after = Some((first, rounds));
+        }
     }
 
     pub fn may_try(&self, page: PageId, supplier: Supplier) -> bool {

@@ -62,6 +62,7 @@ impl Cluster {
     pub(super) fn fetch_archived(&mut self, node: NodeId, id: ReadId, wanted: Vec<(PageId, Lsn)>) {
         let archive = self.archive.as_ref().expect("repair was told of one");
         let fault = archive.faults[self.random.random_range(..archive.faults.len())];
+        let searched = wanted.iter().map(|it| it.0).collect();
         let found = self.archived(
             wanted,
             archive.lag_bytes,
@@ -74,15 +75,16 @@ impl Cluster {
             (PageId(page.0 + shift), Bytes::from(image))
         };
         let images = found.into_iter().map(spoil).collect();
-        let answer = |images| Local::Input(Input::Archived(id, images));
+        let answer = Local::Input(Input::Archived(id, images, searched));
+        let silence = Local::Input(Input::Archived(id, Vec::new(), Vec::new()));
         let delay = micros(&mut self.random, 20_000, 80_000);
         match fault {
-            Some(ArchiveFault::Down) => self.tell(node, delay, answer(Vec::new())),
+            Some(ArchiveFault::Down) => self.tell(node, delay, silence),
             Some(ArchiveFault::Late) => {
-                self.tell(node, ANSWER_TIMEOUT, answer(Vec::new()));
-                self.tell(node, ANSWER_TIMEOUT + delay * 10, answer(images));
+                self.tell(node, ANSWER_TIMEOUT, silence);
+                self.tell(node, ANSWER_TIMEOUT + delay * 10, answer);
             }
-            _ => self.tell(node, delay, answer(images)),
+            _ => self.tell(node, delay, answer),
         }
     }
 

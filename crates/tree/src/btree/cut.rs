@@ -1,11 +1,11 @@
 //! Going on without a node that no copy has.
 
-use candor_store::{PageId, WritePages};
+use candor_store::{PageId, ReadPages, WritePages};
 
 use super::Tree;
 use super::node::Node;
 use super::remove::remove_entries;
-use crate::error::Result;
+use crate::error::{Result, unless_damaged};
 use crate::space::{self, Extent};
 use crate::value;
 
@@ -34,5 +34,29 @@ impl Tree {
         }
         value::forget_empty_drafts_of(pages, self)?;
         Ok(Some(lost))
+    }
+
+    /// Whether the page is a branch below the root. It reads only the nodes above the lowest branches.
+    pub(crate) fn has_branch(
+        self,
+        pages: &mut (impl ReadPages + ?Sized),
+        branch: PageId,
+    ) -> Result<bool> {
+        let mut parents = vec![(self.root, None)];
+        while let Some((page, level)) = parents.pop() {
+            let node = unless_damaged(Node::read(pages, page))?;
+            let is_parent = |it: &Node| it.level() > 1 && level.is_none_or(|at| at == it.level());
+            let Some(node) = node.filter(is_parent) else {
+                continue;
+            };
+            for index in 0..node.count() {
+                match node.child(index)? {
+                    child if child == branch => return Ok(true),
+                    child if node.level() > 2 => parents.push((child, Some(node.level() - 1))),
+                    _ => {}
+                }
+            }
+        }
+        Ok(false)
     }
 }

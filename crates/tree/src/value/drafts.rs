@@ -99,6 +99,19 @@ pub(crate) fn forget_empty_drafts_of(
     Ok(())
 }
 
+/// Before a page that no tree in use has is zeroed. If it is a branch of a tree that was given up,
+/// that tree will make no sense, so its drafts are taken off the list. They stay allocated.
+pub fn forget_drafts_near(pages: &mut (impl WritePages + ?Sized), page: PageId) -> Result<()> {
+    let mut owners = Tree::DRAFTS.forward(KeyRange::prefix(&[BY_OWNER]));
+    let mut entry_keys = Vec::new();
+    while let Some(entry_key) = next_key(pages, &mut owners)? {
+        if parse_value(&entry_key, 1)?.tree.has_branch(pages, page)? {
+            entry_keys.push(entry_key);
+        }
+    }
+    (entry_keys.iter()).try_for_each(|key| parse_value(key, 1)?.set_stamp(pages, None))
+}
+
 /// Visits every draft. With the finished values, these own all the body pages.
 pub fn visit_drafts(
     pages: &mut (impl ReadPages + ?Sized),

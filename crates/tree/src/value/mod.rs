@@ -19,8 +19,8 @@ use crate::btree::{self, Tree};
 use crate::error::{Result, TreeError, check_key_length, check_value_length};
 use crate::step::{self, Progress};
 use drafts::Stamp;
+pub use drafts::{forget_drafts_near, open_drafts, reclaim_drafts, visit_drafts};
 pub(crate) use drafts::{forget_empty_drafts_of, reclaim_drafts_of};
-pub use drafts::{open_drafts, reclaim_drafts, visit_drafts};
 
 /// The longest chunk. Chunks of just this size waste no room.
 pub const CHUNK_BYTES: usize = 16 * PAYLOAD_BYTES;

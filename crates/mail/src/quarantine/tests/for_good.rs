@@ -55,6 +55,69 @@ fn a_long_message_is_given_up_with_its_last_copy_even_across_a_crash() {
     assert_eq!(trio.owners(), []);
 }
 
+/// Only a passive has the page, and that is away.
+fn hide_the_last_source(trio: &mut Trio, page: PageId) -> NodeId {
+    let images = trio.lose(&[page]);
+    let away = NodeId((trio.active_node().0 + 1) % 3);
+    trio.kill(away);
+    trio.write_page(away, page, &images[0]);
+    trio.scrub_until_named(1);
+    away
+}
+
+#[test]
+fn nothing_is_given_up_before_every_copy_has_answered() {
+    let (page, from) = (DIRECTORY, String::new());
+    for change in [give_up(1), Change::GiveUpAccounts { page, from }] {
+        let (mut trio, inbox) = with_mail();
+        let page = match change {
+            Change::GiveUp { .. } => trio.body_page(b'a'),
+            _ => DIRECTORY,
+        };
+        let away = hide_the_last_source(&mut trio, page);
+        assert_eq!(trio.change(ANN, change.clone()), TRY_AGAIN);
+        trio.link(away);
+        trio.run_for(20 * SECOND);
+        assert_eq!(trio.change(ANN, change), TRY_AGAIN);
+        trio.restart();
+        assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
+    }
+}
+
+#[test]
+fn no_node_is_cut_out_while_a_copy_is_away() {
+    let (mut trio, _) = with_mail();
+    trio.change(BOB, Change::DeleteAccount).unwrap();
+    hide_the_last_source(&mut trio, GRAVEYARD);
+    trio.run_for(320 * SECOND);
+    assert_eq!(trio.owners(), [Some(Owner::Graveyard)]);
+}
+
+#[test]
+fn a_mailbox_takes_mail_again_if_a_stopped_expunge_takes_its_lost_message() {
+    let (mut trio, folder) = with_mail();
+    for _ in 0..12 {
+        trio.change(ANN, copy(folder, set(2..=u32::MAX), INBOX, false))
+            .unwrap();
+    }
+    trio.change(ANN, upload(0)).unwrap();
+    let Ok(Answer::Appended { uid, .. }) = trio.change(ANN, append_uploaded(1)) else {
+        panic!("not saved");
+    };
+    trio.change(ANN, add(folder, set(2..=u32::MAX), Flags::DELETED))
+        .unwrap();
+    trio.restart();
+    trio.lose(&[trio.page_with(&text(0, 600))]);
+    trio.begin_and_crash(ANN, Change::Expunge { folder, uids: None });
+    trio.scrub_until_named(1);
+    trio.restart();
+    trio.scrub_until_named(1);
+    assert_eq!(trio.ask(ANN, Query::Usage), TRY_AGAIN);
+    trio.change(ANN, give_up(uid.0)).unwrap();
+    trio.run_for(10 * SECOND);
+    assert_eq!((trio.owners(), trio.messages(ANN)), (vec![], 1));
+}
+
 #[test]
 fn accounts_are_created_and_deleted_though_the_graveyard_is_lost() {
     let (mut trio, _) = with_mail();
@@ -144,4 +207,58 @@ fn the_accounts_of_a_lost_directory_page_can_be_given_up_and_made_again() {
     assert_eq!(trio.ask(BOB, Query::Recipient), Err(Refusal::NoSuchAccount));
     trio.run_for(320 * SECOND);
     assert_eq!((trio.owners(), trio.pending_pages()), (vec![], 0));
+}
+
+/// The list of drafts still leads into that tree, where a branch has become an empty leaf.
+#[test]
+fn space_is_freed_after_a_given_up_account_has_had_an_upload_under_a_lost_branch() {
+    let (mut trio, _) = with_mail();
+    for _ in 0..6000 {
+        trio.change(ANN, append(message(2000))).unwrap();
+    }
+    let pages = (7..trio.active().replica().store().page_count()).map(PageId);
+    trio.change(ANN, upload(0)).unwrap();
+    trio.restart();
+    let level = |page| trio.read_page(page)[PAGE_BYTES - candor_store::PAYLOAD_BYTES];
+    let branches = Vec::from_iter(pages.filter(|&it| level(it) == 1));
+    assert!(branches.len() > 1);
+    trio.lose(&[&branches[..], &[DIRECTORY]].concat());
+    trio.scrub_until_named(branches.len() + 1);
+    let (page, from) = (DIRECTORY, String::new());
+    trio.change(BOB, Change::GiveUpAccounts { page, from })
+        .unwrap();
+    trio.run_for(320 * SECOND);
+    assert_eq!((trio.owners(), trio.pending_pages()), (vec![], 0));
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    trio.run_for(UPLOAD_LEASE + 10 * SECOND);
+    trio.change(ANN, letter(b'd')).unwrap();
+    trio.run_for(SECOND);
+}
+
+#[test]
+fn a_graveyard_that_has_lost_all_its_leaves_goes_on() {
+    let (mut trio, inbox) = with_mail();
+    let names = Vec::from_iter((0..900).map(|it| format!("gone{it:03}@example.org")));
+    for names in names.chunks(100) {
+        trio.change(ANN, create_accounts(names)).unwrap();
+    }
+    for name in &names {
+        trio.change(name, Change::DeleteAccount).unwrap();
+    }
+    trio.restart();
+    let pages = (7..trio.active().replica().store().page_count()).map(PageId);
+    let is_leaf = |&page: &PageId| {
+        let image = trio.read_page(page);
+        let keys = image[..PAGE_BYTES].windows(5);
+        keys.filter(|it| *it == b"\x02gone").count() > 5
+    };
+    let leaves = Vec::from_iter(pages.filter(is_leaf));
+    assert!(leaves.len() > 1);
+    trio.lose(&leaves);
+    trio.scrub_until_named(leaves.len());
+    trio.run_for(320 * SECOND);
+    assert_eq!((trio.owners(), trio.pending_pages()), (vec![], 0));
+    trio.change(ANN, create_accounts(&names[..1])).unwrap();
+    trio.change(&names[0], Change::DeleteAccount).unwrap();
+    assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
 }

@@ -41,6 +41,9 @@ pub struct NodeStatus {
     /// Known only while it is up.
     #[serde(default)]
     pub old_copies: Vec<DatabaseId>,
+    /// The databases of which it may have an old copy that cannot be asked for a page.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent_old_copies: Vec<DatabaseId>,
     /// How reads, and so all checks, reach its disk. Set while it is up.
     pub read_path: Option<ReadPath>,
     /// Absent if the node is down, or its disk does not tell its size.
@@ -132,10 +135,9 @@ impl ClusterStatus {
     pub fn silent_sources(&self, database: DatabaseId) -> Vec<NodeId> {
         let own = self.databases.iter().filter(|it| it.id == database);
         let down = (own.flat_map(|it| &it.copies)).filter(|it| it.state == CopyState::Down);
-        let emptied = self.nodes.iter().filter(|it| self.may_hide_old_copies(it));
-        down.map(|it| it.node)
-            .chain(emptied.map(|it| it.id))
-            .collect()
+        let old = (self.nodes.iter())
+            .filter(|it| it.silent_old_copies.contains(&database) || self.may_hide_old_copies(it));
+        down.map(|it| it.node).chain(old.map(|it| it.id)).collect()
     }
 
     /// Whether the node is down, and all its copies have moved away.

@@ -45,6 +45,7 @@ impl Survey {
             rack: String::new(),
             draining: false,
             old_copies: Vec::new(),
+            silent_old_copies: Vec::new(),
             read_path,
             disk,
             suspected: suspect.map(Into::into),
@@ -65,6 +66,23 @@ impl Survey {
             .into_iter()
             .flat_map(|it| it.copies.keys());
         copies.copied().filter(has_left).collect()
+    }
+
+    pub fn silent_old_copies(&self, host: &Host, node: NodeId) -> Vec<DatabaseId> {
+        let Some(report) = self.0.get(&node) else {
+            let may_have_left = |id: &DatabaseId| {
+                host.assignment(*id).is_some_and(|it| {
+                    it.hosts().all(|host| host != node)
+                        && it.may_have_left(node, &host.layout().copies(*id))
+                })
+            };
+            return host.layout().database_ids().filter(may_have_left).collect();
+        };
+        let mut old = self.old_copies(host, node);
+        old.retain(
+            |id| !matches!(&report.copies[id], CopyReport::Open(it) if it.disk_trouble.is_none()),
+        );
+        old
     }
 
     pub fn open_copies(&self, database: DatabaseId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {

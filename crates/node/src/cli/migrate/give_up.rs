@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use candor_mail::{Address, Answer, Change, Operation, Query, Uid};
+use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, Uid};
 use candor_protocol::MailService;
 
 use super::remote::Remote;
+use crate::admin::quarantine::{AWAITS_SOURCES, once_sources_answer};
 use crate::admin::status::ClusterStatus;
 use crate::admin::users::User;
 use crate::cli::client::Client;
@@ -16,7 +17,8 @@ use crate::process::say;
 /// A mailbox is held for a moment longer if it is still being searched for lost pages.
 const LOOKS: u32 = 20;
 const LOOK_AGAIN_DELAY: Duration = Duration::from_millis(250);
-const START_AFRESH: &str = "If its index has lost a page, only the whole mailbox can be given up: \
+const START_AFRESH: &str = "If its index has lost a page, and no node or archive that is down may \
+    have it, only the whole mailbox can be given up: \
     `candor user delete`, `candor user add`, and `candor migrate` from this Maildir";
 
 pub async fn run(
@@ -38,8 +40,12 @@ pub async fn run(
     for (folder, uid) in lost.iter().cloned() {
         let name = format!("UID {} in {folder:?}", uid.0);
         let change = Operation::Change(Change::GiveUp { folder, uid });
-        let answer = remote.ask(address, change).await;
-        answer.with_context(|| format!("cannot give up {name}; try again. {START_AFRESH}"))?;
+        match once_sources_answer(|| remote.ask(address, change.clone())).await {
+            Err(Refusal::Unavailable) => {
+                bail!("cannot give up {name}. Most likely {AWAITS_SOURCES}. {START_AFRESH}")
+            }
+            answer => answer.with_context(|| format!("cannot give up {name}; try again"))?,
+        };
         say(format_args!("GIVEN UP: {name}"));
     }
     let messages = count(lost.len() as u64, "message");
@@ -51,5 +57,7 @@ pub async fn run(
         }
         tokio::time::sleep(LOOK_AGAIN_DELAY).await;
     }
-    bail!("gave up {messages}, but the mailbox is still read-only. {START_AFRESH}")
+    bail!(
+        "gave up {messages}, but the mailbox is still read-only. Run this once more. {START_AFRESH}"
+    )
 }

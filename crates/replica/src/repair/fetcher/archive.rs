@@ -25,8 +25,21 @@ impl Fetcher {
         self.send(cx, Supplier::Archive, pages, urgency)
     }
 
-    /// An archive that is down counts as one that lacks the pages, like a peer that is.
-    pub fn archive_answered(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Bytes)>) {
+    /// Every other copy is up and has failed the page, and so has the archive if there is one.
+    pub fn has_no_source(&self, cx: &Context, page: PageId) -> bool {
+        self.is_exhausted(page)
+            && cx.peers().iter().all(|peer| cx.up.contains(peer))
+            && (!cx.pacer.has_archive() || self.attempts.has_exhausted_archive(page))
+    }
+
+    /// An archive that is down ends a round as one that lacks the pages, like a peer that is.
+    pub fn archive_answered(
+        &mut self,
+        cx: &mut Context,
+        id: ReadId,
+        images: Vec<(PageId, Bytes)>,
+        searched: Vec<PageId>,
+    ) {
         // How long it took says nothing of a queue: some pages take one request, and some many.
         if let Some(request) = self.requests.get_mut(&id) {
             request.grant.at = cx.now;
@@ -46,6 +59,9 @@ impl Fetcher {
             if cx.store.pending().contains(page.0) {
                 self.attempts.failed(page, Supplier::Archive, true);
             }
+        }
+        for page in searched {
+            self.attempts.archive_searched(page);
         }
     }
 }
