@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use crate::disk::Backlog;
 use crate::peers::Asker;
 use crate::push::{Interest, Interests, Recipient, Word};
 use crate::wire::{Frame, Question, Response};
@@ -311,6 +312,9 @@ impl HostedCopy {
         {
             open.alarm = Some(alarm);
             self.alarm_set.notify_one();
+        }
+        if open.database.replica().is_far_behind() {
+            host.0.disk.hurry(Backlog::Lag);
         }
         let is_serving = open.database.replica().serving().is_some();
         if is_serving && !open.was_serving {

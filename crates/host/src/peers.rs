@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::Host;
 use crate::copy::Work;
+use crate::disk::Backlog;
 use crate::push::{Debt, Interest};
 use crate::relays::{Relays, Room};
 use crate::wire::{Frame, Question, Response};
@@ -208,6 +209,7 @@ impl LinkHandler for Host {
     fn down(&self, node: NodeId) {
         self.0.copies.note_link(node, false);
         self.0.health.peer_down(self.now().monotonic, node);
+        self.0.disk.hurry(Backlog::Failover);
         self.tell_copies(|| Input::PeerDown(node));
         self.0.questions.give_up_on(node);
         self.doubt_hints_from(node);

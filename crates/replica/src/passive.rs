@@ -93,6 +93,12 @@ impl Passive {
         matches!(&self.stage, Stage::Streaming(stream) if stream.ack.caught_up)
     }
 
+    /// Most of what the leader may send waits for room in the store.
+    pub fn is_far_behind(&self, cx: &Context) -> bool {
+        matches!(&self.stage, Stage::Streaming(stream)
+            if stream.next > cx.store.end().position + WINDOW_BYTES * 3 / 4)
+    }
+
     /// The end of the leader's log when this copy began to catch up, once it has.
     pub fn caught_up_with(&self) -> Option<Position> {
         match &self.stage {

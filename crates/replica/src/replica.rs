@@ -99,7 +99,9 @@ impl Replica {
                 self.role.peer_changed(cx, node);
             }
             Input::PeerDown(node) => {
-                cx.up.remove(&node);
+                if cx.up.remove(&node) && cx.peers().contains(&node) {
+                    self.repair.retention.copy_went(cx);
+                }
                 self.role.peer_changed(cx, node);
             }
             Input::Coordinator(reply) => {
@@ -283,6 +285,11 @@ impl Replica {
             Role::Active(active) => self.repair.hedges.alarm_or(active.alarm),
             _ => None,
         }
+    }
+
+    /// A passive whose disk does not keep pace with its active.
+    pub fn is_far_behind(&self) -> bool {
+        matches!(&self.role, Role::Passive(passive) if passive.is_far_behind(&self.cx))
     }
 
     pub fn store(&self) -> &Store {

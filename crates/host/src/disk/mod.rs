@@ -3,6 +3,7 @@
 //! Plain reads and writes go in batches through io_uring. Threads do the rest, and do everything
 //! where there is no ring, no direct I/O, or a fault injector in between.
 
+mod haste;
 mod pool;
 mod results;
 mod ring;
@@ -10,19 +11,19 @@ mod share;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use candor_disk::{Disk, DiskError, FileKind, Outcome, Request};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+pub(crate) use haste::Backlog;
+use haste::{Haste, USUAL_BYTES};
 use pool::Pool;
 use results::Results;
 use ring::RingThread;
 use share::{Priority, Share};
 
-/// About a millisecond of a fast disk's time. More in flight adds waiting, but no speed.
-const PAGE_WRITE_BYTES_IN_FLIGHT: usize = 1 << 20;
 const STUCK_AFTER: Duration = Duration::from_millis(50);
 
 type Then = Box<dyn FnOnce(Result<Outcome, DiskError>) + Send>;
@@ -34,6 +35,7 @@ pub(crate) struct DiskQueue {
     results: Arc<Results>,
     page_writes: Mutex<Share<(Request, Then)>>,
     page_write_came: Notify,
+    haste: Mutex<Haste>,
 }
 
 impl DiskQueue {
@@ -46,8 +48,9 @@ impl DiskQueue {
             pool,
             ring: ring.ok(),
             results: Results::start()?,
-            page_writes: Mutex::new(Share::new(PAGE_WRITE_BYTES_IN_FLIGHT)),
+            page_writes: Mutex::new(Share::new(USUAL_BYTES)),
             page_write_came: Notify::new(),
+            haste: Mutex::default(),
         });
         tokio::spawn(queue.clone().watch_page_writes());
         Ok(queue)
@@ -77,7 +80,14 @@ impl DiskQueue {
         self.page_write_came.notify_one();
     }
 
+    /// It takes effect when the next page write comes or ends.
+    pub fn hurry(&self, backlog: Backlog) {
+        self.haste.lock().note(backlog, Instant::now());
+    }
+
     fn run_page_writes(self: &Arc<Self>) {
+        let bound = self.haste.lock().bound(Instant::now());
+        self.page_writes.lock().set_limit(bound);
         for ((request, then), taken) in std::iter::from_fn(|| self.page_writes.lock().next()) {
             let queue = self.clone();
             let then = move |result| {
@@ -160,7 +170,7 @@ mod tests {
                     kind: FileKind::Pages,
                 },
                 offset: 0,
-                data: vec![Buffer::zeroed(PAGE_WRITE_BYTES_IN_FLIGHT).into()],
+                data: vec![Buffer::zeroed(USUAL_BYTES).into()],
                 sync: false,
             };
             let ended = ended.clone();

@@ -46,6 +46,10 @@ impl<T> Share<T> {
         self.waiting.insert(place, (priority, bytes, request));
     }
 
+    pub fn set_limit(&mut self, limit: usize) {
+        self.limit = limit;
+    }
+
     /// The request that may start now.
     pub fn next(&mut self) -> Option<(T, Taken)> {
         if self.under_way >= self.limit {

@@ -121,6 +121,7 @@ impl Repair {
         if !cx.store.has_pages() {
             return false;
         }
+        self.retention.heed_respite(cx);
         self.patrol
             .advance(cx, &mut self.log_patrol, &mut self.retention);
         self.retention.advance(cx, &mut self.log_patrol);

@@ -22,6 +22,10 @@ use crate::context::Context;
 use crate::{KeptLog, KeptLogAlarm, Notice};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// When a copy goes, all of a node's databases would begin to copy their log at once, and hold up
+/// the mail that waited for the failover. So the read-back is put off by a sixteenth of the ring
+/// for each second that is left of this.
+const RESPITE: Duration = Duration::from_secs(6);
 /// Read errors that last through this many tries are bad blocks, and the rest is saved without them.
 const TRIES_BEFORE_SKIPPING_BAD_BLOCKS: u32 = 20;
 /// For a disk that does not tell its size.
@@ -61,6 +65,7 @@ pub(crate) struct Retention {
     /// When to try again after a failure.
     writes_after: Duration,
     deletes_after: Duration,
+    respite_until: Duration,
     /// Log was given up for want of room, since the copies were last sound.
     has_given_up_log: bool,
     /// As of the last patrol.
@@ -75,6 +80,18 @@ impl Retention {
 
     pub fn status(&self) -> &KeptLog {
         &self.status
+    }
+
+    /// One that is behind goes on, or its writers would soon wait for all of its copying.
+    pub fn copy_went(&mut self, cx: &Context) {
+        if cx.store.can_put_off_read_back() {
+            self.respite_until = cx.now + RESPITE;
+        }
+    }
+
+    pub fn heed_respite(&self, cx: &mut Context) {
+        let left = self.respite_until.saturating_sub(cx.now);
+        cx.store.put_off_read_back(left.as_secs());
     }
 
     /// Why the log of the batch that is being read back must be kept, if it must.

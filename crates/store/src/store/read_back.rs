@@ -14,6 +14,7 @@
 //! | 3 | The read-back hurries |
 //! | 0 | Writers wait |
 //!
+//! For a few seconds after a copy has gone, all but the last can come later.
 //! A seed discards the whole ring, so before one every batch takes these steps at once.
 
 use std::collections::VecDeque;
@@ -42,6 +43,8 @@ pub(super) struct ReadBack {
     is_under_way: bool,
     /// A seed waits for the last batch to go.
     is_draining: bool,
+    /// The steps come that many sixteenths later.
+    put_off: u64,
 }
 
 impl ReadBack {
@@ -116,7 +119,17 @@ impl Store {
     /// Whether it is time for the step that comes that many sixteenths before the limit.
     fn is_step_due(&self, sixteenths: u64) -> bool {
         (self.read_back.is_draining && self.read_back.oldest().is_some())
-            || self.is_near_ring_limit(sixteenths)
+            || self.is_near_ring_limit(sixteenths - self.read_back.put_off)
+    }
+
+    /// Whether the ring has room for [`Store::put_off_read_back`] to spare the disk any copying.
+    pub fn can_put_off_read_back(&self) -> bool {
+        !self.is_near_ring_limit(4)
+    }
+
+    /// Lets the steps come up to three sixteenths of the ring later. The limit stays where it is.
+    pub fn put_off_read_back(&mut self, sixteenths: u64) {
+        self.read_back.put_off = sixteenths.min(3);
     }
 
     /// Nearly half of the time for the read-back has gone, and writers wait when all has.
