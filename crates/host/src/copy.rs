@@ -17,13 +17,12 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use crate::disk::Backlog;
+use crate::notice_log::NoticeLog;
 use crate::peers::Asker;
 use crate::push::{Interest, Interests, Recipient, Word};
 use crate::wire::{Frame, Question, Response};
 use crate::{CopyReport, Host};
 
-/// A storm of faults must not flood the log, nor be slowed by it.
-const MAX_WARNINGS_A_SECOND: u32 = 20;
 /// The runtime's timers are no finer.
 const ALARM_SLACK: Duration = Duration::from_millis(1);
 
@@ -61,7 +60,7 @@ struct Open {
     interests: Interests,
     /// The last that the other nodes were told of.
     told_epoch: Epoch,
-    warnings: (u64, u32),
+    notices: NoticeLog,
 }
 
 /// What leaves once the lock is released.
@@ -121,7 +120,7 @@ impl HostedCopy {
             was_serving: false,
             interests: Interests::default(),
             told_epoch: Epoch(0),
-            warnings: (0, 0),
+            notices: NoticeLog::default(),
         });
         drop(state);
         self.drive(host, []);
@@ -236,7 +235,7 @@ impl HostedCopy {
                         (ticket, report.map_or(Response::Nothing, Response::Chore))
                     }
                     Output::Action(Action::Notice(notice)) => {
-                        open.log(self.id, &notice, now);
+                        open.notices.write(self.id, &notice, now);
                         if let Notice::Fault(_) = notice {
                             host.report_storm();
                         }
@@ -431,23 +430,5 @@ impl Open {
             replica.store().applied().last.epoch,
             replica.leader(),
         )
-    }
-
-    fn log(&mut self, database: DatabaseId, notice: &Notice, now: Clock) {
-        if !notice.is_trouble() {
-            return tracing::info!("database {database}: {notice}");
-        }
-        let second = now.monotonic.as_secs();
-        let count = if self.warnings.0 == second {
-            self.warnings.1
-        } else {
-            0
-        };
-        self.warnings = (second, count.saturating_add(1));
-        match count {
-            ..MAX_WARNINGS_A_SECOND => tracing::warn!("database {database}: {notice}"),
-            MAX_WARNINGS_A_SECOND => tracing::warn!("database {database}: and more like these"),
-            _ => {}
-        }
     }
 }

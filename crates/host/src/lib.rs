@@ -15,6 +15,7 @@ mod keeper;
 mod lifecycle;
 mod members;
 mod moving;
+mod notice_log;
 mod peers;
 mod placements;
 mod push;

@@ -15,6 +15,8 @@ use crate::process;
 const BYTES_A_COPY: u64 = 64 << 20;
 /// About how much more the allocator can come to hold between two looks.
 const HEADROOM_BYTES: u64 = 32 << 20;
+/// A smaller bound has no room for huge pages, each of which stays whole for the sake of a few bytes.
+const LEAST_BOUND_FOR_HUGE_PAGES: u64 = 256 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Giving memory back takes the node away from its bound, but the load may still be there.
 const FRUGAL_FOR: Duration = Duration::from_secs(10);
@@ -29,10 +31,16 @@ static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
 
 /// Call this before any thread starts.
 pub fn set_up() {
-    // A huge page stays whole for the sake of a few bytes.
-    _ = rustix::thread::disable_transparent_huge_pages(true);
-    option_set(sys::mi_option_arena_purge_min_size, 64);
+    use_huge_pages(false);
     option_set(sys::mi_option_page_full_retain, 0);
+}
+
+/// A virtual disk takes each run of adjacent memory as a piece of its own. Without huge pages, one
+/// did a third as much direct I/O.
+fn use_huge_pages(yes: bool) {
+    _ = rustix::thread::disable_transparent_huge_pages(!yes);
+    let kib = if yes { 2048 } else { 64 };
+    option_set(sys::mi_option_arena_purge_min_size, kib);
 }
 
 /// For a thread that is out of work. Nobody else can give its memory back.
@@ -57,6 +65,7 @@ fn watch(host: &Host, cache_bytes: u64) {
             near_at = Some(Instant::now());
         }
         let is_frugal = near_at.is_some_and(|at| at.elapsed() < FRUGAL_FOR);
+        use_huge_pages(!is_frugal && bound >= LEAST_BOUND_FOR_HUGE_PAGES);
         if IS_FRUGAL.swap(is_frugal, Relaxed) != is_frugal {
             for (option, value) in if is_frugal { FRUGAL_OPTIONS } else { usual } {
                 option_set(option, value);
