@@ -31,6 +31,8 @@ pub struct Ring<T> {
     bell: Bell,
     hears_bell: bool,
     omits_syncs: bool,
+    /// Until the kernel has denied that.
+    commits_go_first: bool,
 }
 
 pub enum Ending {
@@ -53,6 +55,7 @@ impl<T> Ring<T> {
             bell: Bell::new()?,
             hears_bell: false,
             omits_syncs: false,
+            commits_go_first: true,
         })
     }
 
@@ -71,7 +74,8 @@ impl<T> Ring<T> {
         let Some(slot) = self.free.pop() else {
             return Some((request, tag));
         };
-        let (flight, _) = self.slots[slot].insert((Flight::new(shortcut, request), tag));
+        let flight = Flight::new(shortcut, request, self.commits_go_first);
+        let (flight, _) = self.slots[slot].insert((flight, tag));
         let entry = flight.entry(self.omits_syncs).user_data(slot as u64);
         self.push(&entry);
         None
@@ -94,6 +98,7 @@ impl<T> Ring<T> {
             let slot = completion.user_data() as usize;
             let (flight, tag) = self.slots[slot].take().expect("an entry ends once");
             self.free.push(slot);
+            self.commits_go_first &= !flight.was_denied_priority(completion.result());
             endings.push((tag, flight.land(completion.result())));
         }
         match entered {
