@@ -7,12 +7,9 @@ use std::os::fd::{AsFd, AsRawFd};
 use candor_disk::{Buffer, Request, Shortcut};
 use io_uring::types::Fd;
 use io_uring::{opcode, squeue};
-use rustix::io::{Errno, ReadWriteFlags};
+use rustix::io::ReadWriteFlags;
 
 use crate::Ending;
-
-/// The lowest level of the real-time class, which the kernel's scheduler serves before the others.
-const COMMIT_PRIORITY: u16 = 1 << 13 | 7;
 
 /// The kernel's `iovec`.
 #[repr(C)]
@@ -28,18 +25,11 @@ pub(crate) struct Flight {
     /// The buffers of a read.
     pieces: Vec<Buffer>,
     slices: Vec<Slice>,
-    priority: u16,
 }
 
 impl Flight {
-    pub fn new(shortcut: Shortcut, request: Request, commits_go_first: bool) -> Self {
-        let is_commit = matches!(request, Request::Write { sync: true, .. });
+    pub fn new(shortcut: Shortcut, request: Request) -> Self {
         Self {
-            priority: if is_commit && commits_go_first {
-                COMMIT_PRIORITY
-            } else {
-                0
-            },
             shortcut,
             request,
             pieces: Vec::new(),
@@ -48,7 +38,7 @@ impl Flight {
     }
 
     /// The entry points into this flight's heap memory. Call it once.
-    pub fn entry(&mut self, omits_syncs: bool) -> squeue::Entry {
+    pub fn entry(&mut self, omits_syncs: bool, commit_priority: u16) -> squeue::Entry {
         let file = Fd(self.shortcut.as_fd().as_raw_fd());
         // What would have to wait is declined. The kernel would give it to threads of its own,
         // where a checkpoint could take them all from the log.
@@ -86,7 +76,7 @@ impl Flight {
                 });
                 self.slices = slices.collect();
                 opcode::Writev::new(file, self.slices.as_ptr().cast(), self.slices.len() as u32)
-                    .ioprio(self.priority)
+                    .ioprio(if sync { commit_priority } else { 0 })
                     .offset(offset)
                     .rw_flags(flags.bits() as _)
                     .build()
@@ -97,16 +87,8 @@ impl Flight {
         }
     }
 
-    /// The priority takes `CAP_SYS_NICE`. Without that, the kernel does not begin the write.
-    pub fn was_denied_priority(&self, result: i32) -> bool {
-        self.priority != 0 && result == -Errno::PERM.raw_os_error()
-    }
-
     /// `result` is a count of bytes, or a negated error number.
     pub fn land(self, result: i32) -> Ending {
-        if self.was_denied_priority(result) {
-            return Ending::Declined(self.request);
-        }
         let transferred =
             usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
         match (self.shortcut).conclude(&self.request, transferred, self.pieces) {

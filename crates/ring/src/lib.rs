@@ -13,6 +13,7 @@ use candor_disk::{DiskError, Outcome, Request, Shortcut};
 use io_uring::types::Fd;
 use io_uring::{IoUring, cqueue, opcode, squeue};
 use rustix::event::PollFlags;
+use rustix::io::Errno;
 
 pub use bell::Bell;
 use flight::Flight;
@@ -21,6 +22,8 @@ use flight::Flight;
 pub const CAPACITY: usize = 127;
 /// Stands for the bell where other entries have the number of their slot.
 const BELL: u64 = u64::MAX;
+/// The lowest level of the real-time class, which the kernel's scheduler serves before the others.
+const URGENT: u16 = 1 << 13 | 7;
 
 /// Belongs to the thread that made it: the kernel refuses any other.
 pub struct Ring<T> {
@@ -31,8 +34,7 @@ pub struct Ring<T> {
     bell: Bell,
     hears_bell: bool,
     omits_syncs: bool,
-    /// Until the kernel has denied that.
-    commits_go_first: bool,
+    commit_priority: u16,
 }
 
 pub enum Ending {
@@ -48,15 +50,33 @@ impl<T> Ring<T> {
         let uring = (IoUring::builder().setup_single_issuer())
             .setup_defer_taskrun()
             .build(CAPACITY as u32 + 1)?;
-        Ok(Self {
+        let mut ring = Self {
             uring,
             slots: (0..CAPACITY).map(|_| None).collect(),
             free: (0..CAPACITY).collect(),
             bell: Bell::new()?,
             hears_bell: false,
             omits_syncs: false,
-            commits_go_first: true,
-        })
+            commit_priority: 0,
+        };
+        if ring.may_use_priority(URGENT)? {
+            ring.commit_priority = URGENT;
+        }
+        Ok(ring)
+    }
+
+    /// The kernel checks a write's priority before its file.
+    fn may_use_priority(&mut self, priority: u16) -> io::Result<bool> {
+        let nowhere = opcode::Write::new(Fd(-1), std::ptr::null(), 0);
+        self.push(&nowhere.ioprio(priority).build());
+        self.uring.submit_and_wait(1)?;
+        let result = self.uring.completion().next().map(|it| it.result());
+        Ok(result == Some(-Errno::BADF.raw_os_error()))
+    }
+
+    /// Whether synced writes pass what else is queued for a busy disk. That takes `CAP_SYS_NICE`.
+    pub fn commits_go_first(&self) -> bool {
+        self.commit_priority != 0
     }
 
     /// Breaks the ring on purpose, to show that the tests would notice: no write is synced.
@@ -74,9 +94,10 @@ impl<T> Ring<T> {
         let Some(slot) = self.free.pop() else {
             return Some((request, tag));
         };
-        let flight = Flight::new(shortcut, request, self.commits_go_first);
-        let (flight, _) = self.slots[slot].insert((flight, tag));
-        let entry = flight.entry(self.omits_syncs).user_data(slot as u64);
+        let (flight, _) = self.slots[slot].insert((Flight::new(shortcut, request), tag));
+        let entry = flight
+            .entry(self.omits_syncs, self.commit_priority)
+            .user_data(slot as u64);
         self.push(&entry);
         None
     }
@@ -98,7 +119,6 @@ impl<T> Ring<T> {
             let slot = completion.user_data() as usize;
             let (flight, tag) = self.slots[slot].take().expect("an entry ends once");
             self.free.push(slot);
-            self.commits_go_first &= !flight.was_denied_priority(completion.result());
             endings.push((tag, flight.land(completion.result())));
         }
         match entered {
@@ -111,8 +131,8 @@ impl<T> Ring<T> {
 
     #[expect(unsafe_code)]
     fn push(&mut self, entry: &squeue::Entry) {
-        // SAFETY: what the entry points to must stay valid until its completion. The bell's entry
-        // points to no memory. Any other points to heap memory that a flight in `slots` owns, as it
+        // SAFETY: what the entry points to must stay valid until its completion. The bell's entry and the
+        // empty write point to no memory. Any other points to heap memory that a flight in `slots` owns, as it
         // owns the descriptor. Nothing touches or frees a flight before its completion has been
         // read, not even `drop`.
         let pushed = unsafe { self.uring.submission().push(entry) };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use candor_disk::*;
 use candor_ring::{CAPACITY, Ending, Ring};
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tempfile::TempDir;
 
 const LOG: FileId = FileId {
@@ -121,4 +122,22 @@ fn the_bell_ends_a_turn_each_time() {
         assert!(rig.ring.turn().unwrap().is_empty());
         ringing.join().unwrap();
     }
+}
+
+#[test]
+fn commits_go_first_where_that_is_allowed_and_work_where_it_is_not() {
+    let Some(rig) = Rig::new() else { return };
+    // Each thread has its own capabilities, and each test its own thread.
+    let mut own = capabilities(None).unwrap();
+    let is_real_root = std::fs::read_to_string("/proc/self/uid_map")
+        .is_ok_and(|map| map.split_whitespace().eq(["0", "0", "4294967295"]));
+    if is_real_root && own.effective.contains(CapabilitySet::SYS_NICE) {
+        assert!(rig.ring.commits_go_first());
+    }
+    own.effective -= CapabilitySet::SYS_NICE | CapabilitySet::SYS_ADMIN;
+    set_capabilities(None, own).unwrap();
+    let mut rig = Rig::new().unwrap();
+    assert!(!rig.ring.commits_go_first());
+    rig.add(writing(0, &[1], true), 0);
+    assert!(!matches!(rig.finish(1)[0].1, Ending::Done(Err(_))));
 }

@@ -42,3 +42,18 @@ impl Haste {
         in_force.map(|it| it.0).max().unwrap_or(USUAL_BYTES)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_widest_bound_holds_until_its_backlog_is_over() {
+        let (mut haste, start) = (Haste::default(), Instant::now());
+        let at = |millis| start + Duration::from_millis(millis);
+        haste.note(Backlog::Failover, at(0));
+        haste.note(Backlog::Lag, at(2950));
+        let bounds = [2950, 3000, 3050].map(|millis| haste.bound(at(millis)) / USUAL_BYTES);
+        assert_eq!(bounds, [8, 2, 1]);
+    }
+}

@@ -159,22 +159,39 @@ mod tests {
         }
     }
 
+    fn long_write(database: DatabaseId) -> Request {
+        Request::Write {
+            file: FileId {
+                database,
+                kind: FileKind::Pages,
+            },
+            offset: 0,
+            data: vec![Buffer::zeroed(USUAL_BYTES).into()],
+            sync: false,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_backlog_has_more_pages_written_at_once() {
+        let at_once = |backlog: Option<Backlog>| {
+            let queue = DiskQueue::start(Arc::new(PartlyHung(MemoryDisk::new())), 1).unwrap();
+            backlog.into_iter().for_each(|it| queue.hurry(it));
+            let starts = |_: &usize| {
+                queue.submit(long_write(DatabaseId(0)), drop);
+                !queue.page_writes.lock().has_waiting()
+            };
+            (0..).take_while(starts).count()
+        };
+        assert_eq!([None, Some(Backlog::Failover)].map(at_once), [1, 8]);
+    }
+
     #[tokio::test]
     async fn a_page_file_that_hangs_does_not_stop_the_writes_of_another() {
         let queue = DiskQueue::start(Arc::new(PartlyHung(MemoryDisk::new())), 2).unwrap();
         let (ended, mut endings) = tokio::sync::mpsc::unbounded_channel();
         for database in [0, 0, 0, 1].map(DatabaseId) {
-            let request = Request::Write {
-                file: FileId {
-                    database,
-                    kind: FileKind::Pages,
-                },
-                offset: 0,
-                data: vec![Buffer::zeroed(USUAL_BYTES).into()],
-                sync: false,
-            };
             let ended = ended.clone();
-            queue.submit(request, move |_| _ = ended.send(database));
+            queue.submit(long_write(database), move |_| _ = ended.send(database));
         }
         let first = tokio::time::timeout(Duration::from_secs(30), endings.recv());
         assert_eq!(first.await, Ok(Some(DatabaseId(1))));

@@ -34,6 +34,9 @@ impl RingThread {
         let own = thread.clone();
         let work = move || match Ring::new() {
             Ok(ring) => {
+                if !ring.commits_go_first() {
+                    tracing::info!("no CAP_SYS_NICE, so commits wait their turn on a busy disk");
+                }
                 drop(started.send(Ok(ring.bell())));
                 own.work(ring, &pool);
             }

@@ -75,6 +75,21 @@ fn three_sound_copies_keep_nothing_beyond_the_ring() {
 }
 
 #[test]
+fn the_mail_of_the_first_seconds_without_a_copy_goes_before_the_copying_of_log() {
+    scenario(|cluster, [active, passive, away]| {
+        stop_clients(cluster);
+        cluster.kill(away);
+        while cluster.replica(active).store().can_put_off_read_back() {
+            cluster.deliver_to(active, COLD, LONG).unwrap();
+        }
+        cluster.run_for(PROMPT);
+        assert_eq!(cluster.count(Path::LogKept), 0);
+        let both_keep = |it: &Cluster| [active, passive].iter().all(|&at| kept_bytes(it, at) > 0);
+        assert!(cluster.run_until(7 * SECOND, both_keep));
+    });
+}
+
+#[test]
 fn a_page_that_two_disks_never_take_outlives_the_ring_while_the_third_node_is_down() {
     scenario(|cluster, [active, passive, away]| {
         let page = next_body_page(cluster);
