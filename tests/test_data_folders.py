@@ -139,6 +139,15 @@ class RemovedFiles(FolderCase):
         self.cluster.wait_healthy()
         self.assert_has_all_mail()
 
+    def test_logs_that_a_rotation_replaced_with_a_note_outlast_a_crash(self):
+        self.deliver()
+        for log in self.remove_logs():
+            log.write_text("logfile turned over\n")
+        self.deliver()
+        self.reboot_all()
+        self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+
     def test_folders_emptied_in_turn_under_running_nodes_are_not_new_at_the_next_boot(self):
         for node in (self.b, self.c):
             node.pause()

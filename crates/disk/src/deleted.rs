@@ -24,14 +24,15 @@ pub(crate) fn give_second_name(log: &Handle, path: &Path) {
     }
 }
 
-/// For a log that is about to be opened.
+/// For a log that is about to be opened. A rotation leaves no file, an empty one, or some text.
 pub(crate) fn restore_first_name(path: &Path) -> io::Result<()> {
-    let has_bytes = |path| match fs::metadata(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        named => named.map(|it| it.len() > 0),
+    // We write only whole blocks.
+    let likeness = |path| match fs::metadata(path).map(|it| it.len()) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        length => length.map(|it| (it > 0).then(|| it.is_multiple_of(BLOCK_BYTES as u64))),
     };
     let second = path.with_file_name(SECOND_NAME);
-    if !has_bytes(path)? && has_bytes(&second)? {
+    if likeness(path)? < likeness(&second)? {
         replace(path, |draft| fs::hard_link(&second, draft))?;
         tracing::error!("{} was deleted, and has been put back", path.display());
     }

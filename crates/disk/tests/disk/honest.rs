@@ -191,17 +191,31 @@ fn a_log_that_was_rotated_away_is_put_back() {
 fn a_deleted_log_outlasts_a_crash() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join(LOG.to_string());
-    for (number, is_rotated) in [(0, false), (1, true)] {
+    for (number, successor) in [(0, None), (1, Some("")), (2, Some("turned over\n"))] {
         let disk = FileDisk::open(folder.path()).unwrap();
         put(&disk, LOG, number, 7);
         disk.sync(LOG).unwrap();
         fs::remove_file(&path).unwrap();
-        if is_rotated {
-            fs::write(&path, "").unwrap();
+        if let Some(text) = successor {
+            fs::write(&path, text).unwrap();
         }
     }
     let disk = FileDisk::open(folder.path()).unwrap();
-    assert_eq!([0, 1].map(|at| get(&disk, LOG, at)), [page(7), page(7)]);
+    assert!((0..3).all(|at| get(&disk, LOG, at) == page(7)));
+}
+
+#[test]
+fn a_ring_that_a_backup_has_parted_from_the_log_is_linked_again_before_any_commit() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(LOG.to_string());
+    put(&FileDisk::open(folder.path()).unwrap(), LOG, 0, 7);
+    fs::copy(&path, path.with_file_name("ring")).unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    put(&disk, LOG, 0, 8);
+    disk.sync(LOG).unwrap();
+    fs::remove_file(&path).unwrap();
+    let disk = FileDisk::open(folder.path()).unwrap();
+    assert_eq!(get(&disk, LOG, 0), page(8));
 }
 
 #[test]
