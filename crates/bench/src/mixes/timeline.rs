@@ -115,6 +115,8 @@ fn list_files(folder: &Path, files: &mut Vec<(PathBuf, Metadata)>) {
     for entry in read_dir(folder).into_iter().flatten().flatten() {
         match entry.metadata() {
             Ok(it) if it.is_dir() => list_files(&entry.path(), files),
+            // The log's second name.
+            Ok(_) if entry.file_name() == "ring" => {}
             Ok(it) => files.push((entry.path(), it)),
             Err(_) => {}
         }
