@@ -138,7 +138,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Not yet checked by another |
 | The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Not yet checked by another |
 | The simulator notes the pages that a new copy owes only at the swap that begins its move. It did so again when an active put its record back, if a faulty cache still held all of that copy's files, and then demanded versions from after the verification (`moving` 52001647) | The same demand as in every other move. Not yet checked by another |
-| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Checked by another: **narrower**, as it says |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Checked by another: **looser**. The slow growth is real, and passes the bound. Mended in a later row |
 | `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Checked by another: as strict once a finish has been proposed. It says nothing of the time before |
 | When a run of `moving` loses both passives, they stay away for at least 10 s, not 6, so that the active has time to rebuild alone. It did that 15 times in 200 seeds on average, where 10 are demanded, and now does 30 times | The same seeds and least counts. Shorter absences still come from the other harms. Checked by another: no verdict or excuse has changed, and absences of 6 to 8 s now come as a move closes |
 | `moving` also loses both passives as one move in ten begins to close, and leaves the dismissed copy as a page's last source twice as often. One block of 200 seeds had reached that only 12 times, where 10 are demanded | More faults. The same seeds and least counts. Not yet checked by another |
@@ -151,3 +151,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_delivery_waits_for_a_long_copy` shares its set-up with a new test | No step or assertion changed. Not yet checked by another |
 | `uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip` looks only at the first line before the skip too, since flags now follow it | `only_a_client_that_saw_forgotten_changes_is_told_all_flags` counts those lines. Not yet checked by another |
 | A mirror no longer spells out each range of `VANISHED (EARLIER)`, which after a skip has 65,536 UIDs for each epoch | It drops the same messages. Not yet checked by another |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is expected to fail again. It has up to 60 rounds, looks after each delivery too, and runs on tmpfs. The 3 rounds stay, as `test_a_node_with_one_copy_gives_freed_memory_back` | Same bound and load. On ext4 its old 20 rounds passed by 4 MiB, by looking only between rounds. There it now fails in about the 17th, and on tmpfs within 8, which spares the shared disk gigabytes. Not yet checked by another |

@@ -5,7 +5,7 @@ import threading
 import unittest
 from pathlib import Path
 
-from harness import mail
+from harness import mail, small_disks
 from harness.case import ClusterCase
 from harness.cluster import address
 from harness.syncing.shuffler import multiappend
@@ -15,6 +15,8 @@ CLIENTS = 20
 MESSAGE_BYTES = 50_000_000
 PEAK_LIMIT_BYTES = 600_000_000
 MIB_FOR_A_COPY = 64
+CACHE_MIB = 8
+SENDERS = 32
 
 
 def own_memory_mib(node):
@@ -51,9 +53,9 @@ class Bounds(ClusterCase):
         print(f"peak memory of the nodes: {[peak // 1_000_000 for peak in peaks]} MB")
         self.assertLess(max(peaks), PEAK_LIMIT_BYTES)
 
-    def test_a_node_with_one_copy_stays_within_its_cache_and_64_mib(self):
-        cache_mib, senders = 8, 32
-        cluster = self.start(users=senders, cache_mib=cache_mib, databases=1)
+    def load_one_copy(self, cluster, rounds):
+        """Each round is a lap of the ring. Yields the active's memory at its peak in each, and after it."""
+        cluster.start()
         # So that the hashing of the new passwords does not count.
         for node in cluster.nodes:
             node.kill()
@@ -61,16 +63,33 @@ class Bounds(ClusterCase):
             cluster.wait_healthy()
         active = cluster.node(cluster.databases()[0]["active"])
         cluster.others(active)[0].kill()
-        message, sessions = mail.message("mail", 200_000), [active.lmtp() for _ in range(senders)]
+        message, sessions = mail.message("mail", 200_000), [active.lmtp() for _ in range(SENDERS)]
 
         def send(number):
+            seen = []
             for _ in range(10):
                 sessions[number].deliver(address(number), message)
+                seen.append(own_memory_mib(active))
+            return max(seen)
 
-        # Each round is a lap of the ring.
-        for _ in range(3):
-            in_parallel(send, range(senders))
-            self.assertLessEqual(own_memory_mib(active), cache_mib + MIB_FOR_A_COPY)
+        for _ in range(rounds):
+            yield max(in_parallel(send, range(SENDERS))), own_memory_mib(active)
+
+    def one_copy_a_node(self):
+        return self.new_cluster(users=SENDERS, cache_mib=CACHE_MIB, databases=1)
+
+    def test_a_node_with_one_copy_gives_freed_memory_back(self):
+        for _, after in self.load_one_copy(self.one_copy_a_node(), rounds=3):
+            self.assertLessEqual(after, CACHE_MIB + MIB_FOR_A_COPY)
+
+    # Known issue: it creeps up from round to round.
+    @unittest.expectedFailure
+    def test_a_node_with_one_copy_stays_within_its_cache_and_64_mib(self):
+        cluster = self.one_copy_a_node()
+        # Its gigabytes would slow the disk for tests that time failovers.
+        small_disks.mount(self, cluster, [6144] * 3)
+        for seen in self.load_one_copy(cluster, rounds=60):
+            self.assertLessEqual(max(seen), CACHE_MIB + MIB_FOR_A_COPY)
 
     def test_expunged_mail_gives_its_space_back(self):
         node = self.start(databases=1).nodes[0]
