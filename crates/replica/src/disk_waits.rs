@@ -196,4 +196,14 @@ mod tests {
         let disk = Disk::default().requests_take(LONG).requests_take(STEP);
         assert!(!disk.hangs(write(FileKind::Pages, true)));
     }
+
+    // Known issue, expected to fail: the past queues earn a sync four times their own length.
+    #[test]
+    #[should_panic(expected = "is excused")]
+    fn long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long() {
+        let disk = Disk::default().requests_take(LONG);
+        let Disk(health, now) = disk.requests_take(STEP).requests_take(STEP);
+        let is_hung = hangs(&health, now, 2 * LONG, Duration::ZERO);
+        assert!(is_hung, "the sync is excused");
+    }
 }
