@@ -13,9 +13,11 @@ The claim deposed the active, and nobody could publish.
 **Left.** As for [dropping an acker](../a-full-coordinator.md): if etcd fills or dies in the round trips between the trial and publishing, the database waits for it.
 An epoch takes two writes, and the first must depose the old active. A switchover that an operator orders makes no trial.
 
-**Ways to close that, none of them built.**
+**Ways to close that.** Only the last was built, and it was not kept.
 
 - *The old active goes on.* By then the others have promised the new epoch and opened it. A publishing write that failed may still be applied, so only another write could call it off.
 - *One write, after the fence.* The same: if its outcome is unknown, neither copy may serve.
-- *The heir serves unpublished, while all three copies acknowledge.* This looks safe, since any later failover hears one of them. But the failover rule, the ranking of logs and
-  forcing all take it that nothing is committed in an unpublished epoch, so it needs the model first. It does not help while a copy is down.
+- *The heir serves unpublished, while all three copies acknowledge.* With this, the test passed, and so did 200 seeds of `cluster`. **But it lost saved mail.** In a scripted run two disks went back to just after
+  the epoch's opening, while the third copy was down. They took that for an interrupted activation (`can_resume`), and went on without the mail that the third had, where now they would wait.
+  So the claim would have to say that its heir may serve, and later failovers not resume it. That is not built, and needs the model first. The heir must also cut the old active's tail before publishing.
+  None of it helps while a copy is down.
