@@ -43,6 +43,10 @@ impl Tally {
         bytes: INBOX.len() as u64,
     };
 
+    pub fn count(self) -> u64 {
+        self.names
+    }
+
     /// Listing a smaller one costs about as much as delivering a message.
     pub fn is_large(self) -> bool {
         self.names > MAX_NAMES / 16 || self.bytes > MAX_LIST_BYTES / 16

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::directory::Listing;
 use super::folders::FolderState;
+use super::mailbox::Header;
 use super::names::MAX_NAMES;
 use super::origin::Origin;
 use super::stop::unless_damaged;
@@ -38,7 +39,7 @@ pub(super) struct Past {
 pub(super) struct Spent {
     listed: Vec<UidValidity>,
     is_all: bool,
-    /// An account's history may have been given up, and its UIDs with it.
+    /// An account's history may have been given up, or never recorded, and its UIDs with it.
     pub is_doubtful: bool,
 }
 
@@ -71,6 +72,7 @@ impl Spent {
         let mut read = || {
             let spent = Past::read(pages, tree)?.spent_in(timeline);
             self.is_all |= spent.is_all;
+            self.is_doubtful |= spent.is_doubtful;
             spent.listed.into_iter().for_each(|it| self.insert(it));
             for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
                 let folder: FolderState = records::require(pages, tree, &key)?;
@@ -118,7 +120,23 @@ impl Past {
     }
 
     pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {
-        Ok(records::get(pages, tree, keys::PAST_TRANSFERS)?.unwrap_or_default())
+        records::get(pages, tree, keys::PAST_TRANSFERS)?
+            .map_or_else(|| Self::unrecorded(pages, tree), Ok)
+    }
+
+    /// Each deletion and transfer makes the record, so the traces of one are an earlier release's.
+    fn unrecorded(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {
+        let header: Header = records::require(pages, tree, keys::HEADER)?;
+        let first = records::first_key(pages, tree, keys::every::folder())?;
+        let first = first.ok_or_else(|| Stop::broken("a mailbox has no INBOX"))?;
+        let inbox: FolderState = records::require(pages, tree, &first)?;
+        let ids = u64::from(header.last_folder.0.saturating_sub(inbox.id.0)) + 1;
+        let mut past = Self::default();
+        if ids > header.folders.count() {
+            past.vacated = Vacated::up_to(header.last_folder);
+        }
+        past.spent.is_doubtful = ids > header.folders.count() || inbox.origin.is_some();
+        Ok(past)
     }
 
     pub fn edit(

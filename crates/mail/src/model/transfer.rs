@@ -157,6 +157,9 @@ impl Transfer<'_, '_> {
         Past::edit(pages, tree, |it| {
             it.timeline.get_or_insert(self.timeline);
             it.is_cut_over |= before.origin.is_some_and(|it| it.may_hide_cut_over());
+            if before.origin.is_none() && before.uid_next > Uid(1) {
+                it.spent.insert(super::validity::original(&before));
+            }
         })?;
         // Sessions have seen none of its UIDs, so it is filled afresh.
         if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown, is_vouched_for)? {
@@ -194,7 +197,8 @@ impl Transfer<'_, '_> {
         let own = Past::read(pages, self.mailbox.tree()?)?.spent_in(self.timeline);
         let former = former::spent(pages, self.address)?;
         let listing = directory::require(pages, self.address)?;
-        let is_doubtful = former.is_doubtful
+        let is_doubtful = own.is_doubtful
+            || former.is_doubtful
             || validity.0 <= graveyard::highest_forgotten(pages)?.0
             || doubt::may_lack_history(pages, &listing, self.timeline)?;
         Ok(own.contains(validity) || former.contains(validity) || (is_doubtful && !is_vouched_for))
@@ -217,8 +221,11 @@ impl Transfer<'_, '_> {
         };
         let listing = directory::require(pages, self.address)?;
         if is_diverged || before.has_given_uids() || origin.is_shifted(&listing, self.timeline) {
-            let spend = |past: &mut Past| past.spent.insert(origin.source_validity());
-            Past::edit(pages, self.mailbox.tree()?, spend)?;
+            Past::edit(pages, self.mailbox.tree()?, |past| {
+                past.spent.insert(origin.source_validity());
+                // An export has the folder's own.
+                past.spent.insert(origin.validity);
+            })?;
         }
         folder.origin = Some(Origin {
             transfer: self.id,

@@ -19,3 +19,4 @@ mod skips;
 mod space;
 pub(crate) mod support;
 mod transfers;
+mod validities;

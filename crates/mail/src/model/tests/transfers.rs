@@ -5,19 +5,19 @@ use candor_store::Epoch;
 use super::support::*;
 use crate::*;
 
-const FIRST: TransferId = TransferId(1);
-const SECOND: TransferId = TransferId(2);
-const KEPT: UidValidity = UidValidity(1_234_567);
+pub(super) const FIRST: TransferId = TransferId(1);
+pub(super) const SECOND: TransferId = TransferId(2);
+pub(super) const KEPT: UidValidity = UidValidity(1_234_567);
 
 impl Lone {
-    fn step(&mut self, transfer: TransferId, step: Step) -> Result<Answer, Refusal> {
+    pub(super) fn step(&mut self, transfer: TransferId, step: Step) -> Result<Answer, Refusal> {
         let answer = self.change(ANN, Change::Transfer { transfer, step });
         self.read(|pages| crate::model::invariants::check(pages, Leaks::Forbidden))
             .unwrap();
         answer
     }
 
-    fn begin(
+    pub(super) fn begin(
         &mut self,
         transfer: TransferId,
         name: &str,
@@ -37,7 +37,7 @@ impl Lone {
     }
 
     /// Leaves it with UIDs 3 and 9,000, a UIDNEXT of 10,000 and a highest MODSEQ of 80.
-    fn transfer(&mut self, name: &str, validity: UidValidity) -> FolderId {
+    pub(super) fn transfer(&mut self, name: &str, validity: UidValidity) -> FolderId {
         let folder = self.begin(FIRST, name, validity).unwrap();
         for (uid, modseq) in [(9000, 40), (3, 70), (3, 70)] {
             self.step(FIRST, add_one(folder, uid, modseq)).unwrap();
@@ -51,7 +51,7 @@ impl Lone {
         messages.iter().map(|it| (it.uid.0, it.modseq.0)).collect()
     }
 
-    fn validity(&mut self, name: &str) -> UidValidity {
+    pub(super) fn validity(&mut self, name: &str) -> UidValidity {
         self.open(ANN, name).folder.uid_validity
     }
 }
@@ -61,7 +61,7 @@ fn add_one(folder: FolderId, uid: u32, modseq: u64) -> Step {
     Step::Add { folder, messages }
 }
 
-fn finish(folder: FolderId, uid_next: u32, highest_modseq: u64) -> Step {
+pub(super) fn finish(folder: FolderId, uid_next: u32, highest_modseq: u64) -> Step {
     Step::Finish {
         folder,
         uid_next: Uid(uid_next),
