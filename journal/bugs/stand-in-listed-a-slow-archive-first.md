@@ -9,8 +9,11 @@
 
 **Test.** `a_slow_archive_has_all_but_ten_seconds_though_the_uploader_hangs`, with a second for each request, and the one after it.
 
+**A miss.** A partner that saw another archive than the rest, as one that it had begun in a bare mount point, uploaded there and reported success.
+Now it asks the others meanwhile (`a_partner_that_sees_another_archive_uploads_nothing_for_a_stuck_uploader`). That can take a second, and a folder is read twice.
+
 **Cost.** A new frame, and a field in another. While an archive is down, each uploader has a partner try too. Where uploads take long for all, some log is uploaded twice.
 
-**What remains.** The 10 s need an archive that answers those two requests within 3 s. After a restart of all nodes nobody knows where the log ends, so one of them must first list the archive.
+**What remains.** The 10 s need an archive that answers those requests within 3 s, of which asking the others may take the first. After a restart of all nodes nobody knows where the log ends, so one of them must first list the archive.
 
 **Wrong guesses.** Asking partners more often: that gains 2 s, and the listing stays.

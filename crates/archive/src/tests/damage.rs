@@ -378,3 +378,16 @@ async fn hang_beside_a_slow_archive(from_the_start: bool) {
         () = clients => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_partner_that_sees_another_archive_uploads_nothing_for_a_stuck_uploader() {
+    let mut rig = archived().await;
+    let (timeline, from) = rig.archiver.archived().unwrap();
+    rig.stop();
+    rig.copy.edit(0..8, 1);
+    let before = rig.all_objects().await;
+    *rig.copy.began_elsewhere.lock() = Some(UnixMs(1));
+    let partner = Rig::archiver(&rig.history, &rig.copy);
+    assert!(partner.relieve(timeline, from).await.is_err());
+    assert!(rig.all_objects().await == before);
+}

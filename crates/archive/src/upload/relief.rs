@@ -80,9 +80,10 @@ impl<C: LiveCopy> Archiver<C> {
         if let Ok(end) = self.with_progress(|it| it.end) {
             return Ok(end);
         }
-        // The upload checks a folder by itself.
-        if !bucket.is_folder() && self.history.began().await?.is_none() {
-            return Err(ArchiveError::Empty(bucket.url()));
+        let (own, theirs) = tokio::join!(self.history.began(), self.copy.began_elsewhere());
+        let own = own?.ok_or_else(|| ArchiveError::Empty(bucket.url()))?;
+        if theirs.is_some_and(|it| it < own) {
+            return Err(ArchiveError::NotShared(bucket.url()));
         }
         let uploaded = self.upload_segment(&timeline, from..applied, None, UnixMs::LATEST);
         Ok(uploaded.await?.0.end)
