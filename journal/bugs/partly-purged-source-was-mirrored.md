@@ -13,6 +13,6 @@ refuses without `--allow-deletions`. New mail makes up for nothing, but a rename
 passes needs the flag.
 
 **What can't be known.** A smaller purge of an account that nobody has changed here shows on both sides just as a user's own expunges do, and a
-catch-up must bring those. Only `--final` tells them apart.
+catch-up must bring those. Only `--final` tells them apart. `a_smaller_purge_after_a_cut_over_that_left_no_mark_is_not_mirrored` shows the loss.
 
 **Wrong guesses.** Counting as the pass goes: it would delete half before it stopped, and half of the rest at the next try.

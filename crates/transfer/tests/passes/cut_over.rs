@@ -106,6 +106,16 @@ async fn a_source_that_has_lost_most_of_its_mail_is_not_mirrored_unless_it_may()
     assert_eq!(target.counts().await, [11]);
 }
 
+// Known issue, expected to fail: both sides look just as after a user's own expunges.
+#[tokio::test]
+#[should_panic(expected = "the only copy is gone")]
+async fn a_smaller_purge_after_a_cut_over_that_left_no_mark_is_not_mirrored() {
+    let (source, target) = migrated().await;
+    source.expunge(1, !0);
+    _ = pass(&mut source.account(), &target).await;
+    assert_eq!(target.counts().await, [1, 1], "the only copy is gone");
+}
+
 #[tokio::test]
 async fn a_folder_that_gave_out_uids_is_never_filled_afresh_under_the_same_validity() {
     let partings: [fn(&Store); 4] = [
