@@ -152,3 +152,10 @@ These four mends were made by the one who checked. A third person has since chec
 | `uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip` looks only at the first line before the skip too, since flags now follow it | `only_a_client_that_saw_forgotten_changes_is_told_all_flags` counts those lines. Not yet checked by another |
 | A mirror no longer spells out each range of `VANISHED (EARLIER)`, which after a skip has 65,536 UIDs for each epoch | It drops the same messages. Not yet checked by another |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is expected to fail again. It has up to 60 rounds, looks after each delivery too, and runs on tmpfs. The 3 rounds stay, as `test_a_node_with_one_copy_gives_freed_memory_back` | Same bound and load. On ext4 its old 20 rounds passed by 4 MiB, by looking only between rounds. There it now fails in about the 17th, and on tmpfs within 8, which spares the shared disk gigabytes. Not yet checked by another |
+| `force_without_a_page` can rewrite the page in the log that is given up, for a new scenario | Its two earlier callers take the same steps as before. Not yet checked by another |
+| `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Checked by another: as strict. The consent skips only the new refusal, and every other round shows that it does not come needlessly |
+| The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Checked by another: **looser** in two ways. In later timelines a few renames excused any change of value, and the plain model asked the product's own record whether a rise was due. Mended in a later row |
+| The simulator notes the pages that a new copy owes only at the swap that begins its move. It did so again when an active put its record back, if a faulty cache still held all of that copy's files, and then demanded versions from after the verification (`moving` 52001647) | The same demand as in every other move. Not yet checked by another |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Not yet checked by another |
+| `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Not yet checked by another |
+| The simulator's judge gets the UIDVALIDITYs of later timelines too, less their shift, and holds them to the rules of the first. The plain model allows a rise only if a folder with a higher value has left a name under the same top folder | Only takes excuses away, and no draw changed. The judge still allows a needless rise at a rename to a used name. Not yet checked by another |

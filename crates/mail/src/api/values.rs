@@ -41,6 +41,10 @@ pub struct Incarnation {
 }
 
 impl Incarnation {
+    pub fn inbox(&self) -> FolderId {
+        self.inbox
+    }
+
     pub fn timeline(&self) -> Epoch {
         self.timeline
     }

@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 
 use candor_mail::Uses;
 use candor_mail::{Address, Answer, Change, FolderId, InternalDate, Message, ModSeq, NewMessage};
-use candor_mail::{BatchMessage, NewBatch, Opened, Packed};
+use candor_mail::{BatchMessage, Incarnation, NewBatch, Opened, Packed, UidValidity};
 use candor_mail::{Operation, PIECE_BYTES, Query, Refusal, Request, Uid, UploadId};
-use candor_store::Epoch;
 
 use super::history::Entry;
 use super::mail::{HEAD_BYTES, Mail, Marks};
@@ -216,10 +215,10 @@ impl Account {
     }
 }
 
-/// The numbers in an answer, and whose they are. The judge knows only the UIDVALIDITYs of the first
-/// timeline. `Validities` checks the others.
+/// The numbers in an answer, and whose they are. The judge knows a UIDVALIDITY as it would be in the
+/// timeline in which the account was made. `Validities` checks that those of timelines differ.
 pub(super) fn validity(
-    timeline: Epoch,
+    login: Option<Incarnation>,
     place: Place,
     deed: &Deed,
     answer: &Answer,
@@ -230,7 +229,13 @@ pub(super) fn validity(
         (_, Answer::Opened(Opened { folder, .. })) => (place, Some(folder.id), folder.uid_validity),
         _ => return None,
     };
-    let validity = (timeline == Epoch(0)).then_some(validity);
+    let (timeline, inbox) = login.map_or((0, 0), |it| (it.timeline().0, it.inbox().0));
+    // An INBOX above the timeline was made in it, or else a wrong clock has set the timeline back.
+    let shift = match timeline < inbox && inbox <= validity.0 {
+        true => 0,
+        false => timeline.wrapping_sub(inbox),
+    };
+    let validity = Some(UidValidity(validity.0.wrapping_sub(shift)));
     Some(Numbers {
         place,
         id,

@@ -343,7 +343,7 @@ impl Cluster {
         let account = &mut self.workload.accounts[account];
         if let Ok(answer) = &result {
             account.validities.check(errand.timeline(), answer);
-            errand.validity = validity(errand.timeline(), errand.place, &errand.deed, answer);
+            errand.validity = validity(errand.login, errand.place, &errand.deed, answer);
         }
         let told = account.interpret(errand.place, errand.selected, &mut errand.deed, result);
         if !is_current {

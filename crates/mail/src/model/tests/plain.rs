@@ -26,7 +26,7 @@ pub struct PlainAccount {
     pub folders: BTreeMap<String, PlainFolder>,
     pub last_folder: u32,
     pub subscriptions: BTreeSet<String>,
-    /// It says which renames raise a UIDVALIDITY. `last_validities` shows that those are enough.
+    /// It says which renames raise a UIDVALIDITY. `last_validities` shows that those are enough, and have a cause.
     pub(super) vacated: Vacated,
     pub last_validities: BTreeMap<String, u32>,
 }

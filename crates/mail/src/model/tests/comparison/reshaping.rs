@@ -138,6 +138,9 @@ impl PlainAccount {
             self.vacated.note(from, Some(to), folder.validity);
             self.last_validities.insert(name, folder.validity.0);
             if self.vacated.bars(&new, (from, to), folder.validity) {
+                let is_near = |name: &str| name.split('/').next() == new.split('/').next();
+                let mut left = self.last_validities.iter();
+                assert!(left.any(|(name, &it)| is_near(name) && it > folder.validity.0));
                 self.last_folder += 1;
                 folder.validity = UidValidity(self.last_folder);
             }
