@@ -132,9 +132,6 @@ impl Past {
         let inbox: FolderState = records::require(pages, tree, &first)?;
         let ids = u64::from(header.last_folder.0.saturating_sub(inbox.id.0)) + 1;
         let mut past = Self::default();
-        if ids > header.folders.count() {
-            past.vacated = Vacated::up_to(header.last_folder);
-        }
         past.spent.is_doubtful = ids > header.folders.count() || inbox.origin.is_some();
         Ok(past)
     }

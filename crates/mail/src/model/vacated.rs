@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::accounts::MAX_SEED;
-use crate::{FolderId, SEPARATOR, UidValidity};
+use crate::{SEPARATOR, UidValidity};
 
 /// With this limit the record never spills.
 const MAX_DEPARTURES: usize = 128;
@@ -36,14 +36,6 @@ fn rank(validity: UidValidity) -> Option<u32> {
 }
 
 impl Vacated {
-    /// Any name may have had any UIDVALIDITY up to that id.
-    pub fn up_to(last: FolderId) -> Self {
-        Self {
-            departures: Vec::new(),
-            floor: rank(UidValidity(last.0)),
-        }
-    }
-
     /// A folder has gone in the deletion of `from`, or in its rename.
     pub fn note(&mut self, from: &str, to: Option<&str>, validity: UidValidity) {
         let (from, to, mut highest) = (hash(from), to.map(hash), rank(validity).unwrap_or(0));
