@@ -76,5 +76,6 @@ the price of I9 on a disk that is overloaded threefold: with a node down a byte 
 Without segments (78fa4cc) the worst was 1.7 s. These are single runs. At that overload one returning copy in twelve still took
 over 60 s to catch up, because the active writes as fast as it does.
 
-**Still open.** In two later runs of the whole suite, one variant of that test failed each time, with 3.2 and 4.8 s. In the latter every database had its
-new active within 0.8 s. Then all six began to keep log, and the first 3 MB message took the rest of the time. The test and the runner are unchanged.
+In two later runs of the whole suite, one variant of that test failed each time, with 3.2 and 4.8 s. In the latter every database had its
+new active within 0.8 s. Then all six began to keep log, and the first 3 MB message took the rest of the time:
+[failover-was-slow-on-a-saturated-disk.md](bugs/failover-was-slow-on-a-saturated-disk.md).

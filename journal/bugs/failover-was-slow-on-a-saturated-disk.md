@@ -1,0 +1,33 @@
+# A failover was slow on a saturated disk
+
+**What broke.** `test_large_messages_in_flight_at_a_kill_arrive_whole` waited up to 5.4 s for mail, where 3 are promised, when its two variants shared
+one disk with the rest of the suite. A returning copy took up to a minute to catch up. Every database had its new active within 0.8 s.
+
+**Causes.** The rest of the time went to the mail that had queued meanwhile.
+
+- With a copy gone, the other two began at once to keep their log in segments, which moves each byte seven times instead of three.
+- Only 1 MiB of pages may be in flight, to keep commits quick. When each request takes tens of milliseconds, that works off no backlog.
+- A commit waited in the kernel's queue behind all other I/O.
+- [Doing without huge pages](allocator-took-a-node-past-its-bound.md) then made it worse: a virtual disk did 1,300 MB/s, not 3,600.
+
+**Fix.** For 6 s after a copy goes, read-back and segments come up to 3/16 of the ring later. No log is dropped sooner for that, so I9 stands.
+For 3 s, 8 MiB of pages may be in flight, and 2 MiB on a copy that lags. Commits get real-time I/O priority where the node has `CAP_SYS_NICE`.
+A node whose bound on memory is 256 MiB or more has huge pages, unless it is near that bound.
+
+| two of these tests at once, on a busy machine | mean failover | catching up |
+|---|--:|--:|
+| small pages | 3.4 s | 26 to 48 s |
+| small pages, later copying and more in flight | 2.3 s | 25 s at most |
+| huge pages | 1.8 s | |
+| huge pages, later copying and more in flight | 1.5 s | |
+
+These are a few noisy runs each. The priority halved the time of a commit against that of a read.
+
+**Wrong guesses.** That full rings were the main limit. That more in flight always helps: 6 MiB at all times gave failovers of 12 s, and 8 MiB for a copy that lags was worse than 2.
+
+**Cost.** Commits are slower while more pages are in flight, and the copying that was put off is done afterwards. Other programs on the disk wait behind commits.
+
+**Left.** No limit holds on a disk that is slow enough. Not tried: reading the ring once for both the read-back and the segment, and larger chunks.
+
+**Tests.** `the_mail_of_the_first_seconds_without_a_copy_goes_before_the_copying_of_log`, `a_backlog_has_more_pages_written_at_once`,
+`commits_go_first_where_that_is_allowed_and_work_where_it_is_not`. The test that showed it, and its runner, are unchanged.
