@@ -19,10 +19,14 @@ class OneCopy(LyingCase):
         self.use_only(source)
         writes = self.write_mail(0)
         active = self.roles(0)[0]
+        hedged_before = active.count("hedged_pages")
         writes.lose_on(active)
         self.read(writes.user)
         self.await_repair(writes, active)
-        self.assertGreaterEqual(active.count(SOURCES[source]), len(writes.new))
+        # If the disk is late, a hedge brings the peer's page first, and the repair is from memory.
+        hedged = active.count("hedged_pages") - hedged_before
+        self.assertGreaterEqual(active.count(SOURCES[source]) + hedged, len(writes.new))
+        self.assertGreaterEqual(active.count("pages_repaired"), len(writes.new))
         self.assert_only_source(active, source)
         self.check_history()
 
