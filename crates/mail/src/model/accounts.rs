@@ -1,6 +1,6 @@
 //! Creating, changing and deleting accounts.
 
-use candor_store::{ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::Tree;
 
 use super::directory::{self, Listing};
@@ -60,7 +60,12 @@ pub(super) fn next_inbox(pages: &mut dyn ReadPages, now: Time) -> Result<FolderI
     let inbox = super::folders::id_after(graveyard::highest_folder(pages)?)?;
     let seed = now.unix_seconds.min(MAX_SEED) as u32;
     // An earlier timeline may have had an account of this name.
-    Ok(FolderId(inbox.0.max(seed).max(now.timeline.0)))
+    let floor = seed.max(now.timeline.0);
+    // Then that one had this very id. Beyond the clocks, `validity` tells the two apart.
+    if now.timeline != Epoch(0) && inbox.0.saturating_sub(floor) > Epoch::TIMELINE_GAP {
+        return Ok(FolderId(inbox.0.max(graveyard::ABOVE_ANY_FOLDER as u32)));
+    }
+    Ok(FolderId(inbox.0.max(floor)))
 }
 
 pub(super) fn set_password(
@@ -155,7 +160,10 @@ pub(super) fn delete(
         .max(now.unix_seconds.min(MAX_SEED) as u32);
     let last = mailbox.map_or(beyond_lost_header, |it| it.header.last_folder.0);
     // The next account of this name starts above this one's ids and its UIDVALIDITYs.
-    let validity = listing.validity(UidValidity(last), now.timeline);
+    let validity = match listing.is_beyond_clocks() {
+        true => UidValidity(last),
+        false => listing.validity(UidValidity(last), now.timeline),
+    };
     let tree = listing.root.map(Tree::at);
     if let Some(tree) = tree {
         disk_space::release_all(pages, tree)?;

@@ -26,7 +26,7 @@ const MAX_GRAVES_AT_ONCE: usize = 256;
 /// The work of freeing one entry, chunk or leaf.
 const FREE_WORK: usize = 4;
 /// No clock and no transfer starts ids above `MAX_SEED`, and only new folders count on from there.
-const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
+pub(super) const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
 
 #[derive(Serialize, Deserialize)]
 struct Highest {

@@ -8,6 +8,9 @@
 //! A folder that a transfer filled has its source's UIDVALIDITY in place of its id. A later timeline
 //! shifts that by as much as it does the ids. The same goes for one that a rename has raised.
 //!
+//! After a loss, ids lie beyond any clock, and so beyond any timeline's epoch. Each timeline shifts all
+//! such accounts alike, its own too, since one that was given up may have had their ids.
+//!
 //! Nothing is written for this. The log says which timeline it is in, on every copy alike.
 
 use candor_store::sabotage::Sabotage;
@@ -16,6 +19,7 @@ use candor_store::{Epoch, ReadPages};
 use super::Result;
 use super::directory::{self, Listing};
 use super::folders::FolderState;
+use super::graveyard::ABOVE_ANY_FOLDER;
 use crate::{Address, Answer, UidValidity};
 
 impl Listing {
@@ -28,8 +32,14 @@ impl Listing {
         UidValidity(shown.0.wrapping_sub(self.shift(timeline)))
     }
 
+    pub fn is_beyond_clocks(&self) -> bool {
+        u64::from(self.inbox.0) >= ABOVE_ANY_FOLDER
+    }
+
     fn shift(&self, timeline: Epoch) -> u32 {
-        match self.timeline == timeline || Sabotage::KeepUidValidity.is_on() {
+        match self.timeline == timeline {
+            _ if Sabotage::KeepUidValidity.is_on() => 0,
+            _ if self.is_beyond_clocks() => timeline.0 / 8,
             true => 0,
             false => timeline.0.wrapping_sub(self.inbox.0),
         }

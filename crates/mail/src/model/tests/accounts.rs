@@ -1,6 +1,7 @@
 use candor_store::Epoch;
 
 use super::support::*;
+use crate::model::graveyard;
 use crate::model::names::MAX_NAMES;
 use crate::*;
 
@@ -283,4 +284,38 @@ fn a_new_timeline_raises_every_uid_validity_and_ends_every_session() {
     lone.must(ANN, create_folder("Sent"));
     look(&mut lone);
     assert!(seen.is_sorted_by(|a, b| a < b), "{seen:?}");
+}
+
+/// Ids that are far ahead of the clock: after a loss, or after a migration from such a source.
+#[test]
+fn a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it() {
+    for is_after_loss in [true, false] {
+        let after = |timelines: u32| {
+            let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+            let now = lone.unix_seconds;
+            let bury = |pages: &mut dyn candor_store::WritePages| match is_after_loss {
+                true => graveyard::bury_unknown(pages, now),
+                false => graveyard::bury(pages, None, FolderId(3_000_000_000)),
+            };
+            lone.write(bury).unwrap();
+            lone.must(ANN, create_accounts(["older@example.org"]));
+            if timelines > 0 {
+                lone.lead_in(Epoch(now as u32 + timelines * Epoch::TIMELINE_GAP));
+            }
+            let validity = |lone: &mut Lone, who| lone.open(who, INBOX).folder.uid_validity.0;
+            let again = [(); 3].map(|()| {
+                lone.must(ANN, Change::DeleteAccount);
+                lone.must(ANN, create_accounts([ANN]));
+                validity(&mut lone, ANN)
+            });
+            (again, validity(&mut lone, "older@example.org"))
+        };
+        let runs = [0, 1, 2].map(after);
+        let again = runs.iter().flat_map(|it| it.0);
+        assert!(again.is_sorted_by(|a, b| a < b), "{runs:?}");
+        assert!(
+            !is_after_loss || runs.is_sorted_by(|a, b| a.1 < b.1),
+            "{runs:?}"
+        );
+    }
 }
