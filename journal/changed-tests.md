@@ -148,3 +148,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is expected to fail again. It has up to 60 rounds, looks after each delivery too, and runs on tmpfs. The 3 rounds stay, as `test_a_node_with_one_copy_gives_freed_memory_back` | Same bound and load. On ext4 its old 20 rounds passed by 4 MiB, by looking only between rounds. There it now fails in about the 17th, and on tmpfs within 8, which spares the shared disk gigabytes. Not yet checked by another |
 | The simulator's judge gets the UIDVALIDITYs of later timelines too, less their shift, and holds them to the rules of the first. The plain model allows a rise only if a folder with a higher value has left a name under the same top folder | Only takes excuses away, and no draw changed. The judge still allows a needless rise at a rename to a used name. Not yet checked by another |
 | `test_sources.OneCopy.repair_active_from` counts a page that a hedged read fetched as a patch. On a slow machine it found 42 patches for 43 pages. With 40 ms of delay, hedges bring all 43, and each is repaired from memory, which is right | Without hedges the assertion is the same, and `log_rebuilds` has none. It now also demands that every page is counted as repaired. Not yet checked by another |
+| `a_long_message_is_given_up_with_its_last_copy_even_across_a_crash` and `space_is_freed_after_a_given_up_account_has_had_an_upload_under_a_lost_branch` give the order 10 s after the page is named, not at once | The active now waits for each copy's last word, as the commands do. The same faults and assertions. Not yet checked by another |

@@ -21,6 +21,8 @@ const MAX_PAGE_SETS: usize = 2;
 const MAX_SCRUBS: usize = 1;
 /// How many databases are asked when a history was first written to.
 const SAMPLED_DATABASES: u32 = 64;
+/// The nodes of a new cluster all write its description, each with its own time.
+const DESCRIBING_MS: u64 = 60_000;
 
 #[derive(Clone)]
 pub struct History(pub(crate) Arc<Shared>);
@@ -34,6 +36,15 @@ pub(crate) struct Shared {
     pub scrubs: Semaphore,
     /// The histories that this process has seen in the archive, once it has looked.
     seen: Mutex<Option<BTreeSet<String>>>,
+    beginning: Mutex<Option<Beginning>>,
+}
+
+/// When the history began, by the archive that this process found first.
+#[derive(Clone, Copy)]
+struct Beginning {
+    time: UnixMs,
+    /// The description has been found missing since.
+    has_vanished: bool,
 }
 
 /// What the `histories` folder holds.
@@ -56,6 +67,7 @@ impl History {
             page_sets: Semaphore::new(MAX_PAGE_SETS),
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),
+            beginning: Mutex::default(),
         }))
     }
 
@@ -112,7 +124,11 @@ impl History {
     /// Makes sure that the archive is this cluster's to write to, and that it describes the
     /// cluster. Returns the descriptions that had to be written again.
     pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
-        self.describe(false).await
+        let rewritten = self.describe(false).await?;
+        if self.0.beginning.lock().is_none() {
+            self.began().await?;
+        }
+        Ok(rewritten)
     }
 
     /// Makes this cluster the history's owner, whichever `peer_secret` it was written under.
@@ -123,11 +139,38 @@ impl History {
     /// When the history began, if the archive has a sound description of it. Fails if a copy of
     /// this cluster owns it, or its original: their pages have our versions, and other contents.
     pub async fn began(&self) -> Result<Option<UnixMs>> {
+        let was_known = self.0.beginning.lock().is_some();
         match Catalogue::one(self.bucket(), &self.0.key, &self.description().name()).await {
-            Ok((described, began)) => self.check_owner(&described).map(|()| Some(began)),
-            Err(ArchiveError::Damaged(_)) => Ok(None),
+            Ok((described, began)) => self.check_owner(&described).map(|()| {
+                self.note_beginning(began);
+                Some(began)
+            }),
+            Err(ArchiveError::Damaged(_)) => {
+                if was_known && let Some(known) = &mut *self.0.beginning.lock() {
+                    known.has_vanished = true;
+                }
+                Ok(None)
+            }
             Err(error) => Err(error),
         }
+    }
+
+    /// False for a bare mount point, even once an uploader has begun a new archive in it.
+    pub(crate) async fn is_as_first_found(&self) -> Result<bool> {
+        Ok((self.began().await?).is_some_and(|it| self.note_beginning(it)))
+    }
+
+    /// Returns whether it is that of the archive that was found first.
+    fn note_beginning(&self, time: UnixMs) -> bool {
+        let mut known = self.0.beginning.lock();
+        let is_same = known.is_none_or(|it| {
+            time.0.saturating_sub(it.time.0) <= u64::from(!it.has_vanished) * DESCRIBING_MS
+        });
+        if is_same {
+            let has_vanished = false;
+            *known = Some(Beginning { time, has_vanished });
+        }
+        is_same
     }
 
     /// Notes each history that has begun while this process ran. A cluster that takes no mail leaves

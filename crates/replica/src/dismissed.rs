@@ -24,7 +24,7 @@ pub(crate) struct Dismissals {
 }
 
 impl Context {
-    fn is_dismissed(&self) -> bool {
+    pub fn is_dismissed(&self) -> bool {
         (self.coordinator.known.as_ref()).is_some_and(|it| it.dismisses(self.me, &self.placement))
     }
 

@@ -122,6 +122,8 @@ pub enum Message {
     Pages {
         id: u64,
         images: Vec<Option<Bytes>>,
+        /// Those that the source lacks, but may yet get: from its disk, a log or the archive.
+        undecided: Vec<PageId>,
         /// The source node's replication lag, by which the receiver paces itself.
         lag: Duration,
     },

@@ -28,8 +28,8 @@ type Listings<K, T> = Cache<(K, u64), Arc<Vec<T>>>;
 
 pub(crate) struct Caches {
     started: Instant,
-    /// The periods in which the history was found to be ours.
-    owned: Cache<u64, ()>,
+    /// The periods in which the history was found to be ours, with [`History::is_as_first_found`].
+    owned: Cache<u64, bool>,
     timelines: Listings<DatabaseId, Epoch>,
     sets: Listings<String, SetName>,
     shards: Listings<String, SegmentName>,
@@ -62,8 +62,8 @@ impl Caches {
 }
 
 impl History {
-    pub(super) async fn check_recent_owner(&self) -> Result<()> {
-        let (caches, check) = (&self.0.caches, async { self.began().await.map(drop) });
+    pub(super) async fn check_recent_owner(&self) -> Result<bool> {
+        let (caches, check) = (&self.0.caches, self.is_as_first_found());
         caches
             .owned
             .get_or_insert_async(&caches.period(), check)

@@ -25,14 +25,16 @@ pub(super) type Images = BTreeMap<PageId, VerifiedPage>;
 
 impl History {
     /// [`Self::find_pages`] for a running cluster, which must not take those of its copy.
+    /// Also whether the archive is the one that it was, and so really lacks the other pages.
     pub async fn find_own_pages(
         &self,
         database: DatabaseId,
         identity: Identity,
         wanted: &[(PageId, Lsn)],
-    ) -> Result<BTreeMap<PageId, VerifiedPage>> {
+    ) -> Result<(BTreeMap<PageId, VerifiedPage>, bool)> {
         let search = self.find_pages(database, identity, wanted);
-        Ok(try_join(self.check_recent_owner(), search).await?.1)
+        let (is_same, found) = try_join(self.check_recent_owner(), search).await?;
+        Ok((found, is_same))
     }
 
     /// For each page, the image of that version, or else the newest older one that was found. A

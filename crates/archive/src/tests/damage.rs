@@ -128,6 +128,31 @@ async fn a_flush_notices_an_archive_that_has_been_emptied() {
     (rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())).await;
 }
 
+/// As when a share is unmounted, and the uploader then begins anew in the bare mount point.
+#[tokio::test(start_paused = true)]
+async fn an_emptied_archive_does_not_prove_that_a_page_is_lost() {
+    let mut rig = archived().await;
+    let is_conclusive = async |rig: &Rig| {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let search = rig.history.find_own_pages(DATABASE, IDENTITY, &[]);
+        search.await.unwrap().1
+    };
+    assert!(is_conclusive(&rig).await);
+    rig.stop();
+    let objects = rig.all_objects().await;
+    for name in objects.keys() {
+        rig.replace(name, None).await;
+    }
+    assert!(!is_conclusive(&rig).await);
+    moment().await;
+    rig.history.join().await.unwrap();
+    assert!(!is_conclusive(&rig).await);
+    for (name, object) in objects {
+        rig.replace(&name, Some(object)).await;
+    }
+    assert!(is_conclusive(&rig).await);
+}
+
 /// Mail flows while the newest set is taken, and the log of that time is then lost.
 async fn without_the_log_of_the_newest_set() -> Rig {
     let mut rig = Rig::new();

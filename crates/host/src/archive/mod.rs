@@ -254,12 +254,13 @@ impl Host {
                     search.await
                 }
             };
-            let Ok(found) = found else {
+            let Ok((found, is_conclusive)) = found else {
                 return answer(Vec::new(), Vec::new());
             };
             let images =
                 (found.iter()).map(|(&page, it)| (page, Bytes::copy_from_slice(it.image())));
-            answer(images.collect(), wanted.iter().map(|it| it.0).collect());
+            let searched = wanted.iter().filter(|_| is_conclusive).map(|it| it.0);
+            answer(images.collect(), searched.collect());
         });
     }
 }

@@ -65,16 +65,15 @@ impl Losses {
         let stored: StoredMessage = records::require(pages, tree, &keys::stored(id, Part::Record))?;
         let own = [Part::Structure, Part::LastPiece].map(|part| keys::stored(id, part));
         let (mut values, mut is_whole, mut may_return) = (Vec::new(), true, true);
-        for key in own
-            .into_iter()
-            .chain(stored.uploaded.map(|it| keys::upload(it.0)))
-        {
-            let (mut chunks, mut lost) = (tree.forward(KeyRange::prefix(&key)), Vec::new());
+        let upload = stored.uploaded.map(|it| keys::upload(it.0));
+        for key in own.iter().chain(&upload) {
+            let (mut chunks, mut lost) = (tree.forward(KeyRange::prefix(key)), Vec::new());
             while let Some(chunk) = chunks.next(pages)? {
-                let all = Value::new(tree, &key).pages_of_chunk(chunk);
+                let all = Value::new(tree, key).pages_of_chunk(chunk);
                 lost.extend(all.into_iter().filter(|&page| is_lost(page)));
             }
-            for &page in &lost {
+            // It can be exported without its structure.
+            for &page in lost.iter().filter(|_| *key != own[0]) {
                 if may_return && is_damaged(pages, page)? {
                     (is_whole, may_return) = (false, !without_source.contains(&page));
                 }

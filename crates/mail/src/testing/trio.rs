@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{Buffer, DatabaseId, Disk, FileKind, MemoryDisk};
+use candor_disk::{Fault, FaultOptions, FaultyDisk, Rule};
 use candor_replica::{
     Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, FolderId,
 };
@@ -22,7 +23,7 @@ pub struct Trio {
     pub scrubs: bool,
     pub changed: Vec<AccountKey>,
     config: Config,
-    disks: [MemoryDisk; 3],
+    disks: [FaultyDisk<MemoryDisk>; 3],
     copies: BTreeMap<NodeId, Database>,
     assignment: Assignment,
     inputs: VecDeque<(NodeId, Input)>,
@@ -44,7 +45,13 @@ impl Trio {
                 log_bytes: 32 << 20,
                 ..Config::new(DatabaseId(0), Identity([1; 16]))
             },
-            disks: Default::default(),
+            disks: NODES.map(|_| {
+                let options = FaultOptions {
+                    track_unsynced: false,
+                    ..FaultOptions::simulation(0)
+                };
+                FaultyDisk::new(MemoryDisk::new(), options)
+            }),
             copies: BTreeMap::new(),
             assignment: Assignment::new(NODES.into()),
             inputs: VecDeque::new(),
@@ -120,6 +127,15 @@ impl Trio {
         );
         disk.write(file, offset(page), std::slice::from_ref(image))
             .unwrap();
+    }
+
+    pub fn set_unreadable(&self, node: NodeId, page: Option<PageId>) {
+        let disk = &self.disks[node.0 as usize];
+        disk.clear_script();
+        if let Some(at) = page.map(offset) {
+            let rule = Rule::new(Fault::ReadError, self.config.file(FileKind::Pages));
+            disk.script(rule.touching(at..at + 1).times(u64::MAX));
+        }
     }
 
     /// Garbles the pages on every disk, and returns what they held.

@@ -19,10 +19,11 @@ use super::{ApiError, Shared};
 /// The most mailboxes, and the most pages, in one answer.
 const MAX_LISTED: usize = 4096;
 /// After a node's return or a verification, the active needs a moment to ask every source again.
-const SOURCES_PATIENCE: Duration = Duration::from_secs(15);
+const SOURCES_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_AGAIN_DELAY: Duration = Duration::from_millis(500);
-pub const AWAITS_SOURCES: &str = "the active has yet to hear from every other copy, and from the \
-    archive if there is one, that they lack the page. See `candor status`, and try again";
+pub const AWAITS_SOURCES: &str = "the active has yet to hear from every copy, and from the archive \
+    if there is one, that they lack the page. A read error does not count, nor an archive that was \
+    emptied or unmounted while the nodes ran. See `candor status` and `candor incidents`, and try again";
 
 /// The lists may be cut short. The counts never are. A database that has no active is left out.
 #[derive(Debug, Default, Serialize, Deserialize)]

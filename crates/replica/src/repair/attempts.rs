@@ -10,6 +10,7 @@ use bytes::Bytes;
 use candor_store::{PageId, claimed_version};
 
 use super::pacer::Supplier;
+use crate::NodeId;
 use crate::context::Context;
 
 const FIRST_REST: Duration = Duration::from_millis(125);
@@ -30,6 +31,8 @@ struct Attempt {
     failed_rounds: u32,
     /// How many rounds had failed when the archive was first, and last, searched to the end.
     archive_searched_after: Option<(u32, u32)>,
+    /// How many had failed when each peer began to say that it has tried all it can.
+    denied_after: BTreeMap<NodeId, u32>,
     rests_until: Duration,
 }
 
@@ -68,6 +71,22 @@ impl Attempts {
             let rounds = attempt.failed_rounds;
             let first = attempt.archive_searched_after.map_or(rounds, |it| it.0);
             attempt.archive_searched_after = Some((first, rounds));
+        }
+    }
+
+    /// A round has ended since, so the log has had any older image that came with that word.
+    pub fn has_denied(&self, page: PageId, peer: NodeId) -> bool {
+        self.pages.get(&page).is_some_and(|attempt| {
+            (attempt.denied_after.get(&peer)).is_some_and(|&it| it < attempt.failed_rounds)
+        })
+    }
+
+    pub fn note_denial(&mut self, page: PageId, peer: NodeId, is_final: bool) {
+        if let Some(attempt) = self.pages.get_mut(&page) {
+            match is_final {
+                true => _ = (attempt.denied_after.entry(peer)).or_insert(attempt.failed_rounds),
+                false => _ = attempt.denied_after.remove(&peer),
+            }
         }
     }
 

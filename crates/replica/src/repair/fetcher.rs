@@ -4,6 +4,7 @@
 //! it is no slower, and spares the healthy copy whatever part of a storm the ring still holds.
 
 mod archive;
+mod no_source;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};

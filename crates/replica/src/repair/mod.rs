@@ -106,7 +106,7 @@ impl Repair {
     }
 
     pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, images: Vec<(PageId, Buffer)>) {
-        if let Some(images) = self.source.rebuilt(cx, id, images) {
+        if let Some(images) = self.source.rebuilt(cx, &self.fetcher, id, images) {
             self.fetcher.rebuilt(cx, id, images);
         }
         // Only pages that are at risk have been through a whole round of sources.
@@ -117,7 +117,7 @@ impl Repair {
         if self.is_asleep && !cx.store.needs_last_block() {
             return false;
         }
-        self.source.advance(cx);
+        self.source.advance(cx, &self.fetcher);
         if !cx.store.has_pages() {
             return false;
         }

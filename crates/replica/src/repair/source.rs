@@ -7,7 +7,7 @@ use bytes::Bytes;
 use candor_disk::Buffer;
 use candor_store::{Interrupt, JobId, PageId, Position, ReadId, VerifiedPage};
 
-use super::BATCH_PAGES;
+use super::{BATCH_PAGES, Fetcher};
 use crate::context::Context;
 use crate::{Message, NodeId};
 
@@ -49,8 +49,7 @@ impl Source {
     ) {
         if pages.len() > BATCH_PAGES || self.requests.len() + self.rebuilding.len() >= MAX_REQUESTS
         {
-            let (images, lag) = (Vec::new(), cx.pacer.lag(cx.now));
-            return cx.send(from, Message::Pages { id, images, lag });
+            return send_pages(cx, from, id, Vec::new(), Vec::new());
         }
         let request = Request {
             from,
@@ -70,7 +69,13 @@ impl Source {
     }
 
     /// Returns the images, unless they were for one of these requests.
-    pub fn rebuilt(&mut self, cx: &mut Context, id: ReadId, rebuilt: Rebuilt) -> Option<Rebuilt> {
+    pub fn rebuilt(
+        &mut self,
+        cx: &mut Context,
+        fetcher: &Fetcher,
+        id: ReadId,
+        rebuilt: Rebuilt,
+    ) -> Option<Rebuilt> {
         let Some((request, mut images)) = self.rebuilding.remove(&id) else {
             return Some(rebuilt);
         };
@@ -79,11 +84,11 @@ impl Source {
                 images[index] = Some(Bytes::from_owner(image));
             }
         }
-        request.answer(cx, images);
+        request.answer(cx, fetcher, images);
         None
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context, fetcher: &Fetcher) {
         let mut read = Vec::new();
         for (&job, request) in &mut self.requests {
             let is_behind = cx.store.applied().position < request.through;
@@ -118,7 +123,7 @@ impl Source {
                 .filter(is_only_in_log);
             let pages: Vec<_> = pages.map(|&page| (page, None)).collect();
             if pages.is_empty() || !cx.pacer.settings().log_rebuilds {
-                request.answer(cx, images);
+                request.answer(cx, fetcher, images);
             } else {
                 let id = ReadId(cx.next_id());
                 cx.store.rebuild(id, pages, usize::MAX);
@@ -129,10 +134,30 @@ impl Source {
 }
 
 impl Request {
-    fn answer(self, cx: &mut Context, images: Vec<Option<Bytes>>) {
-        let (id, lag) = (self.id, cx.pacer.lag(cx.now));
-        cx.send(self.from, Message::Pages { id, images, lag });
+    fn answer(self, cx: &mut Context, fetcher: &Fetcher, images: Vec<Option<Bytes>>) {
+        let (mut undecided, is_behind) = (self.pages, cx.store.applied().position < self.through);
+        undecided.retain(|&page| fetcher.may_yet_get(cx, page, is_behind));
+        send_pages(cx, self.from, self.id, images, undecided);
     }
+}
+
+fn send_pages(
+    cx: &mut Context,
+    to: NodeId,
+    id: u64,
+    images: Vec<Option<Bytes>>,
+    undecided: Vec<PageId>,
+) {
+    let lag = cx.pacer.lag(cx.now);
+    cx.send(
+        to,
+        Message::Pages {
+            id,
+            images,
+            undecided,
+            lag,
+        },
+    );
 }
 
 fn share(page: VerifiedPage) -> Bytes {

@@ -23,7 +23,15 @@ impl Replica {
                     active.note_undone(&placement);
                 }
             }
-            Message::Pages { id, images, lag } => repair.peer_answered(cx, from, id, images, lag),
+            Message::Pages {
+                id,
+                images,
+                undecided,
+                lag,
+            } => {
+                (repair.fetcher).note_denials(from, id, images.len(), &undecided);
+                repair.peer_answered(cx, from, id, images, lag)
+            }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             _ if !cx.is_peer(from) => {}
             Message::Kept(history) => {
@@ -36,7 +44,13 @@ impl Replica {
             }
             Message::FetchPages { id, pages, .. } if is_misleading => {
                 let (images, lag) = (vec![None; pages.len()], Duration::ZERO);
-                cx.send(from, Message::Pages { id, images, lag });
+                let answer = Message::Pages {
+                    id,
+                    images,
+                    undecided: pages,
+                    lag,
+                };
+                cx.send(from, answer);
             }
             Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}
             Message::FetchKeptRecord { at } => repair.lending.asked(cx, from, at),

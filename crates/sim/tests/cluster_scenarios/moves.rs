@@ -218,7 +218,7 @@ fn a_verification_does_not_count_for_a_later_move() {
 }
 
 /// A page of the cold account, which only the page files have.
-fn cold_page(cluster: &mut Cluster) -> PageId {
+pub fn cold_page(cluster: &mut Cluster) -> PageId {
     cluster.set_repair(unscrubbed());
     stop_clients(cluster);
     let page = new_body_page(cluster, COLD);

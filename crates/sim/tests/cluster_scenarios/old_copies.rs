@@ -1,8 +1,11 @@
 //! Copies that a move leaves behind.
 
+use candor_disk::{Fault, FileKind, Rule};
 use candor_sim::cluster::{Cluster, MACHINES, NODES};
 
 use crate::SECOND;
+use crate::damage::{COLD, bytes_of, restart, rot_page};
+use crate::moves::{NEW, cold_page, move_copy, moving};
 
 /// Only the joining node has saved that the move was closing.
 #[test]
@@ -34,4 +37,25 @@ fn three_copies_go_on_once_a_restore_has_dismissed_the_new_one_of_their_closing_
     cluster.wipe_disk(joining);
     cluster.restore_coordinator_visibly();
     cluster.finish();
+}
+
+#[test]
+fn a_page_that_an_old_copy_cannot_read_just_now_is_not_without_a_source() {
+    moving(|cluster, [active, old, other]| {
+        let page = cold_page(cluster);
+        let rule = Rule::new(Fault::ReadError, cluster.file(FileKind::Pages));
+        (cluster.disk(old)).script(rule.touching(bytes_of(page)).times(u64::MAX));
+        for node in [active, other] {
+            rot_page(cluster, node, page);
+        }
+        (NODES.into_iter()).for_each(|node| cluster.drop_page_cache(node));
+        move_copy(cluster, old, NEW);
+        cluster.run_for(20 * SECOND);
+        let replica = cluster.replica(cluster.active().unwrap());
+        assert!(replica.unrepairable().0.contains(&page) && !replica.has_no_source(page));
+        cluster.disk(old).clear_script();
+        restart(cluster, &[old]);
+        assert!(cluster.run_until(30 * SECOND, |it| !it.has_files(old)));
+        assert!(cluster.read_inbox(active, COLD).is_some());
+    });
 }

@@ -3,6 +3,8 @@
 use super::*;
 
 const GRAVEYARD: PageId = PageId(5);
+/// By then every copy has told the active that it has tried all it can.
+const AWAIT_DENIALS: Duration = Duration::from_secs(10);
 
 fn give_up(uid: u32) -> Change {
     let (folder, uid) = (INBOX.into(), Uid(uid));
@@ -45,6 +47,7 @@ fn a_long_message_is_given_up_with_its_last_copy_even_across_a_crash() {
     trio.restart();
     trio.lose(&[trio.page_with(&text(1, 600))]);
     trio.scrub_until_named(1);
+    trio.run_for(AWAIT_DENIALS);
     trio.change(BOB, give_up(uid.0)).unwrap();
     trio.run_for(SECOND);
     assert_eq!(trio.quarantined(), [BOB]);
@@ -82,6 +85,44 @@ fn nothing_is_given_up_before_every_copy_has_answered() {
         trio.restart();
         assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
     }
+}
+
+#[test]
+fn nothing_is_given_up_for_a_read_error() {
+    for step in 0..2 {
+        let (mut trio, inbox) = with_mail();
+        let page = trio.body_page(b'a');
+        let images = trio.lose(&[page]);
+        let holder = NodeId((trio.active_node().0 + step) % 3);
+        trio.write_page(holder, page, &images[0]);
+        trio.set_unreadable(holder, Some(page));
+        trio.scrub_until_named(1);
+        trio.run_for(20 * SECOND);
+        assert_eq!(trio.change(ANN, give_up(1)), TRY_AGAIN);
+        trio.set_unreadable(holder, None);
+        trio.run_until(|trio| trio.quarantined().is_empty());
+        assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
+    }
+}
+
+/// As when a source of its text returns just after the export has passed it over.
+#[test]
+fn a_message_that_has_lost_only_its_structure_is_not_given_up() {
+    let (mut trio, _) = with_mail();
+    let structure = vec![b's'; BODY_BYTES].into();
+    let message = NewMessage {
+        structure,
+        ..message(10)
+    };
+    let Ok(Answer::Appended { uid, .. }) = trio.change(BOB, append(message)) else {
+        panic!("not saved");
+    };
+    trio.restart();
+    trio.lose(&[trio.body_page(b's')]);
+    trio.scrub_until_named(1);
+    trio.run_for(AWAIT_DENIALS);
+    let answer = trio.change(BOB, give_up(uid.0));
+    assert!(matches!(answer, Err(Refusal::Invalid(_))), "{answer:?}");
 }
 
 #[test]
@@ -224,6 +265,7 @@ fn space_is_freed_after_a_given_up_account_has_had_an_upload_under_a_lost_branch
     assert!(branches.len() > 1);
     trio.lose(&[&branches[..], &[DIRECTORY]].concat());
     trio.scrub_until_named(branches.len() + 1);
+    trio.run_for(AWAIT_DENIALS);
     let (page, from) = (DIRECTORY, String::new());
     trio.change(BOB, Change::GiveUpAccounts { page, from })
         .unwrap();

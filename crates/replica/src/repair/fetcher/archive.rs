@@ -25,13 +25,6 @@ impl Fetcher {
         self.send(cx, Supplier::Archive, pages, urgency)
     }
 
-    /// Every other copy is up and has failed the page, and so has the archive if there is one.
-    pub fn has_no_source(&self, cx: &Context, page: PageId) -> bool {
-        self.is_exhausted(page)
-            && cx.peers().iter().all(|peer| cx.up.contains(peer))
-            && (!cx.pacer.has_archive() || self.attempts.has_exhausted_archive(page))
-    }
-
     /// An archive that is down ends a round as one that lacks the pages, like a peer that is.
     pub fn archive_answered(
         &mut self,
