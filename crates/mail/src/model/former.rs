@@ -1,5 +1,7 @@
 //! What an address remembers of the account that was last deleted there.
 
+use std::mem::replace;
+
 use candor_store::{Epoch, ReadPages, WritePages};
 use serde::{Deserialize, Serialize};
 
@@ -78,26 +80,31 @@ pub(super) fn revive(
         Some(_) => return Ok(Revival::Taken),
         None => {}
     }
-    let (mut former, revival) = match former {
-        Some(former) if former.line.contains(&was.inbox) => (former, Revival::Made),
-        other => {
-            let former = Former {
-                line: vec![was.inbox],
-                account: locked.clone(),
-                access: Access {
-                    is_suspended: true,
-                    ..Access::default()
-                },
-                spent: other.map(|it| it.spent).unwrap_or_default(),
-            };
-            (former, Revival::MadeLocked)
-        }
+    let suspended = Access {
+        is_suspended: true,
+        ..Access::default()
     };
-    accounts::create(pages, &[(address.clone(), former.account.clone())], now)?;
+    let mut former = match former {
+        Some(former) if former.line.contains(&was.inbox) => former,
+        other => Former {
+            line: vec![was.inbox],
+            account: locked.clone(),
+            access: suspended.clone(),
+            spent: other.map(|it| it.spent).unwrap_or_default(),
+        },
+    };
+    // They serve once. If the new account is lost and not deleted, they may be out of date.
+    let account = replace(&mut former.account, locked.clone());
+    let access = replace(&mut former.access, suspended);
+    let revival = match account.password_hash == locked.password_hash && access == former.access {
+        true => Revival::MadeLocked,
+        false => Revival::Made,
+    };
+    accounts::create(pages, &[(address.clone(), account)], now)?;
     let listing = Listing {
         access: Access {
             has_active_script: false,
-            ..former.access.clone()
+            ..access
         },
         ..directory::require(pages, address)?
     };

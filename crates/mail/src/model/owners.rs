@@ -81,11 +81,10 @@ impl Place {
     }
 
     fn owner(&self, tree: Tree, stretch: &Stretch) -> Owner {
-        let text = |key: &[u8]| String::from_utf8_lossy(key).into_owned();
         match &self.subject {
             Subject::Directory => Owner::Directory {
-                from: text(&stretch.start),
-                before: stretch.end.as_deref().map(text),
+                from: first_text_from(&stretch.start),
+                before: stretch.end.as_deref().map(first_text_from),
             },
             Subject::Graveyard => Owner::Graveyard,
             Subject::Shared(owner) => owner.clone(),
@@ -236,6 +235,21 @@ impl Walk {
         self.stack.extend(listed.into_iter().rev());
         Ok(())
     }
+}
+
+/// The key that parts two leaves may end within a letter.
+fn first_text_from(key: &[u8]) -> String {
+    let lowest_ends: [&[u8]; 5] = [
+        b"\x80",
+        b"\x80\x80",
+        b"\xa0\x80",
+        b"\x80\x80\x80",
+        b"\x90\x80\x80",
+    ];
+    let ended = lowest_ends
+        .iter()
+        .find_map(|end| String::from_utf8([key, end].concat()).ok());
+    ended.unwrap_or_else(|| String::from_utf8_lossy(key).into_owned())
 }
 
 /// The owner of a page that is in no tree.

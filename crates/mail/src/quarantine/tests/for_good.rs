@@ -304,3 +304,64 @@ fn a_graveyard_that_has_lost_all_its_leaves_goes_on() {
     trio.change(&names[0], Change::DeleteAccount).unwrap();
     assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
 }
+
+/// Returns the page, and where its range begins.
+fn lose_listing(trio: &mut Trio, who: &str) -> (PageId, String) {
+    trio.restart();
+    let page = trio.page_with(who.as_bytes());
+    trio.lose(&[page]);
+    trio.scrub_until_named(1);
+    trio.run_for(AWAIT_DENIALS);
+    match trio.owners().remove(0) {
+        Some(Owner::Directory { from, .. }) => (page, from),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The tree parts two leaves by the shortest key that will do, which may end within a letter.
+#[test]
+fn accounts_are_given_up_though_their_range_begins_within_a_letter() {
+    let mut trio = Trio::new();
+    let letters = ('\u{4e00}'..).step_by(64).take(320);
+    let names = Vec::from_iter(letters.map(|it| format!("{it}{0}@{0}.{0}.org", "a".repeat(60))));
+    for names in names.chunks(100) {
+        trio.change(ANN, create_accounts(names)).unwrap();
+    }
+    let (page, from) = lose_listing(&mut trio, &names[160]);
+    trio.change(ANN, Change::GiveUpAccounts { page, from })
+        .unwrap();
+    assert_eq!(
+        trio.ask(&names[160], Query::Account),
+        Err(Refusal::NoSuchAccount)
+    );
+    trio.ask(&names[0], Query::Account).unwrap();
+    trio.ask(&names[319], Query::Account).unwrap();
+}
+
+#[test]
+fn a_given_up_account_is_not_restored_with_the_password_of_an_earlier_deletion() {
+    let (mut trio, _) = with_mail();
+    let Ok(Answer::Account(first, was)) = trio.ask(ANN, Query::Account) else {
+        panic!("no account");
+    };
+    let locked = Account {
+        password_hash: "none".into(),
+        ..first
+    };
+    let revive = Change::ReviveAccount { was, locked };
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    trio.change(ANN, revive.clone()).unwrap();
+    trio.change(ANN, Change::SetPassword { hash: "new".into() })
+        .unwrap();
+    let (page, from) = lose_listing(&mut trio, ANN);
+    trio.change(ANN, Change::GiveUpAccounts { page, from })
+        .unwrap();
+    assert_eq!(
+        trio.change(ANN, revive),
+        Ok(Answer::Revival(Revival::MadeLocked))
+    );
+    let Ok(Answer::Access(account, access, _)) = trio.ask(ANN, Query::Access) else {
+        panic!("no account");
+    };
+    assert!(account.password_hash == "none" && access.is_suspended);
+}
