@@ -280,7 +280,8 @@ impl Directory {
             Ok(Err(_)) => self.connect(server).await,
             Err(_) => tokio::select! {
                 Ok(reused) = reuse => Ok(reused),
-                fresh = self.connect(server) => fresh,
+                Ok(fresh) = self.connect(server) => Ok(fresh),
+                else => Err(io::Error::other("neither the old connection nor a new one took the bind")),
             },
         }
     }

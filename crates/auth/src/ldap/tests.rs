@@ -145,3 +145,26 @@ async fn an_idle_connection_that_has_gone_silent_is_no_outage() {
         assert_eq!(directory.check_entry(address).await, Outcome::Wrong);
     }
 }
+
+#[tokio::test]
+async fn a_slow_directory_that_takes_no_second_connection_is_no_outage() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let directory = directory_at(&listener);
+    tokio::spawn(async move {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        for (id, tag) in [(1, 0x61), (2, 0x65), (3, 0x61), (4, 0x65)] {
+            assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+            if id == 3 {
+                // This bind is answered only when the client has seen its second connection closed.
+                let (mut second, _) = listener.accept().await.unwrap();
+                second.shutdown().await.unwrap();
+                second.read_to_end(&mut Vec::new()).await.unwrap();
+            }
+            let reply = [0x30, 12, 2, 1, id, tag, 7, 10, 1, 0, 4, 0, 4, 0];
+            socket.write_all(&reply).await.unwrap();
+        }
+    });
+    for address in ["gone@b", "also-gone@b"] {
+        assert_eq!(directory.check_entry(address).await, Outcome::Wrong);
+    }
+}
