@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
-use candor_mail::{Flags, InternalDate, Refusal};
+use candor_mail::{Address, Flags, InternalDate, Refusal};
 use futures_util::future::join_all;
 use tokio::time::Instant;
 
@@ -58,9 +58,11 @@ struct Transaction {
 }
 
 impl Transaction {
-    fn patience(&self) -> Patience {
-        let is_alone = (self.recipients.iter()).all(|it| it.account == self.recipients[0].account);
-        Patience::of(match is_alone {
+    /// `coming` are the accounts of recipients that are still to be looked up.
+    fn patience(&self, coming: &[Address]) -> Patience {
+        let mut accounts = (self.recipients.iter().map(|it| &it.account)).chain(coming);
+        let first = accounts.next();
+        Patience::of(match accounts.all(|it| Some(it) == first) {
             true => PATIENCE,
             false => PATIENCE_WITH_OTHERS,
         })
@@ -248,15 +250,18 @@ impl<T: Transport, S: MailService> Session<T, S> {
                 })
         };
         let addresses = iter::once(first).chain(iter::from_fn(next));
-        let (service, settings, bytes) =
-            (&self.service, &*self.settings, transaction.message_bytes);
+        let addresses = Vec::from_iter(addresses.take(room.min(MAX_LOOKUPS_AT_ONCE)));
+        let (settings, bytes) = (&*self.settings, transaction.message_bytes);
+        let given = addresses.iter().flatten();
+        let coming = Vec::from_iter(given.filter_map(|it| likely_account(settings, it)));
+        let service = &self.service.with_patience(transaction.patience(&coming));
         let admitted = &admitted;
         let find = |address: Option<String>| async move {
             admitted.clone()?;
             let address = address.ok_or(Refusal::NoSuchAccount)?;
             Recipient::find(service, settings, &address, bytes).await
         };
-        let found = join_all(addresses.take(room.min(MAX_LOOKUPS_AT_ONCE)).map(find)).await;
+        let found = join_all(addresses.into_iter().map(find)).await;
         let replies = Vec::from_iter(found.into_iter().map(|found| match found {
             Ok(recipient) => transaction.accept(recipient),
             Err(refusal) => Reply::from(&refusal),
@@ -276,7 +281,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let targets = self.targets(&transaction);
         let filterings = self.filterings(&transaction, &targets);
         let mut transcript = Transcript::new(&self.settings.filter.memory, &filterings);
-        let patience = transaction.patience();
+        let patience = transaction.patience(&[]);
         let service = self.service.with_patience(patience.clone());
         let intake = Intake::new(service.clone(), self.budget.clone(), targets);
         let intake = self.read_message(intake, &mut transcript).await?;

@@ -402,3 +402,21 @@ async fn what_a_stalled_client_has_sent_goes_to_the_store_meanwhile() {
     session.await.unwrap();
     assert_eq!(received(&service, 0), [text.as_bytes()]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_recipient_holds_up_no_other_account_for_long() {
+    let mut service = Service::with_users(2);
+    service.busy = Some(user(1));
+    let (free, busy) = ("RCPT TO:<u0@example.test>", "RCPT TO:<u1@example.test>");
+    for (first, second, is_brief) in [
+        (busy, free, true),
+        (free, &*format!("NOOP\r\n{busy}"), true),
+        (busy, busy, false),
+    ] {
+        let input = format!("MAIL FROM:<a@b>\r\n{first}\r\n{second}\r\n");
+        let began = Instant::now();
+        let codes = codes(&service, Settings::default(), input).await;
+        assert!(codes.contains("451"), "{codes}");
+        assert_eq!(began.elapsed() < Duration::from_secs(11), is_brief);
+    }
+}

@@ -2,7 +2,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use candor_mail::*;
-use candor_protocol::MailService;
+use candor_protocol::{MailService, Patience};
+use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
 type Fault = dyn Fn(&Request) -> Option<Refusal> + Send + Sync;
@@ -13,6 +14,9 @@ pub struct Service {
     mail: LocalMail,
     fault: Arc<Fault>,
     pub record: Arc<Mutex<Record>>,
+    /// This account has a long change that never ends.
+    pub busy: Option<Address>,
+    patience: Option<Patience>,
 }
 
 #[derive(Default)]
@@ -32,6 +36,8 @@ impl Service {
             mail: LocalMail::new(),
             fault: Arc::new(|_| None),
             record: Arc::default(),
+            busy: None,
+            patience: None,
         };
         let account = Account {
             password_hash: String::new(),
@@ -113,6 +119,13 @@ impl Service {
 
 impl MailService for Service {
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
+        if self.busy.as_ref() == Some(&request.account) {
+            let end = Instant::now() + Duration::from_secs(240);
+            while Instant::now() < end && self.patience.as_ref().is_none_or(Patience::lasts) {
+                tokio::time::sleep(Duration::from_secs(2)).await;
+            }
+            return Err(Refusal::Unavailable);
+        }
         {
             let mut record = self.record.lock().unwrap();
             record.under_way += 1;
@@ -126,6 +139,13 @@ impl MailService for Service {
         tokio::time::sleep(Duration::from_millis(5)).await;
         self.record.lock().unwrap().under_way -= 1;
         (self.fault)(&request).map_or_else(|| self.mail.call(request), Err)
+    }
+
+    fn with_patience(&self, patience: Patience) -> Self {
+        Self {
+            patience: Some(patience),
+            ..self.clone()
+        }
     }
 }
 
