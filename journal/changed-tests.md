@@ -149,3 +149,5 @@ These four mends were made by the one who checked. A third person has since chec
 | The simulator's judge gets the UIDVALIDITYs of later timelines too, less their shift, and holds them to the rules of the first. The plain model allows a rise only if a folder with a higher value has left a name under the same top folder | Only takes excuses away, and no draw changed. The judge still allows a needless rise at a rename to a used name. Not yet checked by another |
 | `test_sources.OneCopy.repair_active_from` counts a page that a hedged read fetched as a patch. On a slow machine it found 42 patches for 43 pages. With 40 ms of delay, hedges bring all 43, and each is repaired from memory, which is right | Without hedges the assertion is the same, and `log_rebuilds` has none. It now also demands that every page is counted as repaired. Not yet checked by another |
 | `a_long_message_is_given_up_with_its_last_copy_even_across_a_crash` and `space_is_freed_after_a_given_up_account_has_had_an_upload_under_a_lost_branch` give the order 10 s after the page is named, not at once | The active now waits for each copy's last word, as the commands do. The same faults and assertions. Not yet checked by another |
+| `test_it_keeps_its_uid_validity_under_a_name_that_was_never_used`, which was expected to fail, is now the Rust test `a_folder_keeps_its_validity_under_a_name_that_was_never_used`. The plain model of `candor-mail` no longer asks the product which renames raise a UIDVALIDITY. `a_deleted_folder_leaves_no_key_behind` uses one name for both of its folders, since each name now keeps a key | The same commands and assertion, and 200 more deletions. The model is stricter: a value rises if and only if that name has had a higher one. The count of keys is still exact. Not yet checked by another |
+| `keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever` tries leaves with 0 to 7 more keys. With the new key for a deleted name, the search happened to find the forged one, and the deletion simply ended | Each must end in its first step, and at least one as before, with "out of order". No other error is allowed. Not yet checked by another |

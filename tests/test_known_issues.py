@@ -6,13 +6,10 @@ import unittest
 
 import test_members
 from harness.case import ClusterCase
-from harness.cluster import address
 from harness.fleet import Fleet
 from harness.system import is_running, wait_until
 from test_clones import linked
 from test_moves import Moves
-
-USER = address(0)
 
 
 def happens(condition, seconds):
@@ -111,22 +108,6 @@ class WipedCoordinator(Moves, ClusterCase):
     @unittest.expectedFailure
     def test_a_number_that_only_a_silent_node_knows_is_not_used_again(self):
         self.assertNotEqual(self.number, self.used)
-
-
-class RenamedFolder(ClusterCase):
-    def setUp(self):
-        super().setUp()
-        session = self.start(databases=1, users=1).living().imap(USER)
-        session.ok("CREATE Old")
-        self.before = session.status("Old")["UIDVALIDITY"]
-        for command in ("CREATE Parent", "RENAME Parent Other", "RENAME Old Parent/New"):
-            session.ok(command)
-        self.after = session.status("Parent/New")["UIDVALIDITY"]
-
-    # Known issue: the record of names that were used is too coarse.
-    @unittest.expectedFailure
-    def test_it_keeps_its_uid_validity_under_a_name_that_was_never_used(self):
-        self.assertEqual(self.after, self.before)
 
 
 class LoneActive(Moves, ClusterCase):

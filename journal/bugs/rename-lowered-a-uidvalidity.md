@@ -11,7 +11,6 @@ name's value gets a fresh one. Its id, UIDs and sessions stay.
 **Tests.** `a_rename_onto_a_name_that_was_used_raises_its_uid_validity`, `a_rename_to_a_new_name_or_back_keeps_each_uid_validity`. The
 comparison with a plain model and the simulator's judge now demand that no name's value falls.
 
-**Cost.** Apps fetch such a folder again. The record is kept small, so that also happens needlessly: under a parent that was renamed away, and,
-once, to an old folder of an account with over 128 deletions and renames. A trailing field in a raised folder's record, and up to 2 KB an account.
+**Cost.** Apps fetch such a folder again. At first that also happened [needlessly](rename-raised-a-uidvalidity-needlessly.md). A trailing field in a raised folder's record, and up to 2 KB an account.
 
-**Wrong guesses.** A key for each name: a client could add them without end. One value for the whole account: nearly every rename would cost a download.
+**Wrong guesses.** A key for each name, with no limit: a client could add them without end. One value for the whole account: nearly every rename would cost a download.

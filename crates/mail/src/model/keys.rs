@@ -22,6 +22,7 @@
 //! 20, name                           a script
 //! 21, sending id                     what has become of a redirect or a vacation response
 //! 30                                 what the account remembers of transfers
+//! 31, hash of a name u64             the highest UIDVALIDITY that has left that name
 //! 255, key, ...                      large value: a record that has spilled
 //! ```
 
@@ -47,6 +48,7 @@ const UPLOAD: u8 = 10;
 pub(super) const SCRIPTS: &[u8] = &[20];
 const SENDING: u8 = 21;
 pub(super) const PAST_TRANSFERS: &[u8] = &[30];
+pub(super) const VACATED: u8 = 31;
 /// What the keys of all uploads start with.
 pub(super) const UPLOADS: &[u8] = &[UPLOAD];
 
@@ -224,6 +226,10 @@ pub(super) fn upload(id: UploadId) -> Key {
 
 pub(super) fn script(name: &str) -> Vec<u8> {
     [SCRIPTS, name.as_bytes()].concat()
+}
+
+pub(super) fn vacated(name_hash: u64) -> Key {
+    join(&[&[VACATED], &name_hash.to_be_bytes()])
 }
 
 pub(super) fn sending(id: SendingId) -> Key {

@@ -107,16 +107,22 @@ impl Past {
         self.spent
     }
 
-    /// Before a folder gives up its name, in the deletion of `from` or in its rename.
-    pub fn note_parting(&mut self, folder: &FolderState, from: &str, to: Option<&str>) {
+    /// Before a folder gives up its `name`, in the deletion of `from` or in its rename.
+    pub fn note_parting(
+        &mut self,
+        pages: &mut dyn WritePages,
+        tree: Tree,
+        (name, folder): (&str, &FolderState),
+        (from, to): (&str, Option<&str>),
+    ) -> Result<()> {
         let own = validity::original(folder);
-        self.vacated.note(from, to, own);
         self.has_parted |= folder.origin.is_some();
         if folder.has_given_uids() || (folder.origin.is_none() && folder.uid_next > Uid(1)) {
             // An export has the folder's own.
             self.spent.insert(own);
             (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
         }
+        self.vacated.note(pages, tree, name, (from, to), own)
     }
 
     pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {

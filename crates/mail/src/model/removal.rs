@@ -30,7 +30,9 @@ impl Mailbox<'_> {
             });
         };
         let (tree, folder) = (self.tree()?, self.folder(pages, named.id)?);
-        Past::edit(pages, tree, |it| it.note_parting(&folder, &name, None))?;
+        let mut past = Past::read(pages, tree)?;
+        past.note_parting(pages, tree, (&name, &folder), (&name, None))?;
+        records::put(pages, tree, keys::PAST_TRANSFERS, &past)?;
         records::delete(pages, tree, &NameList::Folders.key(&name))?;
         self.header.folders.remove(&name)?;
         if !Sabotage::KeepDeletedUsage.is_on() {

@@ -83,8 +83,8 @@ impl Renaming {
             pages.charge(CHANGE_WORK);
             let named: Named = records::require(pages, tree, &key)?;
             tree.delete(pages, &key)?;
-            let (_, new) = self.names(&key)?;
-            self.carry_over(pages, mailbox, &mut past, named.id, &new)?;
+            let (old, new) = self.names(&key)?;
+            self.carry_over(pages, mailbox, &mut past, named.id, (&old, &new))?;
             records::put(pages, tree, &NameList::Folders.key(&new), &named)?;
         }
         records::put(pages, tree, keys::PAST_TRANSFERS, &past)?;
@@ -97,16 +97,16 @@ impl Renaming {
         mailbox: &mut Mailbox,
         past: &mut Past,
         id: FolderId,
-        name: &str,
+        (old, new): (&str, &str),
     ) -> Result<()> {
-        let tree = mailbox.tree()?;
+        let (tree, from, to) = (mailbox.tree()?, &*self.from, &*self.to);
         let before: FolderState = records::require(pages, tree, &keys::folder(id))?;
-        past.note_parting(&before, &self.from, Some(&self.to));
+        past.note_parting(pages, tree, (old, &before), (from, Some(to)))?;
         let (mut folder, mut fresh) = (before, None);
         // It could take the name of the other folder that has its UIDVALIDITY, and pass for that one.
         let is_shared = before.origin.is_some_and(|it| it.is_validity_shared);
         let own = validity::original(&before);
-        if (is_shared || past.vacated.bars(name, (&self.from, &self.to), own))
+        if (is_shared || past.vacated.bars(pages, tree, new, (from, to), own)?)
             && let Ok(next) = id_after(mailbox.header.last_folder)
         {
             (mailbox.header.last_folder, fresh) = (next, Some(UidValidity(next.0)));

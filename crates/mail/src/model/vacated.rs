@@ -1,29 +1,47 @@
 //! The names that folders have given up, so that a folder that is renamed to one of them never lowers
-//! its UIDVALIDITY (RFC 9051, 2.3.1.1). The record is small, and so may tell too high a value, never too low a one.
+//! its UIDVALIDITY (RFC 9051, 2.3.1.1).
+//!
+//! Each name gets a key. But a client can use names without end, so those beyond [`MAX_KEYED`] share a
+//! small record, which may tell too high a value, never too low a one.
 
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{Key, Tree};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::accounts::MAX_SEED;
+use super::{Result, keys, records};
 use crate::{SEPARATOR, UidValidity};
 
+/// Their keys fill about ten pages.
+pub(super) const MAX_KEYED: u32 = 4096;
 /// With this limit the record never spills.
 const MAX_DEPARTURES: usize = 128;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Vacated {
+    keyed: u32,
+    overflow: Overflow,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Overflow {
     /// The oldest is first.
     departures: Vec<Departure>,
     /// The highest of those that have been dropped. It holds for every name.
     floor: Option<u32>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Departure {
     from: u32,
     /// Of a rename. Then it stands for the names under `from` too.
     to: Option<u32>,
     highest: u32,
+}
+
+fn key(name: &str) -> Key {
+    keys::vacated(XxHash3_64::oneshot(name.as_bytes()))
 }
 
 fn hash(name: &str) -> u32 {
@@ -36,8 +54,43 @@ fn rank(validity: UidValidity) -> Option<u32> {
 }
 
 impl Vacated {
-    /// A folder has gone in the deletion of `from`, or in its rename.
-    pub fn note(&mut self, from: &str, to: Option<&str>, validity: UidValidity) {
+    /// The folder `name` has gone in the deletion of `from`, or in its rename.
+    pub fn note(
+        &mut self,
+        pages: &mut dyn WritePages,
+        tree: Tree,
+        name: &str,
+        (from, to): (&str, Option<&str>),
+        validity: UidValidity,
+    ) -> Result<()> {
+        let known: Option<u32> = records::get(pages, tree, &key(name))?;
+        if known.is_none() && self.keyed >= MAX_KEYED {
+            self.overflow.note(from, to, validity);
+            return Ok(());
+        }
+        self.keyed += u32::from(known.is_none());
+        let highest = known.max(rank(validity)).unwrap_or(0);
+        records::put(pages, tree, &key(name), &highest)
+    }
+
+    /// Whether a folder needs a fresh UIDVALIDITY to take `name`, in a rename of `from` to `to`.
+    pub fn bars(
+        &self,
+        pages: &mut dyn ReadPages,
+        tree: Tree,
+        name: &str,
+        (from, to): (&str, &str),
+        validity: UidValidity,
+    ) -> Result<bool> {
+        Ok(match records::get::<u32>(pages, tree, &key(name))? {
+            Some(highest) => Some(highest) > rank(validity),
+            None => self.overflow.bars(name, (from, to), validity),
+        })
+    }
+}
+
+impl Overflow {
+    fn note(&mut self, from: &str, to: Option<&str>, validity: UidValidity) {
         let (from, to, mut highest) = (hash(from), to.map(hash), rank(validity).unwrap_or(0));
         let is_same = |it: &Departure| (it.from, it.to) == (from, to);
         if let Some(at) = self.departures.iter().position(is_same) {
@@ -48,8 +101,7 @@ impl Vacated {
         self.departures.push(Departure { from, to, highest });
     }
 
-    /// Whether a folder needs a fresh UIDVALIDITY to take `name`, in a rename of `from` to `to`.
-    pub fn bars(&self, name: &str, (from, to): (&str, &str), validity: UidValidity) -> bool {
+    fn bars(&self, name: &str, (from, to): (&str, &str), validity: UidValidity) -> bool {
         let parents = name
             .match_indices(SEPARATOR)
             .map(|(end, _)| hash(&name[..end]));
@@ -71,7 +123,7 @@ mod tests {
 
     #[test]
     fn a_name_that_is_no_longer_listed_still_bars_lower_values() {
-        let mut vacated = Vacated::default();
+        let mut vacated = Overflow::default();
         for number in 0..=MAX_DEPARTURES as u32 {
             assert!(!vacated.bars("unused", ("a", "unused"), UidValidity(1)));
             vacated.note(&number.to_string(), None, UidValidity(10 + number));

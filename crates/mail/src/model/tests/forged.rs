@@ -37,8 +37,23 @@ fn a_counter_that_would_overflow_breaks_the_call_and_not_the_node() {
 /// A cursor finds the forged key and a search does not, so deleting the first key gets nowhere.
 #[test]
 fn keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever() {
+    // Whether a search misses it depends on how many keys the leaf has.
+    let outcomes = Vec::from_iter((0..8).map(delete_with_a_key_out_of_order));
+    let is_broken = |it: &Stop| matches!(it, Stop::Broken(why) if why.contains("out of order"));
+    let stops = Vec::from_iter(outcomes.iter().flatten());
+    assert!(
+        !stops.is_empty() && stops.into_iter().all(is_broken),
+        "{outcomes:?}"
+    );
+}
+
+/// `None` if the folder is deleted all the same.
+fn delete_with_a_key_out_of_order(other_keys: u32) -> Option<Stop> {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     lone.must(ANN, create_folder("Old"));
+    for name in (0..other_keys).map(|it| it.to_string()) {
+        lone.must(ANN, Change::Subscribe { name });
+    }
     let (folder, message) = ("Old".into(), message(10));
     lone.must(ANN, Change::Append { folder, message });
     let [marks, ..] = keys::records_of(lone.open(ANN, "Old").folder.id);
@@ -54,8 +69,6 @@ fn keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_fo
     forged.unwrap();
     let call = lone.new_call(ANN, Operation::Change(delete_folder("Old")));
     let result = lone.attempt(&call);
-    assert!(
-        matches!(&result, Err(Stop::Broken(why)) if why.contains("out of order")),
-        "{result:?}"
-    );
+    assert!(!matches!(result, Ok(None)), "the deletion goes on");
+    result.err()
 }

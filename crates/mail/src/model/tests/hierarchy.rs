@@ -81,10 +81,10 @@ fn a_deleted_folder_leaves_no_key_behind() {
             lone.read(|pages| model::records::keys(pages, tree, KeyRange::all(), usize::MAX));
         keys.unwrap().len()
     };
-    // The first deletion makes the one record of the account's past.
-    lone.must(ANN, create_folder("first"));
-    lone.must(ANN, copy(inbox, set(EVERY), "first", false));
-    lone.must(ANN, delete_folder("first"));
+    // The first deletion makes the records of the account's past, and of that name's.
+    lone.must(ANN, create_folder("new"));
+    lone.must(ANN, copy(inbox, set(EVERY), "new", false));
+    lone.must(ANN, delete_folder("new"));
     let before = count_keys(&mut lone);
     lone.must(ANN, create_folder("new"));
     lone.must(ANN, copy(inbox, set(EVERY), "new", false));

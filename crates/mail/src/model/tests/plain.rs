@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::model::vacated::Vacated;
 use crate::*;
 
 #[derive(Clone)]
@@ -26,8 +25,7 @@ pub struct PlainAccount {
     pub folders: BTreeMap<String, PlainFolder>,
     pub last_folder: u32,
     pub subscriptions: BTreeSet<String>,
-    /// It says which renames raise a UIDVALIDITY. `last_validities` shows that those are enough, and have a cause.
-    pub(super) vacated: Vacated,
+    /// Of the folder that last gave up each name.
     pub last_validities: BTreeMap<String, u32>,
 }
 

@@ -1,8 +1,10 @@
-//! UIDVALIDITYs that must not come back, though their folder was never deleted under this release.
+//! UIDVALIDITYs that must not come back or fall, and those that must stay.
+
+use candor_tree::KeyRange;
 
 use super::support::*;
 use super::transfers::{FIRST, KEPT, SECOND, finish};
-use crate::model::{keys, mailbox::Mailbox, records};
+use crate::model::{keys, mailbox::Mailbox, records, vacated::MAX_KEYED};
 use crate::*;
 
 impl Lone {
@@ -29,11 +31,22 @@ impl Lone {
         self.validity(name)
     }
 
+    fn use_up_names(&mut self, numbers: std::ops::Range<u32>) {
+        for name in numbers.map(|it| it.to_string()) {
+            self.must(ANN, create_folder(&name));
+            self.must(ANN, delete_folder(&name));
+        }
+    }
+
     /// Leaves the account as an earlier release would have.
     fn forget_past(&mut self) {
         let ann = address(ANN);
         let forgotten = self.write(|pages| {
             let tree = Mailbox::open(pages, &ann)?.tree()?;
+            let names = KeyRange::prefix(&[keys::VACATED]);
+            for key in records::keys(pages, tree, names, usize::MAX)? {
+                records::delete(pages, tree, &key)?;
+            }
             records::delete(pages, tree, keys::PAST_TRANSFERS)
         });
         forgotten.unwrap();
@@ -99,4 +112,48 @@ fn a_rename_onto_a_name_that_an_earlier_release_freed_raises_its_validity() {
     lone.must(ANN, rename("older", "name"));
     let after = lone.validity("name");
     assert!(after.0 > before.0, "the name's UIDVALIDITY fell");
+}
+
+#[test]
+fn a_folder_keeps_its_validity_under_a_name_that_was_never_used() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, create_folder("Old"));
+    let before = lone.validity("Old");
+    lone.must(ANN, create_folder("Parent"));
+    lone.must(ANN, rename("Parent", "Other"));
+    lone.must(ANN, rename("Old", "Parent/New"));
+    assert_eq!(lone.validity("Parent/New"), before);
+    lone.use_up_names(0..200);
+    lone.must(ANN, rename("Parent/New", "Newer"));
+    assert_eq!(lone.validity("Newer"), before);
+}
+
+#[test]
+fn no_name_falls_after_more_of_them_than_are_remembered() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let numbers = [0, MAX_KEYED - 1, MAX_KEYED, MAX_KEYED + 199];
+    for number in numbers {
+        lone.must(ANN, create_folder(&format!("old {number}")));
+    }
+    let first = lone.validity(&format!("old {}", MAX_KEYED + 199)).0 + 1;
+    lone.use_up_names(0..MAX_KEYED + 200);
+    for number in numbers {
+        lone.must(ANN, rename(&format!("old {number}"), &number.to_string()));
+        assert!(lone.validity(&number.to_string()).0 > first + number);
+    }
+}
+
+// Known issue, expected to fail: no record of bounded size tells all used names from the others.
+#[test]
+#[should_panic(expected = "its UIDVALIDITY has changed")]
+fn a_folder_keeps_its_validity_however_many_other_names_were_used() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.must(ANN, create_folder("Old"));
+    let before = lone.validity("Old");
+    lone.use_up_names(0..MAX_KEYED + 200);
+    lone.must(ANN, rename("Old", "New"));
+    assert!(
+        lone.validity("New") == before,
+        "its UIDVALIDITY has changed"
+    );
 }

@@ -75,7 +75,6 @@ impl PlainAccount {
             Change::DeleteFolder { name } => {
                 return match self.folders.remove(name) {
                     Some(folder) => {
-                        self.vacated.note(name, None, folder.validity);
                         self.last_validities.insert(name.clone(), folder.validity.0);
                         Ok(Answer::FolderDeleted(folder.id))
                     }
@@ -135,16 +134,11 @@ impl PlainAccount {
                 self.folders.remove(&name).unwrap(),
                 name.replacen(from, to, 1),
             );
-            self.vacated.note(from, Some(to), folder.validity);
             self.last_validities.insert(name, folder.validity.0);
-            if self.vacated.bars(&new, (from, to), folder.validity) {
-                let is_near = |name: &str| name.split('/').next() == new.split('/').next();
-                let mut left = self.last_validities.iter();
-                assert!(left.any(|(name, &it)| is_near(name) && it > folder.validity.0));
+            if self.last_validities.get(&new) > Some(&folder.validity.0) {
                 self.last_folder += 1;
                 folder.validity = UidValidity(self.last_folder);
             }
-            assert!(self.last_validities.get(&new) <= Some(&folder.validity.0));
             self.folders.insert(new, folder);
         }
         Ok(())
