@@ -44,3 +44,9 @@ which leaves one path through the code.
 - That only sets from before `--at` matter. A later one is the only sign that log in between is missing.
 - That repair's window could follow the archive's answers as it follows a peer's. Some come from a cache and some take many
   requests, so that would read as a queue. It yields only to replication lag.
+
+**Tried once, from outside, against an S3 server.** Neither is in the suite, since each takes minutes on a busy machine.
+- The guide, step by step, with etcd and TLS everywhere: nine nodes in three racks and 36 databases were destroyed and restored onto nine others, twice in a row. All 600 messages came back with their UIDs.
+  The hosts were addresses of one machine.
+- The uploader's copy was moved away while its PUT of a segment, a pack or a manifest hung, or the answer to a segment's. The PUT was let go afterwards. In three moves of each kind, `archive verify` found nothing,
+  and each restore, to the time after a move or to the end, had just the mail of that time.
