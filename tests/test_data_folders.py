@@ -148,6 +148,14 @@ class RemovedFiles(FolderCase):
         self.cluster.wait_healthy()
         self.assert_has_all_mail()
 
+    def test_logs_that_a_clean_up_replaced_with_their_last_bytes_lose_no_mail(self):
+        self.deliver()
+        for node in self.cluster.nodes:
+            subprocess.run("tail -c 4096 log > new && mv new log", shell=True, cwd=node.data / "db0", check=True)
+        self.deliver()
+        self.reboot_all()
+        self.assert_has_all_mail()
+
     def test_folders_emptied_in_turn_under_running_nodes_are_not_new_at_the_next_boot(self):
         for node in (self.b, self.c):
             node.pause()
@@ -172,6 +180,13 @@ class TruncatedLogs(FolderCase):
         self.reboot_all()
         self.cluster.wait_healthy()
         self.assert_has_all_mail()
+
+    def test_the_room_that_they_had_is_not_left_to_new_mail(self):
+        self.deliver(4_000_000)
+        held = lambda node: (node.data / "db0/log").stat().st_blocks * 512
+        self.truncate_logs()
+        self.deliver()
+        wait_until(lambda: min(map(held, self.cluster.nodes)) > 4_000_000, "the logs' blocks")
 
     def test_their_mail_is_saved_when_the_nodes_stop(self):
         self.deliver()

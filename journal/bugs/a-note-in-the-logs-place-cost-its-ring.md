@@ -11,6 +11,6 @@ deleted `ring`, which had the only copy of the newest mail. If that happened on 
 
 **Cost.** None.
 
-**Left.** A file of whole blocks passes for a log that an operator has restored, and `ring` follows it.
+**Left.** A file of whole blocks: see [the sequel](a-logs-last-bytes-cost-its-ring.md).
 
 **Tests.** `test_logs_that_a_rotation_replaced_with_a_note_outlast_a_crash`, and `a_deleted_log_outlasts_a_crash`.

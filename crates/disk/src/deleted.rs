@@ -24,12 +24,12 @@ pub(crate) fn give_second_name(log: &Handle, path: &Path) {
     }
 }
 
-/// For a log that is about to be opened. A rotation leaves no file, an empty one, or some text.
+/// For a log that is about to be opened. A rotation leaves no file, some text, or its last bytes.
 pub(crate) fn restore_first_name(path: &Path) -> io::Result<()> {
-    // We write only whole blocks.
+    // We write only whole blocks, and never make a log shorter.
     let likeness = |path| match fs::metadata(path).map(|it| it.len()) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        length => length.map(|it| (it > 0).then(|| it.is_multiple_of(BLOCK_BYTES as u64))),
+        length => length.map(|it| (it > 0).then(|| (it.is_multiple_of(BLOCK_BYTES as u64), it))),
     };
     let second = path.with_file_name(SECOND_NAME);
     if likeness(path)? < likeness(&second)? {

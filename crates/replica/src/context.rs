@@ -297,6 +297,14 @@ impl Context {
         }
     }
 
+    /// A truncated log has lost its blocks. It needs them again, so new mail must not get them.
+    pub fn note_truncation(&mut self, error: Option<&DiskError>) {
+        if error.is_some_and(|it| it.cause == Cause::Truncated) {
+            self.space.forget_files(self.store.config().database);
+            self.actions.push_back(Action::SampleSpace);
+        }
+    }
+
     /// A write that the disk keeps refusing, or that it hangs.
     pub fn disk_trouble(&self) -> Option<String> {
         (!self.disk_works()).then(|| {

@@ -58,6 +58,7 @@ impl Replica {
         match input {
             Input::Io(id, result) => {
                 cx.io_ended(id);
+                cx.note_truncation(result.as_ref().err());
                 self.repair.hedges.io_ended(cx, id);
                 cx.store.complete(id, result);
             }

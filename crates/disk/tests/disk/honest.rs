@@ -191,7 +191,9 @@ fn a_log_that_was_rotated_away_is_put_back() {
 fn a_deleted_log_outlasts_a_crash() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join(LOG.to_string());
-    for (number, successor) in [(0, None), (1, Some("")), (2, Some("turned over\n"))] {
+    let last_bytes = "x".repeat(PAGE_BYTES);
+    let successors = [None, Some(""), Some("turned over\n"), Some(&last_bytes)];
+    for (number, successor) in (0..).zip(successors) {
         let disk = FileDisk::open(folder.path()).unwrap();
         put(&disk, LOG, number, 7);
         disk.sync(LOG).unwrap();
@@ -201,7 +203,7 @@ fn a_deleted_log_outlasts_a_crash() {
         }
     }
     let disk = FileDisk::open(folder.path()).unwrap();
-    assert!((0..3).all(|at| get(&disk, LOG, at) == page(7)));
+    assert!((0..4).all(|at| get(&disk, LOG, at) == page(7)));
 }
 
 #[test]

@@ -194,7 +194,7 @@ impl SpaceGauge {
         self.state.lock().copies.remove(&database);
     }
 
-    /// For a copy that has just been opened. Its files may not be the ones that were measured.
+    /// For a copy that has just been opened, or harmed. Its files may not be the ones that were measured.
     pub(crate) fn forget_files(&self, database: DatabaseId) {
         (self.state.lock().files).retain(|file, _| file.database != database);
     }
