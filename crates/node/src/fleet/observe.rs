@@ -37,9 +37,11 @@ impl Overseer {
     }
 
     pub(super) fn note_links(&self) {
-        for &node in self.0.host.nodes().iter() {
-            let is_up = self.0.host.is_up(node);
-            let mut all = self.0.outages.lock();
+        let (host, mut reach) = (&self.0.host, 0);
+        let mut all = self.0.outages.lock();
+        for &node in host.nodes().iter() {
+            let is_up = host.is_up(node);
+            reach += usize::from(is_up);
             let noted = Outages::note(
                 all.remove(&node),
                 is_up,
@@ -47,6 +49,9 @@ impl Overseer {
                 self.rebuild_after(),
             );
             all.extend(noted.map(|it| (node, it)));
+        }
+        if reach < 2 {
+            all.values_mut().for_each(Outages::forget_earlier);
         }
     }
 
