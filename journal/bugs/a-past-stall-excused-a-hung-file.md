@@ -9,5 +9,5 @@ The simulation has one database, and cannot meet this.
 
 **Fix.** After 3 s of only quick requests, a wait that a pause explains is forgotten, and no earlier wait excuses a write of the log (`disk_waits::tests`).
 
-**Left.** For up to a minute after long queues on all three disks, a hung sync of a file other than the log is left late, at most after 30 s ([its reads and writes are not](past-queues-excused-a-hung-page-file.md)). It looks just like the
+**Left.** For up to a minute after long queues on all three disks, a hung sync of a file other than the log is left [5 s after the longest of their waits](past-queues-excused-a-hung-sync.md) ([its reads and writes are not](past-queues-excused-a-hung-page-file.md)). It looks just like the
 next long sync of a busy disk, and moving for those passed databases round. A disk that hangs while all three keep pausing is left after twice such a pause.

@@ -6,7 +6,6 @@
 
 **Fix.** The copy knows which requests are syncs. A read, or a write without a sync, is slow only in a queue, and a queue shows in the requests that end. So after 3 s of only quick requests, those hang at 2 s as the log does.
 
-**Cost.** None seen. A sync alone, of any file but the log, is still excused for that minute: no client waits for it until the checkpoint is far behind.
-That stays a known issue (`long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long`). No shorter limit was tried under real saturation.
+**Cost.** None seen. A sync alone, of any file but the log, is excused [a little longer than the queues took](past-queues-excused-a-hung-sync.md).
 
 **Test.** `disk_waits::tests::long_queues_that_are_over_excuse_no_page_file`.

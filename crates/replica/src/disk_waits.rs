@@ -19,6 +19,8 @@ const LAGS_AFTER: Duration = Duration::from_secs(2);
 /// However slow the disk has been.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
 const TIMES_SLOWER: u32 = 4;
+/// Once the queues are over, a sync may take only this much longer than they did.
+const CALM_EXCESS: Duration = Duration::from_secs(5);
 const TIMES_LONGER_PAUSE: u32 = 2;
 const WAIT_STEP: Duration = Duration::from_millis(500);
 /// An activation without progress for this long lets another copy try, if the disks are quick.
@@ -52,6 +54,7 @@ fn hangs(health: &Health, now: Duration, age: Duration, short_age: Duration) -> 
         || pause >= LAGS_AFTER.max(pace.longest_pause * TIMES_LONGER_PAUSE)
         // Only a queue makes these slow, so a slow spell that is over does not excuse them.
         || (pace.is_calm && short_age >= LAGS_AFTER)
+        || (pace.is_calm && age >= pace.slowest + CALM_EXCESS)
 }
 
 /// Whether it is quick on a disk without queues. A sync or a removal may have any amount to do, but
@@ -197,13 +200,12 @@ mod tests {
         assert!(!disk.hangs(write(FileKind::Pages, true)));
     }
 
-    // Known issue, expected to fail: the past queues earn a sync four times their own length.
     #[test]
-    #[should_panic(expected = "is excused")]
     fn long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long() {
         let disk = Disk::default().requests_take(LONG);
         let Disk(health, now) = disk.requests_take(STEP).requests_take(STEP);
         let is_hung = hangs(&health, now, 2 * LONG, Duration::ZERO);
         assert!(is_hung, "the sync is excused");
+        assert!(!hangs(&health, now, LONG + LAGS_AFTER, Duration::ZERO));
     }
 }
