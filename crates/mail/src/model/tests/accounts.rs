@@ -319,3 +319,17 @@ fn a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it() {
         );
     }
 }
+
+// Known issue, expected to fail: another shift would change what earlier releases have shown.
+#[test]
+#[should_panic(expected = "its UIDVALIDITY fell")]
+fn a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clock() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    (lone.write(|pages| graveyard::bury(pages, None, FolderId(3_000_000_000)))).unwrap();
+    lone.must(ANN, Change::DeleteAccount);
+    lone.must(ANN, create_accounts([ANN]));
+    let before = lone.open(ANN, INBOX).folder.uid_validity.0;
+    lone.lead_in(Epoch(lone.unix_seconds as u32 + Epoch::TIMELINE_GAP));
+    let after = lone.open(ANN, INBOX).folder.uid_validity.0;
+    assert!(after > before, "its UIDVALIDITY fell");
+}
