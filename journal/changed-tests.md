@@ -151,3 +151,5 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_long_message_is_given_up_with_its_last_copy_even_across_a_crash` and `space_is_freed_after_a_given_up_account_has_had_an_upload_under_a_lost_branch` give the order 10 s after the page is named, not at once | The active now waits for each copy's last word, as the commands do. The same faults and assertions. Not yet checked by another |
 | `test_it_keeps_its_uid_validity_under_a_name_that_was_never_used`, which was expected to fail, is now the Rust test `a_folder_keeps_its_validity_under_a_name_that_was_never_used`. The plain model of `candor-mail` no longer asks the product which renames raise a UIDVALIDITY. `a_deleted_folder_leaves_no_key_behind` uses one name for both of its folders, since each name now keeps a key | The same commands and assertion, and 200 more deletions. The model is stricter: a value rises if and only if that name has had a higher one. The count of keys is still exact. Not yet checked by another |
 | `keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever` tries leaves with 0 to 7 more keys. With the new key for a deleted name, the search happened to find the forged one, and the deletion simply ended | Each must end in its first step, and at least one as before, with "out of order". No other error is allowed. Not yet checked by another |
+| `test_a_number_that_only_a_silent_node_knows_is_not_used_again` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Not yet checked by another |
+| `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` also kills the nodes that know of the removal | A peer now tells of it, so the link would last only moments, and the expected failure would be a race. The same assertion. The case with such a peer is a new test. Not yet checked by another |

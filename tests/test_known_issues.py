@@ -52,17 +52,9 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
 
     def setUp(self):
         super().setUp()
-        self.start(nodes=5, databases=1, users=1).wait_healthy()
-        self.removed, self.away = self.strangers()
-        self.removed.kill()
-        self.away.kill()
-        self.succeed("node drain", self.removed.id, "--wait")
-        self.succeed("node remove", self.removed.id)
-        self.etcd.kill()
-        self.away.start()
-        self.removed.start()
+        test_members.MissedRemoval.start_both_alone(self)
 
-    # Known issue: only etcd tells a node of a removal, though its peers know of it.
+    # Known issue: nobody that knows of the removal can be reached.
     @unittest.expectedFailure
     def test_a_removed_node_gets_no_link_to_one_that_missed_its_removal(self):
         self.assertFalse(happens(lambda: self.removed.id in linked(self.away), 60))
@@ -83,31 +75,6 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
     @unittest.expectedFailure
     def test_a_removed_nodes_admin_token_opens_nothing(self):
         self.assertEqual(self.code, 401)
-
-
-class WipedCoordinator(Moves, ClusterCase):
-    uses_etcd = True
-    add = test_members.RestoredCoordinator.add
-
-    def setUp(self):
-        super().setUp()
-        self.start(nodes=4, databases=1, users=1).wait_healthy()
-        (spare,) = self.strangers()
-        holders = self.cluster.others(spare)
-        for node in holders:
-            node.kill()
-        self.used = self.add(spare)
-        spare.kill()
-        self.etcd.wipe()
-        for node in holders:
-            node.start()
-        self.cluster.wait_healthy()
-        self.number = self.add(self.cluster.node(self.cluster.databases()[0]["active"]))
-
-    # Known issue: once every database is online again, nothing shows the wipe.
-    @unittest.expectedFailure
-    def test_a_number_that_only_a_silent_node_knows_is_not_used_again(self):
-        self.assertNotEqual(self.number, self.used)
 
 
 class LoneActive(Moves, ClusterCase):

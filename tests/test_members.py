@@ -12,6 +12,8 @@ from harness.imap import Imap
 from harness.lmtp import Lmtp
 from harness.load import Load
 from harness.system import claim_ports, is_running, wait_until
+from test_clones import linked
+from test_moves import Moves
 
 
 class Replacement(Fleet, FaultCase):
@@ -103,6 +105,54 @@ class RestoredCoordinator(ClusterCase):
 
     def test_an_added_node_gets_no_used_number(self):
         self.assertNotEqual(self.add(self.away), 4)
+
+
+class WipedCoordinator(Moves, ClusterCase):
+    uses_etcd = True
+    add = RestoredCoordinator.add
+
+    def test_a_number_that_only_a_silent_node_knows_is_not_used_again(self):
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (spare,) = self.strangers()
+        holders = self.cluster.others(spare)
+        for node in holders:
+            node.kill()
+        used = self.add(spare)
+        spare.kill()
+        self.etcd.wipe()
+        for node in holders:
+            node.start()
+        self.cluster.wait_healthy()
+        self.assertNotEqual(self.add(self.active()), used)
+
+
+class MissedRemoval(Fleet, Moves, ClusterCase):
+    uses_etcd = True
+
+    def start_both_alone(self):
+        """Returns the nodes that know of the removal. They are down, and so is etcd."""
+        self.start(nodes=5, databases=1, users=1).wait_healthy()
+        self.removed, self.away = self.strangers()
+        others = [self.cluster.node(id) for id in self.holders()]
+        self.removed.kill()
+        self.away.kill()
+        self.succeed("node drain", self.removed.id, "--wait")
+        self.succeed("node remove", self.removed.id)
+        members, note = others[0].data / "members", f'"removed":[{self.removed.id}]'
+        wait_until(lambda: members.exists() and note in members.read_text(), "the file")
+        for node in (*others, self.etcd):
+            node.kill()
+        self.away.start()
+        self.removed.start()
+        return others
+
+    def test_a_node_without_etcd_learns_of_a_removal_from_a_peer(self):
+        informed = self.start_both_alone()[0]
+        wait_until(lambda: self.removed.id in linked(self.away), "the link that nothing forbids yet")
+        informed.start()
+        listed = lambda: [node["id"] for node in self.away.status()["nodes"]]
+        wait_until(lambda: self.removed.id not in listed(), "word of the removal")
+        wait_until(lambda: self.away.id not in linked(self.removed), "the link to end")
 
 
 class Moved(Fleet, ClusterCase):

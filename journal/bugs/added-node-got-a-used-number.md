@@ -4,13 +4,16 @@
 
 **Cause.** The next number was the highest that etcd and the asked node knew, plus one.
 
-**Fix** (`node/src/admin/members.rs`). The fleet's orders note the coordinator's generation with each number. If that has changed, or some database has not been
-online since etcd was made, and any node is silent, the number skips ahead by a random 1,000 to 10 million.
+**Fix** (`node/src/admin/members.rs`). The fleet's orders note the coordinator's generation with each number. If none was given in this one, and a node is silent,
+the number skips ahead by a random 1,000 to 10 million. Only if etcd was never restored, and has admitted each silent node, does it not: those have put back what they knew.
+Each node that answers is asked for its highest number, since it may not reach etcd.
+
+**Wrong guess.** That a wipe shows in databases that have not been online since. It no longer did once they all were.
 
 **Rejected.** Refusing until every node answers. A dead node of three is replaced by adding one first, so that could never end.
 
-**Cost.** Long numbers from then on. A new field in the orders.
+**Cost.** Long numbers from then on, also if one of the first nodes has never run. A new field in the orders.
 
-**Left.** No skip is made after a restore that nobody notices, or after a wipe once every database is online again. A number is then reused only if no running node knows it.
+**Left.** No skip is made after a restore that nobody notices. A number is then reused only if no running node knows it.
 
-**Test.** `test_members`: `test_an_added_node_gets_no_used_number`.
+**Test.** `test_members`: `test_an_added_node_gets_no_used_number`, `test_a_number_that_only_a_silent_node_knows_is_not_used_again`.

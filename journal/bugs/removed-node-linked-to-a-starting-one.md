@@ -8,7 +8,7 @@
 
 **Cost.** One more read of etcd at a start. A node whose read of `members` hangs makes no links.
 
-**What stays.** A node that missed the removal, and cannot reach etcd, still links. Its peers could tell it, which has not been tried; with no peer up it cannot know. The removed node's
+**What stays.** A node that missed the removal, and cannot reach etcd, still links. That lasts until a peer tells it (`removal-was-learnt-only-from-etcd.md`). The removed node's
 certificate needs no revoking, since it is good for one number only. Its config has the secrets that all nodes share. Only the operator can change
 those, since the product does not write configs: [fleet.md](../../docs/fleet.md). Both have a test in `test_known_issues` that is expected to fail.
 

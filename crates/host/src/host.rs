@@ -37,7 +37,7 @@ use crate::push::Debts;
 use crate::router::SharedRoute;
 use crate::set_aside::SetAside;
 use crate::wire::{Frame, Question, Response};
-use crate::{background, forcing, health, moving, push, space};
+use crate::{background, forcing, health, members, moving, push, space};
 
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
@@ -196,6 +196,7 @@ impl Host {
         tokio::spawn(space::watch(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
         tokio::spawn(forcing::watch_set_aside(host.clone()));
+        tokio::spawn(members::ask_about_removals(host.clone()));
         tokio::spawn(push::settle_debts(host.clone()));
         Ok(host)
     }

@@ -1,12 +1,65 @@
 //! Nodes that join or leave the cluster while this one runs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use candor_replica::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
 use crate::Host;
+use crate::wire::{Question, Response};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KnownNodes {
+    present: Vec<NodeId>,
+    removed: BTreeSet<NodeId>,
+}
+
+/// While the coordinator cannot tell of removals, the peers are asked in turn. Their word ends
+/// links, but is not saved: it lasts as long as this process.
+pub(crate) async fn ask_about_removals(host: Host) {
+    for turn in 0.. {
+        sleep(ASK_EVERY).await;
+        if host.0.coordinator.is_reachable() {
+            continue;
+        }
+        let mut peers = host.nodes().to_vec();
+        peers.retain(|&node| node != host.me() && host.is_up(node));
+        if let Some(at) = usize::checked_rem(turn, peers.len())
+            && let Some(known) = host.nodes_known_to(peers[at]).await
+        {
+            let others = known.removed.into_iter().filter(|&it| it != host.me());
+            others.for_each(|node| host.remove_node(node));
+        }
+    }
+}
 
 impl Host {
+    pub(crate) fn known_nodes(&self) -> KnownNodes {
+        KnownNodes {
+            present: self.nodes().to_vec(),
+            removed: self.0.roster.removed(),
+        }
+    }
+
+    async fn nodes_known_to(&self, node: NodeId) -> Option<KnownNodes> {
+        match timeout(ANSWER_TIMEOUT, self.ask(node, Question::Members)).await {
+            Ok(Response::Members(known)) => Some(known),
+            _ => None,
+        }
+    }
+
+    /// The highest number that `node` knows to have been used. `None` if it does not answer.
+    pub async fn highest_number_known_to(&self, node: NodeId) -> Option<NodeId> {
+        let known = self.nodes_known_to(node).await?;
+        known.present.into_iter().chain(known.removed).max()
+    }
+
     /// All of the cluster's, in the order of their ids.
     pub fn nodes(&self) -> Arc<[NodeId]> {
         self.0.nodes.read().clone()

@@ -171,6 +171,7 @@ impl Host {
             Question::Archive(ask) => self.answer_about_archive(ask, asker),
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Reach(nodes) => self.answer_about_reach(nodes, asker),
+            Question::Members => self.respond(asker, Response::Members(self.known_nodes())),
             Question::Echo => self.respond(asker, Response::Echo),
             Question::Incidents { limit } => {
                 let host = self.clone();
@@ -223,6 +224,7 @@ impl LinkHandler for Host {
                 Ok(Frame::Ask(id, question)) if !is_verified => {
                     let response = match question {
                         Question::Report => Response::Report(self.own_report()),
+                        Question::Members => Response::Members(self.known_nodes()),
                         _ => Response::Nothing,
                     };
                     self.respond(Asker::Peer(node, id), response);

@@ -14,6 +14,7 @@ use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
 
 use crate::archive;
+use crate::members::KnownNodes;
 use crate::push::{Interest, Word};
 use crate::{IncidentExtract, NodeReport, Reach};
 
@@ -58,6 +59,7 @@ pub(crate) enum Question {
     /// With the nodes to try.
     Reach(Vec<NodeId>),
     Echo,
+    Members,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +77,7 @@ pub(crate) enum Response {
     Keeper(Vec<u8>),
     Reach(Reach),
     Echo,
+    Members(KnownNodes),
 }
 
 impl Frame {

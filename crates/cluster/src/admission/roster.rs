@@ -139,6 +139,10 @@ impl Roster {
         self.0.removed.borrow().contains(&node)
     }
 
+    pub fn removed(&self) -> BTreeSet<NodeId> {
+        self.0.removed.borrow().clone()
+    }
+
     pub(crate) async fn await_removal(&self, node: NodeId) {
         let mut removed = self.0.removed.subscribe();
         drop(removed.wait_for(|it| it.contains(&node)).await);

@@ -24,7 +24,7 @@ pub struct Orders {
     pub evening_actives: bool,
     pub members: Membership,
     /// The coordinator's generation when a node was last given a number.
-    pub numbered_in: u64,
+    pub numbered_in: Option<u64>,
 }
 
 /// Others take it over once they have seen it stand still, so no clocks are compared.

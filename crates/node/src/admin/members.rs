@@ -6,13 +6,13 @@ use std::ops::Range;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_cluster::{Member, Orders};
+use candor_cluster::{Coordinator, Member, Orders};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_planner::COPIES;
 use candor_replica::NodeId;
 use candor_store::Epoch;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -37,12 +37,12 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     }
     let rack = member.rack.as_deref().map(check_rack_name);
     rack.transpose().map_err(ApiError::BadRequest)?;
-    // A wiped or restored coordinator may have forgotten numbers that only silent nodes know.
     let (host, generation) = (admin.host(), admin.coordinator.generation().await?);
-    let is_new = |database| !is_placed(host, database, generation);
-    let may_be_wiped = host.layout().database_ids().any(is_new);
-    let was_restored = admin.coordinator.orders().await?.numbered_in != generation;
-    let step = match (may_be_wiped || was_restored) && is_any_silent(host).await {
+    let nodes = host.nodes();
+    let told = join_all(nodes.iter().map(|&node| host.highest_number_known_to(node))).await;
+    let silent = nodes.iter().zip(&told).filter(|(_, told)| told.is_none());
+    let silent = Vec::from_iter(silent.map(|(&node, _)| node));
+    let step = match may_know_more(&admin.coordinator, &silent, generation).await? {
         true => random_skip(),
         false => 1,
     };
@@ -64,9 +64,13 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
                 return Err(ApiError::Misplaced(why));
             }
             None => {
-                let highest = all.keys().chain(&orders.members.removed).max();
+                let highest = all
+                    .keys()
+                    .chain(&orders.members.removed)
+                    .chain(told.iter().flatten())
+                    .max();
                 let next = highest.and_then(|it| it.0.checked_add(step)).map(NodeId);
-                orders.numbered_in = generation;
+                orders.numbered_in = Some(generation);
                 next.ok_or_else(|| ApiError::Misplaced("no higher id is left".into()))?
             }
         };
@@ -80,10 +84,19 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
     Ok(Json(Added { id, nodes }))
 }
 
-async fn is_any_silent(host: &Host) -> bool {
-    let nodes = host.nodes();
-    let reports = join_all(nodes.iter().map(|&node| host.report(node))).await;
-    reports.iter().any(Option::is_none)
+/// Whether any of these nodes may know of numbers that the coordinator has forgotten. A node that
+/// it has admitted since a wipe has put those back.
+async fn may_know_more(
+    coordinator: &Coordinator,
+    nodes: &[NodeId],
+    generation: u64,
+) -> Result<bool, ApiError> {
+    let numbered_in = coordinator.orders().await?.numbered_in;
+    if nodes.is_empty() || numbered_in == Some(generation) {
+        return Ok(false);
+    }
+    let admitted = try_join_all(nodes.iter().map(|&node| coordinator.has_admitted(node))).await?;
+    Ok(generation != 0 || admitted.contains(&false))
 }
 
 fn random_skip() -> u32 {

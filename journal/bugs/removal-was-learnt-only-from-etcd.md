@@ -1,0 +1,13 @@
+# A removal was learnt only from etcd
+
+**What broke.** A node was down while another was removed. While it could not reach etcd, it kept a link to the removed one, though all its other peers knew better.
+
+**Fix** (`host/src/members.rs`). A node without etcd asks its verified peers in turn who was removed, and ends those links. It does not save their word,
+nor believe it of itself: one peer must not be able to remove nodes for good.
+
+**Left.** The link exists until a peer that knows has answered. Nothing can end that: with no such peer and no etcd, the node's disk and messages are those of a run without the removal.
+Making no link until etcd answers would stop a restarted node from passing mail on during an outage. A removed node has no copy that counts, so it can only pass requests on.
+
+**Cost.** A new question, four a second from each node while it lacks etcd.
+
+**Test.** `test_a_node_without_etcd_learns_of_a_removal_from_a_peer`. `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` is expected to fail.
