@@ -318,7 +318,10 @@ impl Context {
         let mut runs = store.runs_from(Position::START);
         let committed_runs = runs.partition_point(|run| run.end < store.committed());
         runs.drain(..committed_runs.saturating_sub(EPOCHS_LISTED));
+        let ids = store.epoch_ids();
+        let ids = &ids[..ids.partition_point(|id| id.position() < store.committed())];
         Standing {
+            ids: ids[ids.len().saturating_sub(EPOCHS_LISTED)..].to_vec(),
             instance: self.instance,
             folder: self.folder,
             promised: self.promised(),

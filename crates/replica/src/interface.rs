@@ -67,10 +67,6 @@ pub enum Input {
 }
 
 #[derive(Debug)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "actions are handed out as they are made"
-)]
 pub enum Action {
     Io(IoId, Request),
     Send(NodeId, Message),

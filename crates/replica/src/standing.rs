@@ -1,4 +1,4 @@
-use candor_store::{Epoch, Position, Run};
+use candor_store::{Epoch, EpochId, Position, Run};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_waits::DiskWait;
@@ -25,6 +25,8 @@ pub struct Standing {
     pub has_pending_pages: bool,
     /// Its unbroken log: every uncommitted epoch, and a good many before.
     pub runs: Vec<Run>,
+    /// Those of its last epochs, as far as it has committed them.
+    pub ids: Vec<EpochId>,
     pub islands: Vec<Run>,
     /// Records before this are no longer to be had from it.
     pub log_start: Position,

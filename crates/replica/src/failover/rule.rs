@@ -142,12 +142,8 @@ pub fn judge(
         return wait(WaitReason::LostLog, silent);
     }
     // Publishing takes a second copy, and only an acker's word sets a diverged one aside.
-    if heard
-        .values()
-        .filter(|its| !has_forked(its, &chain))
-        .count()
-        < 2
-    {
+    let agrees = |its: &&Standing| !has_forked(its, &chain, heard);
+    if heard.values().filter(agrees).count() < 2 {
         return wait(WaitReason::Forked, silent);
     }
     let is_first = assignment.published_epoch == Epoch(0);
@@ -159,13 +155,21 @@ pub fn judge(
 }
 
 /// Whether its last commit is not on `chain`, though no forced activation has given it up.
-fn has_forked(its: &Standing, chain: &[Run]) -> bool {
+fn has_forked(its: &Standing, chain: &[Run], heard: &Heard) -> bool {
     let epoch_in = |runs: &[Run]| {
         let has_commit = |run: &&Run| run.start < its.committed && its.committed <= run.end;
         runs.iter().find(has_commit).map(|run| run.epoch)
     };
     let was_forced = |run: &Run| run.starts_timeline() && run.epoch > its.timeline;
-    (epoch_in(chain).zip(epoch_in(&its.runs))).is_some_and(|(kept, own)| kept != own)
+    // Two forks may have opened one epoch at the same place. Then `chain` is the longer one's.
+    let mut longest = heard
+        .values()
+        .filter(|it| it.log_end() == end_of(chain))
+        .peekable();
+    let has_other_ids = longest.peek().is_some()
+        && longest.all(|kept| its.ids.iter().any(|id| id.contradicts(&kept.ids)));
+    (has_other_ids
+        || (epoch_in(chain).zip(epoch_in(&its.runs))).is_some_and(|(kept, own)| kept != own))
         && !chain.iter().any(was_forced)
 }
 

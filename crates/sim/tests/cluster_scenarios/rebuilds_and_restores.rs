@@ -6,6 +6,7 @@ use candor_replica::{Move, WaitReason};
 use candor_sim::cluster::MACHINES;
 use candor_store::sabotage::Sabotage;
 
+use super::damage::stop_clients;
 use super::moves::{NEW, OTHER_NEW, move_copy, moving};
 use super::*;
 
@@ -158,4 +159,42 @@ fn the_last_copy_records_the_moves_that_the_coordinator_forgot() {
         assert!(!cluster.run_until(5 * SECOND, is_recorded));
         assert!(cluster.run_until(10 * SECOND, is_recorded));
     });
+}
+
+/// Two machines and the coordinator are reverted, and start as they did the first time.
+#[test]
+fn forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced() {
+    let mut cluster = Cluster::calm_with_operator(0);
+    cluster.judge_by_clients_alone();
+    let mut nodes = NODES;
+    nodes.rotate_left(cluster.active().unwrap().0 as usize);
+    let (reverted, third) = ([nodes[0], nodes[1]], nodes[2]);
+    let restart = |cluster: &mut Cluster, nodes: &[NodeId]| {
+        nodes.iter().for_each(|&node| cluster.kill(node));
+        nodes.iter().for_each(|&node| cluster.start(node));
+        cluster.run_for(5 * SECOND);
+    };
+    stop_clients(&mut cluster);
+    cluster.kill(third);
+    cluster.run_for(10 * SECOND);
+    cluster.back_up_coordinator();
+    for node in reverted {
+        cluster.kill(node);
+        cluster.back_up_disk(node);
+    }
+    restart(&mut cluster, &reverted);
+    restart(&mut cluster, &[third]);
+    cluster.deliver(third).unwrap();
+    cluster.run_for(3 * SECOND);
+    nodes.into_iter().for_each(|node| cluster.kill(node));
+    (reverted.into_iter()).for_each(|node| cluster.roll_back_disk(node));
+    cluster.restore_coordinator();
+    restart(&mut cluster, &reverted);
+    assert!(cluster.active().is_some());
+
+    restart(&mut cluster, &nodes);
+    let waiting = cluster.status(third).unwrap().waiting;
+    assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::Forked));
+    cluster.force(&cluster.loss().unwrap());
+    assert!(cluster.run_until(30 * SECOND, |it| it.active() == Some(third)));
 }

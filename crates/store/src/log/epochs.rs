@@ -15,6 +15,10 @@ pub struct EpochId {
 }
 
 impl EpochId {
+    pub fn position(&self) -> Position {
+        self.record.position
+    }
+
     /// Whether a log with these ids, in their order, has another in this one's place.
     pub fn contradicts(&self, ids: &[Self]) -> bool {
         let found = ids.binary_search_by_key(&self.record.epoch, |it| it.record.epoch);

@@ -230,16 +230,18 @@ impl Store {
         Ok(())
     }
 
-    /// Whether a seed comes from another history than the applied log. A page that the seed has not
-    /// changed since the applied position must have the same version here. This shows a divergence
-    /// that the epochs hide, as long as one such page is left.
+    /// Whether a seed comes from another history, though the epochs hide that. Their ids show it, if
+    /// they have any. And a page that the seed has not changed since the applied position must have
+    /// the same version here.
     pub fn contradicts(&self, seed: &MapImage) -> bool {
         let (ours, theirs, applied) = (&self.pager.map, &seed.map, self.applied().position);
         let mut written = ours.entries(PageId(0)).chain(theirs.entries(PageId(0)));
-        seed.point.position >= applied
-            && written.any(|(page, _)| {
-                theirs.position(page) < applied && theirs.version(page) != ours.version(page)
-            })
+        let ids = theirs.epochs.ids_since(Position(0));
+        self.epoch_ids().iter().any(|id| id.contradicts(ids))
+            || (seed.point.position >= applied
+                && written.any(|(page, _)| {
+                    theirs.position(page) < applied && theirs.version(page) != ours.version(page)
+                }))
     }
 
     /// A seed is committed, and so is as much of this log as led to it. The rest is cut.

@@ -126,6 +126,22 @@ fn an_epochs_id_outlives_its_record_and_goes_if_that_is_cut() {
     assert_eq!(node.epoch_ids(), ids);
 }
 
+/// Both have written page 1 at the same position, so a seed would leave the wrong one in place.
+#[test]
+fn a_seed_from_a_fork_that_opened_the_same_epoch_at_the_same_place_is_told_apart() {
+    let forked = |nonce| {
+        let mut node = Node::follower();
+        node.open_epoch(1);
+        node.mark(1, nonce).unwrap();
+        node.fill(1, nonce as u8);
+        node
+    };
+    let mut longer = forked(1);
+    longer.lap_the_ring(20);
+    assert!(forked(2).contradicts(&longer.map_image()));
+    assert!(!forked(1).contradicts(&longer.map_image()));
+}
+
 #[test]
 fn a_copy_whose_lost_roots_leave_its_ring_full_still_takes_the_next_record() {
     let mut leader = Node::leader();
