@@ -25,3 +25,7 @@ unless someone compacts. Nodes now do so every five minutes, and keep 10,000 rev
 holds any outside `/candor/` they leave it alone, and warn once.
 
 **Checked** by the simulator and the model, which both fail when a read is enough (`DropAckerAfterRead`).
+
+**A switchover as etcd fills.** An epoch takes two writes, and the first deposes the old active. If etcd fills or dies between them, the database waits for it. That is open.
+Letting the heir serve unpublished, while all three copies acknowledge, was built and passed the test. It lost saved mail: two disks that went back to just after the
+epoch's opening took it for an interrupted activation, and went on without the third. So it was not kept: `bugs/return-deposed-an-active-as-etcd-filled.md`.
