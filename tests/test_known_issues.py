@@ -5,7 +5,9 @@ import time
 import unittest
 
 import test_members
+from harness import mail
 from harness.case import ClusterCase
+from harness.cluster import address
 from harness.fleet import Fleet
 from harness.system import is_running, wait_until
 from test_clones import linked
@@ -93,6 +95,18 @@ class LoneActive(Moves, ClusterCase):
         wait_until(lambda: begin()[0] < 300, "the move to begin", pause=0.5)
         gives_up = lambda: "rebuilds none alone" in self.cluster.command("status").stdout
         wait_until(lambda: self.joining.id in self.holders() or gives_up(), "the move to end or wait", pause=0.2)
+
+    def test_it_rebuilds_a_copy_on_an_operators_word(self):
+        result = self.cluster.command("coordinator not-restored")
+        self.assertIn("Database 0 may be rebuilt", result.stdout, result.stderr)
+
+        # On a busy machine the watch may break once more.
+        def has_moved():
+            self.cluster.command("coordinator not-restored")
+            return self.joining.id in self.holders()
+
+        wait_until(has_moved, "the move", pause=0.5)
+        self.active().lmtp().deliver(address(0), mail.message("hello"))
 
     # Known issue: it can't tell a restart of etcd from a restore that has undone its replacement.
     @unittest.expectedFailure

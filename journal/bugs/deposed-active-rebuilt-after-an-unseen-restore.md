@@ -11,7 +11,7 @@ also have shown the closing record, or for a reopening a new trial write. The si
 **Wrong guess.** That the closing record is enough for a reopening too. In the model, an active whose finish had lost its answer reopened after the restore.
 
 **Cost.** If both other copies are gone and the active's connection to etcd breaks too, the rebuild waits, and the status says why. It goes on when one of the
-two is back, if need be empty. With one node dead nothing changes. Each new watch costs one probe a database. A watch that is late is now kept until
+two is back, or on an operator's word (`lone-active-waited-after-a-restart-of-etcd.md`). With one node dead nothing changes. Each new watch costs one probe a database. A watch that is late is now kept until
 the coordinator answers otherwise, so that a stall is no break; leaving a hung member takes 0.5 s longer.
 
 **Assumed.** No proxy carries a watch across a restart of etcd, and no machine is reverted with that connection alive in its memory.

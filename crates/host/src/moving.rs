@@ -78,6 +78,14 @@ impl Host {
         .await
     }
 
+    /// Only tells the active on `node`. Its status shows whether it has heard.
+    pub fn vouch_for_watch(&self, node: NodeId, database: DatabaseId, watch: u64) {
+        match node == self.me() {
+            true => self.drive(database, [Work::Input(Input::NotRestored { watch })]),
+            false => _ = self.send(node, Frame::NotRestored(database, watch)),
+        }
+    }
+
     async fn order_move(
         &self,
         database: DatabaseId,

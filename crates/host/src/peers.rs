@@ -240,6 +240,9 @@ impl LinkHandler for Host {
                 Ok(Frame::Move(database, order)) => {
                     Some((database, Work::Input(Input::Move(order))))
                 }
+                Ok(Frame::NotRestored(database, watch)) => {
+                    Some((database, Work::Input(Input::NotRestored { watch })))
+                }
                 Ok(Frame::Ask(id, question)) => {
                     self.sort(question, frame.len(), Asker::Peer(node, id))
                 }

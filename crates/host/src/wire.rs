@@ -37,6 +37,8 @@ pub(crate) enum Frame {
     Health(HealthMessage),
     Prefer(DatabaseId, NodeId),
     Move(DatabaseId, MoveOrder),
+    /// With the watch that an operator vouches for.
+    NotRestored(DatabaseId, u64),
 }
 
 #[derive(Serialize, Deserialize)]

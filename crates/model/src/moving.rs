@@ -3,7 +3,7 @@
 //! The search starts where D gets a voice. Before that it is only fed, and no rule looks at it.
 
 use crate::ackers::Change;
-use crate::copy::Replica;
+use crate::copy::{Active, Replica};
 use crate::record::{Identity, Node, Nodes, Record};
 use crate::steps::Step;
 use crate::world::World;
@@ -119,9 +119,11 @@ impl World {
     }
 
     pub fn vouch_for_watch(&mut self, scenario: &Scenario, me: Node, peer: Node) {
+        let is_early =
+            |it: &Active| !it.record.is_published() && it.record.stage.copies().has(peer);
         if scenario.moves_with_two_absent
             && self.is_in_session(me, peer)
-            && self.counted(scenario, me).has(peer)
+            && (self.counted(scenario, me).has(peer) || self[me].active().is_some_and(is_early))
             && let Some(active) = self[me].active_mut()
         {
             (active.has_lost_watch, active.is_unwatched) = (false, false);

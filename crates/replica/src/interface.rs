@@ -38,6 +38,11 @@ pub enum Input {
         version: u64,
     },
     Watched(Watched),
+    /// An operator says that the coordinator had not gone back when this watch began.
+    /// See [`crate::CopyStatus::unproven_watch`].
+    NotRestored {
+        watch: u64,
+    },
     /// The coordinator is in reach again, and may hold anything or nothing.
     CoordinatorBack,
     /// Hands the database over to another copy, which becomes the preferred one. Only the active

@@ -160,6 +160,8 @@ pub enum Message {
     /// The record does not name the sender, but this later placement does. The active is told at
     /// every patrol.
     Undone(Placement),
+    /// Answers a leaderless copy that does not know that it has been replaced.
+    Replaced(Placement),
 }
 
 /// What a leader asks of a copy that has diverged.

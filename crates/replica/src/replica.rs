@@ -111,6 +111,11 @@ impl Replica {
             }
             Input::AssignmentSeen { version } => cx.coordinator.hinted(version),
             Input::Watched(record) => cx.coordinator.watched = Some(record),
+            Input::NotRestored { watch } => {
+                if let Role::Active(active) = &mut self.role {
+                    active.vouch_for_watch(watch);
+                }
+            }
             Input::CoordinatorBack => {
                 cx.coordinator.ask_again();
                 cx.coordinator.refresh();
@@ -411,6 +416,7 @@ impl Replica {
             disk_lies: cx.disk_lies,
             pages_pending: store.pending().union_len(store.rejected()),
             waiting: None,
+            unproven_watch: None,
             loss: self.role.loss(cx).map(Box::new),
             diverged: Vec::new(),
             disk_trouble: cx.disk_trouble(),
@@ -428,9 +434,10 @@ impl Replica {
             }
             Role::Candidate(candidate) => status.waiting = candidate.waiting.clone(),
             Role::Active(active) => {
-                if active.is_serving(cx) {
+                if active.is_serving(cx) || active.is_abandoned(cx) {
                     (status.role, status.caught_up) = (RoleName::Active, true);
                     status.waiting = active.waiting(cx);
+                    status.unproven_watch = active.unproven_watch(cx);
                 }
                 status.passives = active.passives(cx);
                 status.diverged = active.diverged();

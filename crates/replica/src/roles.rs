@@ -261,6 +261,7 @@ impl Role {
                 canvass.heard(cx, from, standing);
             }
             (Self::Leaderless(canvass), Message::Closed) => canvass.forget(from),
+            (Self::Leaderless(_), Message::Replaced(placement)) => cx.recall_placement(&placement),
             (
                 Self::Candidate(candidate),
                 Message::Fenced {

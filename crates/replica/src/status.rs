@@ -48,6 +48,8 @@ pub struct CopyStatus {
     pub disk_lies: bool,
     /// Set while the database takes no mail, if this copy knows why.
     pub waiting: Option<Waiting>,
+    /// Set while a lone active rebuilds no copy, since its watch on the coordinator has begun anew.
+    pub unproven_watch: Option<u64>,
     /// Set while it waits, unless for the coordinator.
     pub loss: Option<Box<Loss>>,
     /// The copies that this leader cannot feed until they have been set aside.

@@ -4,6 +4,7 @@ pub mod access;
 pub mod archive;
 pub mod chores;
 mod connection;
+pub mod coordinator;
 pub mod doubt;
 mod error;
 pub mod faults;
@@ -74,6 +75,10 @@ impl Admin {
             .route("/v1/archive/claim", post(archive::claim))
             .route("/v1/archive/flush", post(archive::flush))
             .route("/v1/databases/{id}/archive/verify", post(archive::verify))
+            .route(
+                "/v1/coordinator/not-restored",
+                post(coordinator::not_restored),
+            )
             .route("/v1/accounts-in-doubt", get(doubt::list))
             .route("/v1/databases/{id}/confirm-accounts", post(doubt::confirm))
             .route(

@@ -2,9 +2,13 @@
 
 use std::path::PathBuf;
 
+use anyhow::ensure;
 use candor_cluster::Coordinator;
 use candor_tls::Connector;
+use reqwest::Method;
 
+use super::client::{Client, Target};
+use crate::admin::coordinator::NotRestored;
 use crate::config::{Config, CoordinatorChoice};
 use crate::process::say;
 
@@ -19,11 +23,22 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Say that it has not gone back, so that an active whose other copies are gone rebuilds them
+    ///
+    /// Such an active waits once its connection to the coordinator has broken. If the coordinator's
+    /// files or machines did go back, this can bring a database online without its latest mail.
+    NotRestored {
+        #[command(flatten)]
+        target: Target,
+    },
 }
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self::Restored { config } = self;
+        let config = match self {
+            Self::Restored { config } => config,
+            Self::NotRestored { target } => return vouch(&target.client()?).await,
+        };
         connect(&Config::load(&config)?)?.declare_restore().await?;
         say(format_args!(
             "The coordinator's records are now doubted. Each database that has a working active \
@@ -31,6 +46,26 @@ impl Command {
         ));
         Ok(())
     }
+}
+
+async fn vouch(client: &Client) -> anyhow::Result<()> {
+    let path = ["coordinator", "not-restored"];
+    let answer = client.change(Method::POST, &path, &()).await?;
+    let NotRestored { released, unknown } = answer.json().await?;
+    if released.is_empty() && unknown.is_empty() {
+        say(format_args!("No active that answers was waiting for this."));
+    }
+    for id in released {
+        say(format_args!(
+            "Database {id} may be rebuilt from its active."
+        ));
+    }
+    let unknown = Vec::from_iter(unknown.iter().map(|id| id.0));
+    ensure!(
+        unknown.is_empty(),
+        "databases {unknown:?} may still wait; see `candor status`"
+    );
+    Ok(())
 }
 
 pub fn connect(config: &Config) -> anyhow::Result<Coordinator> {

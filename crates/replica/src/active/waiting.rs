@@ -27,6 +27,11 @@ impl Active {
         })
     }
 
+    /// It has published, and no other copy is left to commit with. Only a rebuild can help.
+    pub fn is_abandoned(&self, cx: &Context) -> bool {
+        self.is_published() && self.copy_feeds().all(|(node, _)| !cx.up.contains(node))
+    }
+
     /// The copies that answer. The passives' logs are prefixes of this one, so they add nothing.
     pub fn standings(&self, cx: &Context) -> Heard {
         let passives = self.copy_feeds().filter(|(_, feed)| feed.ack.is_some());

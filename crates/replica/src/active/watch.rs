@@ -3,6 +3,8 @@
 //! A swap that succeeds shows that nobody has replaced this copy, unless the coordinator's files
 //! have gone back unseen. That would end every watch. So the step needs one watch that was open
 //! when an acker last echoed a probe, and has shown this copy's own record since.
+//!
+//! A restart of the coordinator ends every watch too. Only an operator knows which of the two it was.
 
 use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
@@ -30,15 +32,35 @@ impl Watched {
     }
 }
 
-/// The present watch, and a probe that was sent after it had begun.
-pub(super) type WatchProbe = Option<(u64, Proof)>;
+/// The present watch, and the probe that was sent after it had begun, while that is still needed.
+pub(super) type WatchProbe = Option<(u64, Option<Proof>)>;
 
 impl Active {
     pub(super) fn probe_for_watch(&mut self, cx: &Context) {
         if let Some(Watched { watch, .. }) = cx.coordinator.watched
             && self.watch_probe.is_none_or(|it| it.0 != watch)
         {
-            self.watch_probe = Some((watch, self.request_proof()));
+            self.watch_probe = Some((watch, Some(self.request_proof())));
+        }
+        // Nobody counts before publishing, and both passives may be gone by the first commit.
+        if let Some((watch, Some(proof))) = self.watch_probe
+            && !self.is_published()
+            && (self.copy_feeds()).any(|(_, feed)| feed.ack.is_some_and(|it| it.probe >= proof.0))
+        {
+            self.vouch_for_watch(watch);
+        }
+    }
+
+    /// The present watch, if this active has no acker and may have been replaced before that began.
+    pub fn unproven_watch(&self, cx: &Context) -> Option<u64> {
+        let is_held_up = self.waiting(cx).is_some() && !self.is_in_doubt(cx);
+        (self.watch_probe.map(|it| it.0)).filter(|_| is_held_up && !self.has_watched(cx, 0))
+    }
+
+    /// That says nothing about a later watch.
+    pub fn vouch_for_watch(&mut self, watch: u64) {
+        if let Some((_, proof)) = self.watch_probe.as_mut().filter(|it| it.0 == watch) {
+            *proof = None;
         }
     }
 
@@ -48,7 +70,7 @@ impl Active {
         both.is_some_and(|(shown, (watch, proof))| {
             (shown.watch, shown.epoch) == (watch, self.epoch())
                 && shown.version >= version
-                && proof.0 <= self.proven
+                && proof.is_none_or(|it| it.0 <= self.proven)
         }) || Sabotage::IgnoreBrokenWatch.is_on()
     }
 }

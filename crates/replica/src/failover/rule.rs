@@ -53,7 +53,8 @@ pub enum WaitReason {
     #[error(
         "mail is saved only once two copies have it. Its active lost touch with the coordinator \
          after it last heard from another copy, so it may have been replaced, and rebuilds none \
-         alone. Start one of these nodes; if both are lost for good, with an empty data folder"
+         alone. Start one of these nodes. If both are lost, and the coordinator's files have not \
+         gone back to a backup, run `candor coordinator not-restored`"
     )]
     WatchBroke,
 }

@@ -32,6 +32,15 @@ impl Replica {
                 (repair.fetcher).note_denials(from, id, images.len(), &undecided);
                 repair.peer_answered(cx, from, id, images, lag)
             }
+            // It may be about to fail over on a record that has gone back unseen.
+            Message::Leaderless(standing)
+                if standing.placement.number < cx.placement.number
+                    && standing.placement.has_voter(from)
+                    && !cx.placement.has_voter(from)
+                    && !cx.is_peer(from) =>
+            {
+                cx.send(from, Message::Replaced(cx.placement.clone()));
+            }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             _ if !cx.is_peer(from) => {}
             Message::Kept(history) => {

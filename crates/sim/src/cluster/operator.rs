@@ -46,6 +46,11 @@ impl Cluster {
             .for_each(|node| self.liars.suspect(node));
     }
 
+    /// As `candor coordinator not-restored` does, with the watch that the node's status showed.
+    pub fn vouch_for_watch(&mut self, node: NodeId, watch: u64) {
+        self.input(node, Input::NotRestored { watch });
+    }
+
     /// This operator is hasty, but gives up no pages.
     pub(super) fn look_as_operator(&mut self) {
         if self.swarm.harms.is_empty() {

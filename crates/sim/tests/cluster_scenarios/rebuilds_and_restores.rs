@@ -2,7 +2,7 @@
 
 use std::panic::{UnwindSafe, catch_unwind, resume_unwind};
 
-use candor_replica::{Move, WaitReason};
+use candor_replica::{Move, RoleName, WaitReason};
 use candor_sim::cluster::MACHINES;
 use candor_store::sabotage::Sabotage;
 
@@ -88,7 +88,50 @@ fn a_lone_active_whose_watch_has_broken_says_so_and_goes_on_with_an_empty_copy()
     });
 }
 
-fn fail_over_after_a_lone_rebuild(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) {
+fn restart_coordinator(cluster: &mut Cluster) {
+    cluster.stop_coordinator();
+    cluster.reconnect_coordinator();
+    cluster.run_for(SECOND);
+}
+
+#[test]
+fn a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch() {
+    moving(|cluster, [active, one, other]| {
+        cluster.kill(one);
+        cluster.kill(other);
+        let [earlier, present] = [(); 2].map(|()| {
+            restart_coordinator(cluster);
+            cluster.status(active).unwrap().unproven_watch.unwrap()
+        });
+        cluster.begin_move(one, NEW);
+        cluster.vouch_for_watch(active, earlier);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.assignment().placement_number, 0);
+        cluster.vouch_for_watch(active, present);
+        cluster.await_move();
+        assert_delivers_within(cluster, active, SECOND);
+    });
+}
+
+#[test]
+fn an_active_that_loses_both_passives_before_its_first_commit_rebuilds_one() {
+    moving(|cluster, [old, heir, third]| {
+        cluster.switch_over(heir);
+        assert!(cluster.run_until(SECOND, |it| it.assignment().serving() == Some(heir)));
+        cluster.kill(old);
+        cluster.kill(third);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.replica(heir).serving(), None);
+        let status = cluster.status(heir).unwrap();
+        move_copy(cluster, old, NEW);
+        assert_delivers_within(cluster, heir, SECOND);
+        // The planner orders moves only of an active.
+        assert_eq!(status.role, RoleName::Active);
+        assert_eq!(status.waiting.unwrap().reason, WaitReason::NoSecondCopy);
+    });
+}
+
+fn rebuild_beside_two_absent_copies(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) {
     cluster.back_up_coordinator();
     cluster.pause(one);
     cluster.pause(other);
@@ -97,6 +140,10 @@ fn fail_over_after_a_lone_rebuild(cluster: &mut Cluster, [active, one, other]: [
     move_copy(cluster, one, NEW);
     move_copy(cluster, other, OTHER_NEW);
     assert_delivers_within(cluster, active, SECOND);
+}
+
+fn fail_over_after_a_lone_rebuild(cluster: &mut Cluster, [active, one, other]: [NodeId; 3]) {
+    rebuild_beside_two_absent_copies(cluster, [active, one, other]);
     let present = [active, NEW, OTHER_NEW];
     present.into_iter().for_each(|node| cluster.kill(node));
     cluster.run_for(SECOND);
@@ -121,6 +168,41 @@ fn old_copies_do_not_fail_over_after_a_restore_has_undone_their_rebuild() {
 fn old_copies_do_not_fail_over_after_an_unseen_restore_has_undone_their_rebuild() {
     let outcome = sabotaged(Sabotage::BelieveRestore, fail_over_after_a_lone_rebuild);
     outcome.unwrap_or_else(|why| resume_unwind(why));
+}
+
+/// What the old copies see here is all that they see in that known issue.
+#[test]
+fn the_same_copies_fail_over_if_their_active_died_and_the_coordinator_only_restarted() {
+    moving(|cluster, [active, one, other]| {
+        for node in [one, other] {
+            cluster.pause(node);
+            cluster.cut_off_coordinator(node);
+        }
+        ([active, NEW, OTHER_NEW].into_iter()).for_each(|node| cluster.kill(node));
+        cluster.run_for(20 * SECOND);
+        restart_coordinator(cluster);
+        cluster.resume(one);
+        cluster.resume(other);
+        assert_delivers_within(cluster, one, 5 * SECOND);
+    });
+}
+
+#[test]
+fn old_copies_that_have_met_their_active_do_not_fail_over_after_an_unseen_restore() {
+    moving(|cluster, [active, one, other]| {
+        rebuild_beside_two_absent_copies(cluster, [active, one, other]);
+        cluster.stop_coordinator();
+        cluster.resume(one);
+        cluster.resume(other);
+        cluster.run_for(3 * SECOND);
+        cluster.restore_coordinator();
+        cluster.reconnect_coordinator();
+        let present = [active, NEW, OTHER_NEW];
+        (present.into_iter()).for_each(|node| cluster.cut_off_coordinator(node));
+        cluster.run_for(15 * SECOND);
+        cluster.reconnect_coordinator();
+        assert_delivers_within(cluster, active, 10 * SECOND);
+    });
 }
 
 #[test]

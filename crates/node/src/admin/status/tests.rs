@@ -29,6 +29,7 @@ fn copy(role: RoleName, epoch: u32) -> CopyStatus {
         disk_lies: false,
         pages_pending: 0,
         waiting: None,
+        unproven_watch: None,
         loss: None,
         diverged: Vec::new(),
         disk_trouble: None,
