@@ -90,6 +90,37 @@ fn the_mail_of_the_first_seconds_without_a_copy_goes_before_the_copying_of_log()
 }
 
 #[test]
+fn a_copy_that_keeps_coming_and_going_puts_off_neither_the_copying_of_log_nor_mail() {
+    scenario_of(0, |cluster, [active, passive, away]| {
+        let page = next_body_page(cluster);
+        cluster.kill(away);
+        cluster.hang_disk(away);
+        never_take(cluster, &[active, passive], page);
+        let come_and_go = |cluster: &mut Cluster| {
+            cluster.start(away);
+            cluster.run_for(SECOND / 2);
+            cluster.kill(away);
+            cluster.run_for(PROMPT);
+        };
+        while cluster.replica(active).store().can_put_off_read_back() {
+            come_and_go(cluster);
+            deliver_long(cluster, COLD..COLD + 1);
+        }
+        assert_eq!(cluster.count(Path::LogKept), 0);
+        (0..12).for_each(|_| come_and_go(cluster));
+        assert_eq!(cluster.count(Path::LogKept), 2, "the respite has no end");
+        for _ in 0..3 {
+            come_and_go(cluster);
+            lap_promptly(cluster, 1, |_| {});
+        }
+        assert!(harmed_on_all(cluster, &[active, passive]).contains(&page));
+        kill_and_start(cluster, &[active, passive]);
+        cluster.read_inbox(active, COLD).unwrap();
+        assert_eq!(cluster.count(Path::KeptLogGivenUp), 0);
+    });
+}
+
+#[test]
 fn a_page_that_two_disks_never_take_outlives_the_ring_while_the_third_node_is_down() {
     scenario(|cluster, [active, passive, away]| {
         let page = next_body_page(cluster);

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use candor_replica::NodeId;
-use candor_sim::cluster::{Cluster, Path};
+use candor_sim::cluster::{Cluster, NODES, Path};
 
-use crate::{SECOND, assert_delivers_within, scenario};
+use crate::damage::{add_log, stop_clients};
+use crate::{SECOND, assert_delivers_within, scenario, scenario_of};
 
 /// Two slowest round trips through a disk, and the wait between them. A tick is far longer.
 const WITH_A_DETOUR: Duration = Duration::from_millis(22);
@@ -73,5 +74,21 @@ fn the_standby_stays_an_acker_and_draws_level_at_rest() {
         }
         assert!(active.passives.iter().all(|it| it.is_acker));
         assert_eq!(cluster.count(Path::AckersChanged), changes);
+    });
+}
+
+/// Its node then writes more pages at once, which slows the commits of all its copies.
+#[test]
+fn only_a_passive_with_most_of_a_window_unwritten_is_far_behind() {
+    scenario_of(0, |cluster, [_, slow, _]| {
+        let behind = |it: &Cluster| NODES.map(|node| it.replica(node).is_far_behind());
+        stop_clients(cluster);
+        cluster.hang_disk(slow);
+        add_log(cluster, 5 << 20);
+        assert_eq!(behind(cluster), [false; 3]);
+        add_log(cluster, 3 << 20);
+        assert_eq!(behind(cluster), NODES.map(|node| node == slow));
+        cluster.free_disk(slow);
+        assert!(cluster.run_until(SECOND, |it| behind(it) == [false; 3]));
     });
 }
