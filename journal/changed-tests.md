@@ -112,13 +112,13 @@ These four mends were made by the one who checked. A third person has since chec
 | `cluster.rs` demands no `LastSourceDismissed`. That path is new and needs a move, and its runs have none | Every earlier path has its least count as before, and `moving.rs` demands the new one. Checked: as strict |
 | `test_no_node_is_removed_while_its_old_copy_may_alone_have_a_page` shares its set-up with a new test | No step or assertion changed. Checked by another: as strict. The same steps run in the same order |
 | `test_a_session_ends_with_its_token` is no longer expected to fail, and has moved to `test_logins` | The same token, wait and assertion. It now also has an idler, a ManageSieve session, and a token that lasts. Checked by another: stricter |
-| The two `lost_frames` scenarios of a leader that closes unheard send one delivery as the frames begin to be lost. They had left the write that meets the disk's fault to the clients, and in one run of a hundred all six were stuck in reads | The same faults, seeds, load and limits. Not yet checked by another |
-| `promising_one_epoch_to_two_leaders…` cuts the old active off from the coordinator, so that it hears of the second leader by its fence. On 6 of 20 other seeds the record came first, and the replica's own check gave another verdict | The same sabotage and verdict. The scenario without sabotage runs both as before and with that cut. Not yet checked by another |
-| The excuse under `FullCoordinator` and `DeadCoordinator` for a claim by the preferred copy is gone. A return now begins with a trial write, so none is under way once the record has been still for 2 s | The text of 509fc70 again. Not yet checked by another |
-| `forced`, and the runs of `moving` that have an operator, draw every harm: disks lie about pages, in some runs all at once. So each of those seeds is a different run | More faults, and no new excuse. The seeds and least counts are the same. Not yet checked by another |
-| A precaution is waived only for the records that a copy lets go while its alarm for room stands and has a cause: its budget or disk is nearly full, or its last segment failed. A lost page is excused only if its own log went so. The replaced copy counts only for records that were let go before the move finished | Only takes excuses away. `an_alarm_for_room_excuses_no_log…` shows the first. Not yet checked by another |
-| `two_liars` takes the reason for the wait from the second liar if the first gives none, and now also demands that no copy is active. Either may have claimed the epoch, and on 10 of 20 other seeds it was the second | The same faults, time and reason. Not yet checked by another |
-| `a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch` also runs with the passive's first segment refused, and demands the newer patch there. On 3 of 20 other seeds the segment let the log pass before the patch came, which was then an exact one | The same 2 s to catch up, and every other assertion, in both runs. Not yet checked by another |
+| The two `lost_frames` scenarios of a leader that closes unheard send one delivery as the frames begin to be lost. They had left the write that meets the disk's fault to the clients, and in one run of a hundred all six were stuck in reads | The same faults, seeds, load and limits. Checked by another: as strict. The delivery begins in the same instant as the loss, and both limits run from there |
+| `promising_one_epoch_to_two_leaders…` cuts the old active off from the coordinator, so that it hears of the second leader by its fence. On 6 of 20 other seeds the record came first, and the replica's own check gave another verdict | The same sabotage and verdict. The scenario without sabotage runs both as before and with that cut. Checked by another: as strict. The sabotage must give the same verdict, and the old run without it is kept |
+| The excuse under `FullCoordinator` and `DeadCoordinator` for a claim by the preferred copy is gone. A return now begins with a trial write, so none is under way once the record has been still for 2 s | The text of 509fc70 again. Checked by another: stricter. The file is that of 509fc70 |
+| `forced`, and the runs of `moving` that have an operator, draw every harm: disks lie about pages, in some runs all at once. So each of those seeds is a different run | More faults, and no new excuse. The seeds and least counts are the same. Checked by another: narrowly **looser**. A run in which all disks lie may lose a page and skip its recovery, which `forced` has since limited, but `moving` had not. Mended in a later row |
+| A precaution is waived only for the records that a copy lets go while its alarm for room stands and has a cause: its budget or disk is nearly full, or its last segment failed. A lost page is excused only if its own log went so. The replaced copy counts only for records that were let go before the move finished | Only takes excuses away. `an_alarm_for_room_excuses_no_log…` shows the first. Checked by another: stricter. Each new excuse needs the old one's condition too |
+| `two_liars` takes the reason for the wait from the second liar if the first gives none, and now also demands that no copy is active. Either may have claimed the epoch, and on 10 of 20 other seeds it was the second | The same faults, time and reason. Checked by another: narrowly **looser**, since the first liar could be silent for any reason. Mended in a later row |
+| `a_passive_catches_up_although_its_read_back_waits_for_a_newer_patch` also runs with the passive's first segment refused, and demands the newer patch there. On 3 of 20 other seeds the segment let the log pass before the patch came, which was then an exact one | The same 2 s to catch up, and every other assertion, in both runs. Checked by another: as strict. Both runs have 2 s in all, and the one that is sure to need the newer patch demands it |
 | `test_restore_points.StalledCommit` shares its set-up with two new cases, which allow and force a failover, and reads the mailbox before the flush. The two Rust tests of a deposed leader inject their stall in the new form of the answer | The same stall and the same assertions. Checked by another: as strict. The case without a failover has its old steps and one more assertion |
 | `a_deleted_folder_leaves_no_key_behind` deletes one folder before it counts, since the first deletion now makes one record in the account. `a_forced_activation_raises_kept_validities_but_not_those_brought_later` vouches for its later folder: without that, it demanded the very bug of a migration that forcing has undone | The same assertions. Checked by another: as strict for every deletion but an account's first, whose one record is not counted. The folder that nobody vouches for has its own test |
 | Where a mixed run takes a node's `log` away, it takes the new hard link `ring` too | Else the start would put the log back, and the fault would be none. Checked by another: as strict. The fault is the old one |
@@ -134,7 +134,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `force_without_a_page` can rewrite the page in the log that is given up, for a new scenario | Its two earlier callers take the same steps as before. Checked by another: as strict. Both pass `false`, which leaves the old size and steps |
 | `wherever_a_pass_dies_folders_are_whole_or_closed_and_the_next_one_ends_level` also allows deletions in a round in which the source has lost ten messages, as an operator now may have to | The same acts, deaths and assertions. Checked by another: as strict. The consent changes only the rounds that would now be refused, and a new test demands that refusal |
 | The simulator's judge, and the plain model of `candor-mail`, no longer take a folder's UIDVALIDITY for its id, since a rename to a used name must now raise it | The judge allows a rise only after such a rename, and both now demand that a name's value never falls. In later timelines the simulator allows a folder one more value for each rename that its account has begun. Checked by another: **looser** in two ways. In later timelines a few renames excused any change of value, and the plain model asked the product's own record whether a rise was due. Mended in a later row |
-| The simulator notes the pages that a new copy owes only at the swap that begins its move. It did so again when an active put its record back, if a faulty cache still held all of that copy's files, and then demanded versions from after the verification (`moving` 52001647) | The same demand as in every other move. Not yet checked by another |
+| The simulator notes the pages that a new copy owes only at the swap that begins its move. It did so again when an active put its record back, if a faulty cache still held all of that copy's files, and then demanded versions from after the verification (`moving` 52001647) | The same demand as in every other move. Checked by another: as strict. The swap that begins a move always sets `move_begun_in` to its own version, so no move goes unchecked |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 3 rounds, not 20 | It used to fail in the first, and all 20 would write some 5 GB beside tests that time failovers. Same bound and load. Narrower: it would miss slow growth, and no more than 4 rounds were run with the fix. Checked by another: **looser**. The slow growth is real, and passes the bound. Mended in a later row |
 | `the_word_of_every_copy_includes_the_new_one_of_a_closing_move` now has an active that has proposed the finish. Before that, the new copy is no longer asked | The same steps and assertions. Checked by another: as strict once a finish has been proposed. It says nothing of the time before |
 | When a run of `moving` loses both passives, they stay away for at least 10 s, not 6, so that the active has time to rebuild alone. It did that 15 times in 200 seeds on average, where 10 are demanded, and now does 30 times | The same seeds and least counts. Shorter absences still come from the other harms. Checked by another: no verdict or excuse has changed, and absences of 6 to 8 s now come as a move closes |
@@ -153,3 +153,19 @@ These four mends were made by the one who checked. A third person has since chec
 | `keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever` tries leaves with 0 to 7 more keys. With the new key for a deleted name, the search happened to find the forged one, and the deletion simply ended | Each must end in its first step, and at least one as before, with "out of order". No other error is allowed. Not yet checked by another |
 | `test_a_number_that_only_a_silent_node_knows_is_not_used_again` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Not yet checked by another |
 | `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` also kills the nodes that know of the removal | A peer now tells of it, so the link would last only moments, and the expected failure would be a race. The same assertion. The case with such a peer is a new test. Not yet checked by another |
+| `moving` also loses both passives as one move in ten begins to close, and leaves the dismissed copy as a page's last source twice as often. One block of 200 seeds had reached that only 12 times, where 10 are demanded | More faults. The same seeds and least counts. Checked by another: as strict. No verdict or excuse changed |
+| The servers of the `coordinator` tests no longer wait for the disk: etcd does not sync, and the built-in one has its file in memory. On a saturated disk a sync outlasted a call's 1.5 s | The same steps and limits. They kill processes and never cut the power, so none could see a sync. Checked by another: as strict. A file in memory outlives a kill as one on a disk does |
+| `test_an_idle_cluster_says_what_is_wrong…` lets etcd's raft index be stored for 2 s after the last notes, and its etcd does not sync. The index follows a note by up to 0.5 s, which left a margin of 0.5 s | Every other key must rest from the same moment, for 6 s and not 4. The index must rest for 4 s as before, beginning 2 s later. Checked by another: as strict, and stricter for the other keys. The index has 2 s more to settle, but one that is written on and on still fails |
+| `test_node_that_restarts_without_etcd_passes_mail_to_its_peers_and_none_to_a_clone` commits a change in each database before it pauses the nodes | It paused a new active before that had heard from etcd that its epoch was published, and then took etcd away, so the failover waited, as promised. The same faults and assertions. Checked by another: as strict. Only the set-up has one more step, before the faults |
+| `test_a_delivery_waits_for_a_long_copy` shares its set-up with a new test | No step or assertion changed. Checked by another: as strict, with the same 300 ms, and it is no longer expected to fail |
+| `uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip` looks only at the first line before the skip too, since flags now follow it | `only_a_client_that_saw_forgotten_changes_is_told_all_flags` counts those lines. Checked by another: right, since the product's answer has changed. The first line is still exact, and the other test counts the flags |
+| A mirror no longer spells out each range of `VANISHED (EARLIER)`, which after a skip has 65,536 UIDs for each epoch | It drops the same messages. Checked by another: as strict. The set was only ever used to drop known messages |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is expected to fail again. It has up to 60 rounds, looks after each delivery too, and runs on tmpfs. The 3 rounds stay, as `test_a_node_with_one_copy_gives_freed_memory_back` | Same bound and load. On ext4 its old 20 rounds passed by 4 MiB, by looking only between rounds. There it now fails in about the 17th, and on tmpfs within 8, which spares the shared disk gigabytes. Checked by another: stricter than either earlier form. While it is expected to fail, only the 3 rounds guard the bound |
+| The simulator's judge gets the UIDVALIDITYs of later timelines too, less their shift, and holds them to the rules of the first. The plain model allows a rise only if a folder with a higher value has left a name under the same top folder | Only takes excuses away, and no draw changed. The judge still allows a needless rise at a rename to a used name. Checked by another: stricter. The first timeline is judged as before, and the plain model only gains an assertion |
+| `test_sources.OneCopy.repair_active_from` counts a page that a hedged read fetched as a patch. On a slow machine it found 42 patches for 43 pages. With 40 ms of delay, hedges bring all 43, and each is repaired from memory, which is right | Without hedges the assertion is the same, and `log_rebuilds` has none. It now also demands that every page is counted as repaired. Checked by another: right, since a hedge is a patch from a peer too. A hedge of a sound page counts as well, but every page must be repaired, the source must be used, and no other may be |
+| Two mends by the one who checked. `two_liars` asks the second liar for the reason only if the first follows it. `moving` counts the runs in which all disks lost a page towards its limit of excused runs, as `forced` does | Each only narrows what passes. Not yet checked by another |
+| † `forced` demands 20 runs with several liars, and fewer than one in twenty that lose a page. The model's searches of noticed restores do without the watch | Checked by another: stricter |
+| † `a_copy_that_was_verified_before_the_active_knew_its_commits…` keeps the acker paused for 4 s, where it waited for the move to close | Checked by another: it no longer asserts that premise, but still fails if the copy does not verify again |
+| † `a_rename_onto_a_name_that_an_earlier_release_deleted…` passed with a fix that was then undone. It and its twin for a rename are now one test that is expected to fail | Checked by another: the same verdict, and the bug is a known issue. Only the deletion is still shown |
+| † Tests of bugs that are fixed are no longer expected to fail: in `archive`, `mail`, `protocol`, `replica`, the simulator's `forcing` and `old_copies`, `test_bounds` and `RemovedNode`. `a_client_hears_from_the_server…`, `a_deleted_log_outlasts_a_crash` and the test of `user restore` have one more case each | Checked by another: the same steps and verdicts, or more |
+| † Rigs follow the product. The simulator's archive says which pages it searched, and its coordinator counts broken watches. `CANDOR_SIM_SHIFT` is 0 unless set. The test of relayed calls fills their room from many accounts, since one no longer may. `Trio`, the LDAP tests and `leave_unseen` share functions with new tests | Checked by another: no limit or assertion changed |

@@ -29,7 +29,8 @@ fn copies_move_under_every_fault() {
         assert!(totals.path(path) >= 10, "too little of {path:?}");
     }
     // Such a run is excused from recovering, so it has to stay the exception.
-    assert!(totals.path(Path::PageLostBeyondHelp) < SEEDS / 20);
+    let lost = totals.path(Path::PageLostToLies) + totals.path(Path::PageLostBeyondHelp);
+    assert!(lost < SEEDS / 20);
 }
 
 /// Some seed must fail with that verdict, and pass when nothing is broken.

@@ -24,11 +24,9 @@ fn assert_waits_for_lost_log(cluster: &mut Cluster, liars: [NodeId; 2]) {
     }
     cluster.run_for(5 * SECOND);
     // If one of them has claimed an epoch, the other follows it, and only the first says why.
-    let mut waiting = liars.iter().filter_map(|&it| cluster.status(it)?.waiting);
-    assert_eq!(
-        waiting.next().map(|it| it.reason),
-        Some(WaitReason::LostLog)
-    );
+    let follows = cluster.replica(liars[0]).leader() == Some(liars[1]);
+    let waiting = cluster.status(liars[usize::from(follows)]).unwrap().waiting;
+    assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::LostLog));
     assert_eq!(cluster.active(), None);
 }
 
