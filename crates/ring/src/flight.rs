@@ -38,7 +38,7 @@ impl Flight {
     }
 
     /// The entry points into this flight's heap memory. Call it once.
-    pub fn entry(&mut self, omits_syncs: bool, commit_priority: u16) -> squeue::Entry {
+    pub fn entry(&mut self, omits_syncs: bool, priority: u16) -> squeue::Entry {
         let file = Fd(self.shortcut.as_fd().as_raw_fd());
         // What would have to wait is declined. The kernel would give it to threads of its own,
         // where a checkpoint could take them all from the log.
@@ -76,7 +76,7 @@ impl Flight {
                 });
                 self.slices = slices.collect();
                 opcode::Writev::new(file, self.slices.as_ptr().cast(), self.slices.len() as u32)
-                    .ioprio(if sync { commit_priority } else { 0 })
+                    .ioprio(priority)
                     .offset(offset)
                     .rw_flags(flags.bits() as _)
                     .build()

@@ -5,6 +5,7 @@
 
 mod bell;
 mod flight;
+mod priority;
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -17,13 +18,12 @@ use rustix::io::Errno;
 
 pub use bell::Bell;
 use flight::Flight;
+use priority::{Priorities, URGENT};
 
 /// The most requests that are in flight at once.
 pub const CAPACITY: usize = 127;
 /// Stands for the bell where other entries have the number of their slot.
 const BELL: u64 = u64::MAX;
-/// The lowest level of the real-time class, which the kernel's scheduler serves before the others.
-const URGENT: u16 = 1 << 13 | 7;
 
 /// Belongs to the thread that made it: the kernel refuses any other.
 pub struct Ring<T> {
@@ -34,7 +34,7 @@ pub struct Ring<T> {
     bell: Bell,
     hears_bell: bool,
     omits_syncs: bool,
-    commit_priority: u16,
+    priorities: Priorities,
 }
 
 pub enum Ending {
@@ -57,11 +57,9 @@ impl<T> Ring<T> {
             bell: Bell::new()?,
             hears_bell: false,
             omits_syncs: false,
-            commit_priority: 0,
+            priorities: Priorities::default(),
         };
-        if ring.may_use_priority(URGENT)? {
-            ring.commit_priority = URGENT;
-        }
+        ring.priorities.may_be_urgent = ring.may_use_priority(URGENT)?;
         Ok(ring)
     }
 
@@ -74,9 +72,9 @@ impl<T> Ring<T> {
         Ok(result == Some(-Errno::BADF.raw_os_error()))
     }
 
-    /// Whether synced writes pass what else is queued for a busy disk. That takes `CAP_SYS_NICE`.
+    /// Whether most synced writes pass what else is queued for a busy disk. That takes `CAP_SYS_NICE`.
     pub fn commits_go_first(&self) -> bool {
-        self.commit_priority != 0
+        self.priorities.may_be_urgent
     }
 
     /// Breaks the ring on purpose, to show that the tests would notice: no write is synced.
@@ -94,9 +92,10 @@ impl<T> Ring<T> {
         let Some(slot) = self.free.pop() else {
             return Some((request, tag));
         };
+        let priority = self.priorities.next(&request);
         let (flight, _) = self.slots[slot].insert((Flight::new(shortcut, request), tag));
         let entry = flight
-            .entry(self.omits_syncs, self.commit_priority)
+            .entry(self.omits_syncs, priority)
             .user_data(slot as u64);
         self.push(&entry);
         None

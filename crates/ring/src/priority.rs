@@ -1,0 +1,64 @@
+//! Which requests pass the kernel's queue.
+//!
+//! While any urgent request is unfinished, `mq-deadline` starts no other for up to 10 s, whoever it is from.
+//! So some commits wait their turn. A copy writes one at a time, so the urgent ones soon run out.
+
+use candor_disk::Request;
+
+/// The lowest level of the real-time class, which the kernel's scheduler serves before the others.
+pub(crate) const URGENT: u16 = 1 << 13 | 7;
+const ORDINARY: u16 = 0;
+/// One commit in so many is ordinary.
+const ROUND: u64 = 8;
+
+#[derive(Default)]
+pub(crate) struct Priorities {
+    pub may_be_urgent: bool,
+    commits: u64,
+}
+
+impl Priorities {
+    pub fn next(&mut self, request: &Request) -> u16 {
+        let is_commit = matches!(request, Request::Write { sync: true, .. });
+        self.commits += u64::from(is_commit);
+        match self.may_be_urgent && is_commit && !self.commits.is_multiple_of(ROUND) {
+            true => URGENT,
+            false => ORDINARY,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_disk::{DatabaseId, FileId, FileKind};
+
+    use super::*;
+
+    fn write(sync: bool) -> Request {
+        let (database, kind) = (DatabaseId(0), FileKind::Log);
+        Request::Write {
+            file: FileId { database, kind },
+            offset: 0,
+            data: Vec::new(),
+            sync,
+        }
+    }
+
+    #[test]
+    fn copies_that_commit_without_a_pause_soon_leave_the_disk_to_others() {
+        let mut priorities = Priorities {
+            may_be_urgent: true,
+            commits: 0,
+        };
+        // A copy whose commit is urgent comes back at once with the next.
+        let (mut copies, mut urgent) = (6, 0);
+        while copies > 0 && urgent < 1000 {
+            assert_eq!(priorities.next(&write(false)), ORDINARY);
+            match priorities.next(&write(true)) {
+                URGENT => urgent += 1,
+                _ => copies -= 1,
+            }
+        }
+        assert_eq!(urgent, 6 * 7);
+    }
+}
