@@ -2,6 +2,7 @@
 
 import re
 import threading
+import time
 import unittest
 from pathlib import Path
 
@@ -81,6 +82,12 @@ class Bounds(ClusterCase):
     def test_a_node_with_one_copy_gives_freed_memory_back(self):
         for _, after in self.load_one_copy(self.one_copy_a_node(), rounds=3):
             self.assertLessEqual(after, CACHE_MIB + MIB_FOR_A_COPY)
+
+    def test_a_large_cache_is_no_room_for_huge_pages(self):
+        node = self.start(users=1, cache_mib=1024, databases=1).nodes[0]
+        # The node looks at its memory ten times a second.
+        time.sleep(0.5)
+        self.assertNotRegex(Path(f"/proc/{node.pid}/status").read_text(), r"THP_enabled:\s+1")
 
     # Known issue: it creeps up from round to round.
     @unittest.expectedFailure

@@ -15,8 +15,9 @@ use crate::process;
 const BYTES_A_COPY: u64 = 64 << 20;
 /// About how much more the allocator can come to hold between two looks.
 const HEADROOM_BYTES: u64 = 32 << 20;
-/// A smaller bound has no room for huge pages, each of which stays whole for the sake of a few bytes.
-const LEAST_BOUND_FOR_HUGE_PAGES: u64 = 256 << 20;
+/// Fewer leave no room for huge pages, each of which stays whole for the sake of a few bytes.
+/// A large cache is no room, since it fills.
+const LEAST_COPIES_FOR_HUGE_PAGES: usize = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Giving memory back takes the node away from its bound, but the load may still be there.
 const FRUGAL_FOR: Duration = Duration::from_secs(10);
@@ -43,6 +44,12 @@ fn use_huge_pages(yes: bool) {
     option_set(sys::mi_option_arena_purge_min_size, kib);
 }
 
+/// How much of a cache may be pages. The rest is for the gaps that the allocator leaves between them.
+pub fn for_pages(cache_bytes: usize) -> usize {
+    let gaps = (cache_bytes.saturating_sub(16 << 20) / 4).min((24 << 20) + cache_bytes / 8);
+    cache_bytes - gaps
+}
+
 /// For a thread that is out of work. Nobody else can give its memory back.
 pub fn tidy_up() {
     if IS_FRUGAL.load(Relaxed) {
@@ -65,12 +72,27 @@ fn watch(host: &Host, cache_bytes: u64) {
             near_at = Some(Instant::now());
         }
         let is_frugal = near_at.is_some_and(|at| at.elapsed() < FRUGAL_FOR);
-        use_huge_pages(!is_frugal && bound >= LEAST_BOUND_FOR_HUGE_PAGES);
+        use_huge_pages(!is_frugal && host.copy_count() >= LEAST_COPIES_FOR_HUGE_PAGES);
         if IS_FRUGAL.swap(is_frugal, Relaxed) != is_frugal {
             for (option, value) in if is_frugal { FRUGAL_OPTIONS } else { usual } {
                 option_set(option, value);
             }
             mimalloc::collect(true);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_cache_leaves_room_for_what_a_node_with_one_copy_was_seen_to_need() {
+        // Its pages, and all its memory, in MiB.
+        for (pages, taken) in [(190, 289), (600, 733)] {
+            let cache = (1..).find(|mib| for_pages(mib << 20) >= pages << 20);
+            assert!(taken <= cache.unwrap() + (BYTES_A_COPY >> 20) as usize);
+        }
+        assert_eq!(for_pages(16 << 20), 16 << 20);
     }
 }

@@ -145,7 +145,7 @@ async fn serve(
         secret: config.cluster.secret(),
         storage_secret: config.cluster.storage_secret(),
         tls: tls.peers.clone(),
-        cache_bytes: config.cache_bytes(),
+        cache_bytes: memory::for_pages(config.cache_bytes()),
         repair: config.repair,
         data_folder: config.data_dir.clone(),
         identify_folder: Arc::new(move || mounts.identify().map_err(|error| error.to_string())),
