@@ -163,6 +163,9 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is expected to fail again. It has up to 60 rounds, looks after each delivery too, and runs on tmpfs. The 3 rounds stay, as `test_a_node_with_one_copy_gives_freed_memory_back` | Same bound and load. On ext4 its old 20 rounds passed by 4 MiB, by looking only between rounds. There it now fails in about the 17th, and on tmpfs within 8, which spares the shared disk gigabytes. Checked by another: stricter than either earlier form. While it is expected to fail, only the 3 rounds guard the bound |
 | The simulator's judge gets the UIDVALIDITYs of later timelines too, less their shift, and holds them to the rules of the first. The plain model allows a rise only if a folder with a higher value has left a name under the same top folder | Only takes excuses away, and no draw changed. The judge still allows a needless rise at a rename to a used name. Checked by another: stricter. The first timeline is judged as before, and the plain model only gains an assertion |
 | `test_sources.OneCopy.repair_active_from` counts a page that a hedged read fetched as a patch. On a slow machine it found 42 patches for 43 pages. With 40 ms of delay, hedges bring all 43, and each is repaired from memory, which is right | Without hedges the assertion is the same, and `log_rebuilds` has none. It now also demands that every page is counted as repaired. Checked by another: right, since a hedge is a patch from a peer too. A hedge of a sound page counts as well, but every page must be repaired, the source must be used, and no other may be |
+| `a_long_message_is_given_up_with_its_last_copy_even_across_a_crash` and `space_is_freed_after_a_given_up_account_has_had_an_upload_under_a_lost_branch` give the order 10 s after the page is named, not at once | The active now waits for each copy's last word, as the commands do. The same faults and assertions. Checked by another: as strict. The wait is the product's new rule, and the order must still succeed at its first try |
+| `test_it_keeps_its_uid_validity_under_a_name_that_was_never_used`, which was expected to fail, is now the Rust test `a_folder_keeps_its_validity_under_a_name_that_was_never_used`. The plain model of `candor-mail` no longer asks the product which renames raise a UIDVALIDITY. `a_deleted_folder_leaves_no_key_behind` uses one name for both of its folders, since each name now keeps a key | The same commands and assertion, and 200 more deletions. The model is stricter: a value rises if and only if that name has had a higher one. The count of keys is still exact. Checked by another: stricter. The rename is now shown on the model and not over IMAP |
+| `keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever` tries leaves with 0 to 7 more keys. With the new key for a deleted name, the search happened to find the forged one, and the deletion simply ended | Each must end in its first step, and at least one as before, with "out of order". No other error is allowed. Checked by another: as strict. Every case must end, and one must still give the old verdict |
 | Two mends by the one who checked. `two_liars` asks the second liar for the reason only if the first follows it. `moving` counts the runs in which all disks lost a page towards its limit of excused runs, as `forced` does | Each only narrows what passes. Not yet checked by another |
 | † `forced` demands 20 runs with several liars, and fewer than one in twenty that lose a page. The model's searches of noticed restores do without the watch | Checked by another: stricter |
 | † `a_copy_that_was_verified_before_the_active_knew_its_commits…` keeps the acker paused for 4 s, where it waited for the move to close | Checked by another: it no longer asserts that premise, but still fails if the copy does not verify again |
