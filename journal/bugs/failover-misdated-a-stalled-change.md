@@ -22,5 +22,8 @@ If two copies restart between a stall and its upload, nobody remembers the stall
 (`a_stall_is_remembered_though_all_copies_restart_before_the_upload`, expected to fail). Only a second record could tell, and it would
 have to be committed before the `250`, and could stall in turn.
 
+**Tried.** A change that no copy remembers was made to count from the first restart. That test then passed, but `the_time_between_a_forcing_and_the_next_page_set_is_restored`
+failed: a restore lacked changes that had been saved in time. That is the worse error, so it was undone. A late ack and a prompt one leave the same bytes on every disk.
+
 **Wrong guesses.** Giving the record that opens an epoch a time: two copies may open one epoch, and their records must be equal.
 Refusing each time at which the end of an epoch is in doubt: that would be every moment of every outage.
