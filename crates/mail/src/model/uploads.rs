@@ -125,7 +125,8 @@ pub(crate) fn discard_if_open(
         return Ok(false);
     };
     let upload = Value::new(tree, key);
-    if upload.is_open(pages)? {
+    // One that no message has looks finished if the list of drafts was lost.
+    if upload.is_open(pages)? || tree.get(pages, &keys::record_of(key))?.is_none() {
         upload.discard(pages)?;
         return Ok(true);
     }

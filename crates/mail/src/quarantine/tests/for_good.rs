@@ -365,3 +365,17 @@ fn a_given_up_account_is_not_restored_with_the_password_of_an_earlier_deletion()
     };
     assert!(account.password_hash == "none" && access.is_suspended);
 }
+
+#[test]
+fn a_lost_page_of_an_upload_that_the_drafts_have_forgotten_holds_no_mailbox() {
+    let (mut trio, _) = with_mail();
+    trio.change(ANN, upload(0)).unwrap();
+    trio.lose(&[DRAFTS]);
+    trio.scrub_until_named(1);
+    trio.run_for(70 * SECOND);
+    trio.lose(&[trio.page_with(&text(0, 600))]);
+    trio.scrub_until_named(1);
+    trio.run_for(10 * SECOND);
+    assert_eq!((trio.owners(), trio.pending_pages()), (vec![], 0));
+    trio.change(ANN, letter(b'd')).unwrap();
+}
