@@ -23,7 +23,7 @@ These are a few runs each, on a busy machine.
 **Cost.** Near its bound a node needs up to twice the CPU time for large mail, in page faults. A node with room pays about a tenth. A large cache without huge pages was not measured.
 
 **Left.** It still creeps up. Between rounds it took 52 MiB after the first, 68 after 20, 73 after 27 and 81 after 60, and some 10 more in their midst. 15 idle seconds gave back only 5.
-The disk's threads multiplied meanwhile, but letting each give its memory back when idle did not help: 76 after 38. The cause is not known.
+The disk's threads multiplied meanwhile, but letting each give its memory back when idle did not help: 76 after 38. [The sequel](disk-threads-kept-memory.md) has the causes.
 The flush map explains only 2 MiB of it, though at 8 bytes a page it would fill the 64 MiB alone in a database of 128 GiB.
 
 **Tests.** `test_a_node_with_one_copy_gives_freed_memory_back`. `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is expected to fail.

@@ -15,6 +15,10 @@ struct Block([u8; BLOCK_BYTES]);
 static ZEROS: Block = Block([0; BLOCK_BYTES]);
 
 const SPARE_BYTES_A_SIZE: usize = 1 << 20;
+/// Each page that stays in the cache keeps the allocator from giving back its neighbours. Reusing
+/// pages keeps them close together.
+const SPARE_BYTES_OF_PAGES: usize = 8 << 20;
+const PAGE_BLOCKS: usize = 4;
 
 type Spares = Mutex<Vec<Box<[Block]>>>;
 
@@ -89,7 +93,11 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         if let Some(spares) = spares_of(self.0.len()) {
             let mut spares = spares.lock();
-            if spares.len() * self.len() < SPARE_BYTES_A_SIZE {
+            let most = match self.0.len() {
+                PAGE_BLOCKS => SPARE_BYTES_OF_PAGES,
+                _ => SPARE_BYTES_A_SIZE,
+            };
+            if spares.len() * self.len() < most {
                 spares.push(std::mem::take(&mut self.0));
             }
         }

@@ -56,6 +56,8 @@ pub struct HostSettings {
     pub storage_secret: StorageSecret,
     pub tls: Option<PeerTls>,
     pub cache_bytes: usize,
+    /// Run by the disk's threads between requests, to give back memory that only they can.
+    pub tidy_up: fn(),
     pub repair: RepairSettings,
     /// Where the record of faults is kept.
     pub data_folder: PathBuf,
@@ -145,7 +147,7 @@ impl Host {
             started: Instant::now(),
             identify_folder: settings.identify_folder,
             runtime: Handle::current(),
-            disk: DiskQueue::start(disk, layout.databases as usize)?,
+            disk: DiskQueue::start(disk, layout.databases as usize, settings.tidy_up)?,
             cache: PageCache::new(settings.cache_bytes),
             health: pacer.health(),
             pacer,

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use candor_disk::{Disk, FileKind, Request};
+use candor_disk::{Buffer, Disk, FileKind, Outcome, READ_ATTEMPTS, Request};
 use parking_lot::{Condvar, Mutex};
 
 use super::Then;
@@ -24,13 +24,13 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn new(disk: Arc<dyn Disk>, copies: usize) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, copies: usize, tidy_up: fn()) -> Self {
         Self {
             disk,
             // Each copy has one log write in flight at most.
-            log: Workers::new("disk-log", copies),
-            reads: Workers::new("disk-read", READ_THREADS),
-            background: Workers::new("disk-write", BACKGROUND_THREADS),
+            log: Workers::new("disk-log", copies, || ()),
+            reads: Workers::new("disk-read", READ_THREADS, tidy_up),
+            background: Workers::new("disk-write", BACKGROUND_THREADS, tidy_up),
         }
     }
 
@@ -43,7 +43,22 @@ impl Pool {
             }
         };
         let disk = self.disk.clone();
-        workers.push(Box::new(move || then(request.run(&*disk))));
+        let Request::Read {
+            file,
+            offset,
+            pieces,
+            piece_bytes,
+        } = request
+        else {
+            return workers.push(Box::new(move || then(request.run(&*disk))));
+        };
+        // The allocator keeps half a MiB for each thread and size, so the many readers take none.
+        let mut pieces = Vec::from_iter((0..pieces).map(|_| Buffer::to_overwrite(piece_bytes)));
+        workers.push(Box::new(move || {
+            let mut read = || disk.read(file, offset, &mut pieces);
+            let present = (1..READ_ATTEMPTS).fold(read(), |last, _| last.or_else(|_| read()));
+            then(present.map(|present| Outcome::Read { pieces, present }));
+        }));
     }
 }
 
@@ -51,6 +66,7 @@ impl Pool {
 struct Workers {
     name: &'static str,
     limit: usize,
+    tidy_up: fn(),
     queue: Mutex<Queue>,
     wake: Condvar,
 }
@@ -62,10 +78,11 @@ struct Queue {
 }
 
 impl Workers {
-    fn new(name: &'static str, limit: usize) -> Arc<Self> {
+    fn new(name: &'static str, limit: usize, tidy_up: fn()) -> Arc<Self> {
         Arc::new(Self {
             name,
             limit,
+            tidy_up,
             queue: Mutex::default(),
             wake: Condvar::new(),
         })
@@ -92,6 +109,7 @@ impl Workers {
             let task = queue.tasks.pop_front();
             drop(queue);
             task.into_iter().for_each(|task| task());
+            (self.tidy_up)();
         }
     }
 }

@@ -63,7 +63,8 @@ enum Entry {
 }
 
 pub(crate) struct Recorder {
-    queue: SyncSender<Entry>,
+    /// Boxed, since all its slots take memory from the start.
+    queue: SyncSender<Box<Entry>>,
     dropped: Arc<AtomicU64>,
 }
 
@@ -117,20 +118,23 @@ impl Recorder {
 
     fn push(&self, entry: Entry) {
         use mpsc::TrySendError::{Disconnected, Full};
-        match self.queue.try_send(entry) {
-            Ok(()) => {}
-            Err(Full(Entry::Read(_, reply)) | Disconnected(Entry::Read(_, reply))) => reply(None),
-            Err(_) => drop(self.dropped.fetch_add(1, Ordering::Relaxed)),
+        if let Err(Full(entry) | Disconnected(entry)) = self.queue.try_send(Box::new(entry)) {
+            match *entry {
+                Entry::Read(_, reply) => reply(None),
+                _ => drop(self.dropped.fetch_add(1, Ordering::Relaxed)),
+            }
         }
     }
 }
 
 impl Writer {
-    fn run(mut self, entries: &Receiver<Entry>) {
+    fn run(mut self, entries: &Receiver<Box<Entry>>) {
         loop {
             match entries.recv_timeout(SYNC_EVERY) {
                 Ok(first) => {
-                    let batch = std::iter::once(first).chain(entries.try_iter());
+                    let batch = std::iter::once(first)
+                        .chain(entries.try_iter())
+                        .map(|it| *it);
                     if self.take(batch.take(BATCH_ENTRIES)) < BATCH_ENTRIES {
                         std::thread::sleep(REST);
                     }

@@ -139,6 +139,7 @@ async fn serve(
 
     let members = config.cluster.members.iter();
     let settings = HostSettings {
+        tidy_up: memory::tidy_up,
         me: config.node,
         layout,
         peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),

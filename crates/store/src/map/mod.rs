@@ -113,3 +113,19 @@ impl FlushMap {
         filled * size_of::<Chunk>() + self.chunks.capacity() * size_of::<usize>()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Known issue, expected to fail: the map lives in memory, and the bound does not grow with it.
+    #[test]
+    #[should_panic(expected = "passes the bound")]
+    fn the_map_of_200_gb_fits_in_the_64_mib_of_a_copy() {
+        let (mut map, pages) = (FlushMap::default(), 200_000_000_000 / crate::PAGE_BYTES);
+        for page in (0..pages as u32).step_by(CHUNK_PAGES) {
+            map.set(PageId(page), Position::START);
+        }
+        assert!(map.memory_bytes() <= 64 << 20, "it passes the bound");
+    }
+}

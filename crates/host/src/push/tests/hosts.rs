@@ -67,6 +67,7 @@ impl Rig {
             }
             let roster = Roster::default();
             let settings = HostSettings {
+                tidy_up: || (),
                 roster: roster.clone(),
                 identify_folder: Arc::new(|| Ok(candor_replica::FolderId(0))),
                 me,
