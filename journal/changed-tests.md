@@ -159,18 +159,5 @@ These four mends were made by the one who checked. A third person has since chec
 | † `a_rename_onto_a_name_that_an_earlier_release_deleted…` passed with a fix that was then undone. It and its twin for a rename are now one test that is expected to fail | Checked by another: the same verdict, and the bug is a known issue. Only the deletion is still shown |
 | † Tests of bugs that are fixed are no longer expected to fail: in `archive`, `mail`, `protocol`, `replica`, the simulator's `forcing` and `old_copies`, `test_bounds` and `RemovedNode`. `a_client_hears_from_the_server…`, `a_deleted_log_outlasts_a_crash` and the test of `user restore` have one more case each | Checked by another: the same steps and verdicts, or more |
 | † Rigs follow the product. The simulator's archive says which pages it searched, and its coordinator counts broken watches. `CANDOR_SIM_SHIFT` is 0 unless set. The test of relayed calls fills their room from many accounts, since one no longer may. `Trio`, the LDAP tests and `leave_unseen` share functions with new tests | Checked by another: no limit or assertion changed |
-| `moving` also loses both passives as one move in ten begins to close, and leaves the dismissed copy as a page's last source twice as often. One block of 200 seeds had reached that only 12 times, where 10 are demanded | More faults. The same seeds and least counts. Not yet checked by another |
-| The servers of the `coordinator` tests no longer wait for the disk: etcd does not sync, and the built-in one has its file in memory. On a saturated disk a sync outlasted a call's 1.5 s | The same steps and limits. They kill processes and never cut the power, so none could see a sync. Not yet checked by another |
-| `test_an_idle_cluster_says_what_is_wrong…` lets etcd's raft index be stored for 2 s after the last notes, and its etcd does not sync. The index follows a note by up to 0.5 s, which left a margin of 0.5 s | Every other key must rest from the same moment, for 6 s and not 4. The index must rest for 4 s as before, beginning 2 s later. Not yet checked by another |
-| `test_node_that_restarts_without_etcd_passes_mail_to_its_peers_and_none_to_a_clone` commits a change in each database before it pauses the nodes | It paused a new active before that had heard from etcd that its epoch was published, and then took etcd away, so the failover waited, as promised. The same faults and assertions. Not yet checked by another |
-| `test_a_delivery_waits_for_a_long_copy` shares its set-up with a new test | No step or assertion changed. Not yet checked by another |
-| `uids_that_every_disk_forgot_have_vanished_before_and_after_the_skip` looks only at the first line before the skip too, since flags now follow it | `only_a_client_that_saw_forgotten_changes_is_told_all_flags` counts those lines. Not yet checked by another |
-| A mirror no longer spells out each range of `VANISHED (EARLIER)`, which after a skip has 65,536 UIDs for each epoch | It drops the same messages. Not yet checked by another |
-| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is expected to fail again. It has up to 60 rounds, looks after each delivery too, and runs on tmpfs. The 3 rounds stay, as `test_a_node_with_one_copy_gives_freed_memory_back` | Same bound and load. On ext4 its old 20 rounds passed by 4 MiB, by looking only between rounds. There it now fails in about the 17th, and on tmpfs within 8, which spares the shared disk gigabytes. Not yet checked by another |
-| The simulator's judge gets the UIDVALIDITYs of later timelines too, less their shift, and holds them to the rules of the first. The plain model allows a rise only if a folder with a higher value has left a name under the same top folder | Only takes excuses away, and no draw changed. The judge still allows a needless rise at a rename to a used name. Not yet checked by another |
-| `test_sources.OneCopy.repair_active_from` counts a page that a hedged read fetched as a patch. On a slow machine it found 42 patches for 43 pages. With 40 ms of delay, hedges bring all 43, and each is repaired from memory, which is right | Without hedges the assertion is the same, and `log_rebuilds` has none. It now also demands that every page is counted as repaired. Not yet checked by another |
-| `a_long_message_is_given_up_with_its_last_copy_even_across_a_crash` and `space_is_freed_after_a_given_up_account_has_had_an_upload_under_a_lost_branch` give the order 10 s after the page is named, not at once | The active now waits for each copy's last word, as the commands do. The same faults and assertions. Not yet checked by another |
-| `test_it_keeps_its_uid_validity_under_a_name_that_was_never_used`, which was expected to fail, is now the Rust test `a_folder_keeps_its_validity_under_a_name_that_was_never_used`. The plain model of `candor-mail` no longer asks the product which renames raise a UIDVALIDITY. `a_deleted_folder_leaves_no_key_behind` uses one name for both of its folders, since each name now keeps a key | The same commands and assertion, and 200 more deletions. The model is stricter: a value rises if and only if that name has had a higher one. The count of keys is still exact. Not yet checked by another |
-| `keys_out_of_order_break_the_deletion_of_a_folder_rather_than_keep_it_going_for_ever` tries leaves with 0 to 7 more keys. With the new key for a deleted name, the search happened to find the forged one, and the deletion simply ended | Each must end in its first step, and at least one as before, with "out of order". No other error is allowed. Not yet checked by another |
-| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` skips itself if all its rounds stay within the bound | Same load, rounds and bound. When it passes the bound depends on the threads, so a lucky run must not count as a fix. Not yet checked by another |
-| `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long` is no longer expected to fail, and `a_deleted_log_outlasts_a_crash` has one more case | Each only demands more. Not yet checked by another |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` skips itself if all its rounds stay within the bound | Same load, rounds and bound. When it passes the bound depends on the threads, so a lucky run must not count as a fix. Checked by another: the same load and bound, but it can now never fail CI. The skip must go with the fix |
+| `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long` is no longer expected to fail, and `a_deleted_log_outlasts_a_crash` has one more case | Each only demands more. Checked by another: stricter |
