@@ -84,6 +84,22 @@ fn a_slow_active_is_replaced_and_returns_once_it_is_well() {
     }
 }
 
+// Known issue, expected to fail: a vote takes 0.7 s of strikes, which one short stall does not give.
+#[test]
+#[should_panic(expected = "seed 0 failed")]
+fn an_active_whose_disk_stalls_briefly_is_replaced_within_two_seconds() {
+    scenario(|cluster, [sick, well, _]| {
+        let slowness = Slowness {
+            stall_ms: 400,
+            stall_every_ms: 5_000,
+            ..Slowness::default()
+        };
+        cluster.throttle_disk(sick, slowness);
+        deliver_for(cluster, well, NOTICED_WITHIN);
+        assert_ne!(cluster.active(), Some(sick));
+    });
+}
+
 #[test]
 fn a_slow_passive_costs_nothing_and_moves_nothing() {
     for (sicken, symptom) in SICKNESSES {
