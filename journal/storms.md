@@ -13,6 +13,9 @@ its own two databases' log included, goes through one 40 MB/s queue with a 250 m
 
 ## Figures
 
+**`capped` no longer meets its limits**: on 509fc70 and ca4d6e9, affected reads had a p99 of 2.3 to 2.6 s, other reads and deliveries of 2.6 to 2.8 s, and
+repair took 55 to 58 s. The cause is not known. The figures below are older, and `all` still bears them out.
+
 These are p99s in milliseconds, with the quiet phase's in brackets, on 32 cores and one disk. "Ahead of repair" counts only
 the affected reads that came before background repair could have reached them. Three runs each on an otherwise idle machine:
 
