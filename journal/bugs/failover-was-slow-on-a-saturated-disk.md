@@ -11,8 +11,8 @@ one disk with the rest of the suite. A returning copy took up to a minute to cat
 - [Doing without huge pages](allocator-took-a-node-past-its-bound.md) then made it worse: a virtual disk did 1,300 MB/s, not 3,600.
 
 **Fix.** For 6 s after a copy goes, read-back and segments come up to 3/16 of the ring later. No log is dropped sooner for that, so I9 stands.
-For 3 s, 8 MiB of pages may be in flight, and 2 MiB on a copy that lags. Commits get real-time I/O priority where the node has `CAP_SYS_NICE`.
-A node whose bound on memory is 256 MiB or more has huge pages, unless it is near that bound.
+For 3 s, 8 MiB of pages may be in flight, and 2 MiB on a copy that lags. [Seven commits in eight](urgent-commits-starved-the-disk.md) get real-time I/O priority where the node has `CAP_SYS_NICE`.
+A node with [four copies or more](large-cache-passed-the-bound.md) has huge pages, unless it is near its bound on memory.
 
 | two of these tests at once, on a busy machine | mean failover | catching up |
 |---|--:|--:|
@@ -27,7 +27,8 @@ These are a few noisy runs each. The priority halved the time of a commit agains
 
 **Cost.** Commits are slower while more pages are in flight, and the copying that was put off is done afterwards. Other programs on the disk wait behind commits.
 
-**Left.** No limit holds on a disk that is slow enough. Not tried: reading the ring once for both the read-back and the segment, and larger chunks.
+**Left.** On a sound machine the worst of 24 failovers now takes 1.6 to 2.3 s. With a quarter of the processor's time stolen and a disk of 600 MB/s, or at a load of 200 on 32 cores,
+it took 3.6 to 4.9 s, and the test failed: its senders never rest, so each message then takes over a second without any fault. Not tried: reading the ring once for both the read-back and the segment, and larger chunks.
 
 **Tests.** `the_mail_of_the_first_seconds_without_a_copy_goes_before_the_copying_of_log`, `a_backlog_has_more_pages_written_at_once`,
 `commits_go_first_where_that_is_allowed_and_work_where_it_is_not`. The test that showed it, and its runner, are unchanged.
