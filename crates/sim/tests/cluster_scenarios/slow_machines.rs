@@ -167,6 +167,18 @@ fn a_failover_ends_although_both_other_disks_are_slow() {
     }
 }
 
+// Known issue, expected to fail: a failover takes several requests in a row.
+#[test]
+#[should_panic(expected = "seed 0 failed")]
+fn a_failover_takes_three_seconds_at_most_on_overloaded_disks_too() {
+    scenario(|cluster, [active, passives @ ..]| {
+        (passives.into_iter()).for_each(|node| delay_each_io(cluster, node, 1_000));
+        cluster.kill(active);
+        let took = cluster.deliver(passives[0]);
+        assert!(took.is_some_and(|it| it <= 3 * SECOND), "it took {took:?}");
+    });
+}
+
 /// Only the active reads pages, so only its disk is at the cap, whichever that is.
 #[test]
 fn a_database_that_overloads_any_disk_is_not_passed_round() {
