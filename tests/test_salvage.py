@@ -118,6 +118,33 @@ class GivingUp(ArchiveCase):
         wait_until(lambda: not self.cluster.quarantine()["mailboxes"], "the repair", 60, pause=0.2)
         self.assertEqual(len(self.mailbox(USER)["INBOX"]), 1)
 
+    def test_no_message_is_given_up_after_all_nodes_have_started_without_the_archives_mount(self):
+        self.start(databases=1, users=2).wait_healthy()
+        kept = mail.message("kept", 100_000)
+        self.cluster.living().lmtp().deliver(USER, kept)
+        self.wrap_log(address(1))
+        self.cluster.wait_healthy()
+        self.cluster.checkpoint()
+        self.flush()
+        body = sorted(holding(Pages(self.cluster.living(), 0).get(range(200)), [kept]))
+        self.cluster.stop()
+        for node in self.cluster.nodes:
+            Pages(node, 0).put({body[len(body) // 2]: bytes(PAGE_BYTES)})
+        self.archive.cut_off()
+        self.archive.path.mkdir()
+        self.cluster.start()
+        self.assertEqual(self.cluster.command("verify").returncode, 3)
+        result = self.cluster.command("user salvage", USER, self.folder / "maildir", "--accept-data-loss", seconds=200)
+        self.assertNotIn("GIVEN UP", result.stdout)
+        self.assertIn("not mounted", result.stderr)
+        self.cluster.stop()
+        self.archive.path.rename(self.folder / "mount-point")
+        self.archive.reconnect()
+        self.cluster.start()
+        self.cluster.command("verify")
+        wait_until(lambda: not self.cluster.quarantine()["mailboxes"], "the repair", 60, pause=0.2)
+        self.assertEqual(len(self.mailbox(USER)["INBOX"]), 1)
+
 
 class GivingUpAccounts(ClusterCase):
     def test_a_lost_list_of_accounts_is_given_up_only_with_consent(self):

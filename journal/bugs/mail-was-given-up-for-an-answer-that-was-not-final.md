@@ -13,4 +13,4 @@ none does. A node remembers when its archive began, and a search of one that beg
 `a_message_that_has_lost_only_its_structure_is_not_given_up`. A copy that is behind or rebuilding has none.
 
 **Cost.** A new field between nodes. The commands wait up to 30 s, not 15. A bad sector holds up giving up, and the automatic cuts, until its disk is replaced or the sector is overwritten.
-An archive that was emptied on purpose does so until the nodes restart. If all nodes start without the mount, nothing tells it from a new archive.
+An archive that was emptied on purpose does so [until the operator says so](restart-forgot-the-archive.md).

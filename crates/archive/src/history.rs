@@ -8,7 +8,8 @@ use std::sync::Arc;
 use candor_disk::DatabaseId;
 use candor_store::Epoch;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
 
 use crate::error::damage;
 use crate::format::Refusal;
@@ -36,12 +37,12 @@ pub(crate) struct Shared {
     pub scrubs: Semaphore,
     /// The histories that this process has seen in the archive, once it has looked.
     seen: Mutex<Option<BTreeSet<String>>>,
-    beginning: Mutex<Option<Beginning>>,
+    beginning: watch::Sender<Option<Beginning>>,
 }
 
-/// When the history began, by the archive that this process found first.
-#[derive(Clone, Copy)]
-struct Beginning {
+/// When the history began, by the archive that this node found first.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Beginning {
     time: UnixMs,
     /// The description has been found missing since.
     has_vanished: bool,
@@ -67,7 +68,7 @@ impl History {
             page_sets: Semaphore::new(MAX_PAGE_SETS),
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),
-            beginning: Mutex::default(),
+            beginning: watch::Sender::default(),
         }))
     }
 
@@ -125,7 +126,7 @@ impl History {
     /// cluster. Returns the descriptions that had to be written again.
     pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
         let rewritten = self.describe(false).await?;
-        if self.0.beginning.lock().is_none() {
+        if self.0.beginning.borrow().is_none() {
             self.began().await?;
         }
         Ok(rewritten)
@@ -139,16 +140,14 @@ impl History {
     /// When the history began, if the archive has a sound description of it. Fails if a copy of
     /// this cluster owns it, or its original: their pages have our versions, and other contents.
     pub async fn began(&self) -> Result<Option<UnixMs>> {
-        let was_known = self.0.beginning.lock().is_some();
+        let was_known = self.0.beginning.borrow().is_some();
         match Catalogue::one(self.bucket(), &self.0.key, &self.description().name()).await {
             Ok((described, began)) => self.check_owner(&described).map(|()| {
                 self.note_beginning(began);
                 Some(began)
             }),
             Err(ArchiveError::Damaged(_)) => {
-                if was_known && let Some(known) = &mut *self.0.beginning.lock() {
-                    known.has_vanished = true;
-                }
+                self.note_vanishing(was_known);
                 Ok(None)
             }
             Err(error) => Err(error),
@@ -162,15 +161,30 @@ impl History {
 
     /// Returns whether it is that of the archive that was found first.
     fn note_beginning(&self, time: UnixMs) -> bool {
-        let mut known = self.0.beginning.lock();
-        let is_same = known.is_none_or(|it| {
-            time.0.saturating_sub(it.time.0) <= u64::from(!it.has_vanished) * DESCRIBING_MS
-        });
-        if is_same {
+        let mut is_same = false;
+        self.0.beginning.send_if_modified(|known| {
+            is_same = known.is_none_or(|it| {
+                time.0.saturating_sub(it.time.0) <= u64::from(!it.has_vanished) * DESCRIBING_MS
+            });
             let has_vanished = false;
-            *known = Some(Beginning { time, has_vanished });
-        }
+            let found = Beginning { time, has_vanished };
+            is_same && known.replace(found) != Some(found)
+        });
         is_same
+    }
+
+    /// It counts only if the beginning `was_known` before the description was looked for.
+    fn note_vanishing(&self, was_known: bool) {
+        self.0.beginning.send_if_modified(|known| {
+            let known = known.as_mut().filter(|_| was_known);
+            known.is_some_and(|it| !std::mem::replace(&mut it.has_vanished, true))
+        });
+    }
+
+    /// Call it before any request, with what the node has kept. It is to keep each later value.
+    pub fn recall(&self, kept: Option<Beginning>) -> watch::Receiver<Option<Beginning>> {
+        self.0.beginning.send_replace(kept);
+        self.0.beginning.subscribe()
     }
 
     /// Notes each history that has begun while this process ran. A cluster that takes no mail leaves
@@ -208,6 +222,7 @@ impl History {
     async fn describe(&self, claims: bool) -> Result<Vec<Damaged>> {
         let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
         let (name, mut found) = (ours.name(), Vec::new());
+        let was_known = self.0.beginning.borrow().is_some();
         for object in description_objects(&name) {
             let read = Catalogue::copy(bucket, key, &name, &object).await;
             if let Err(error @ ArchiveError::Unavailable { .. }) = read {
@@ -222,6 +237,7 @@ impl History {
                 for (_, read) in &found {
                     _ = damage(read.clone())?;
                 }
+                self.note_vanishing(was_known);
                 self.refuse_if_foreign().await?;
                 // It may be a replacement, and the history must keep its place among the others.
                 self.first_write().await?.unwrap_or_else(UnixMs::now)

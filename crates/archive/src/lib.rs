@@ -24,7 +24,7 @@ pub use error::{ArchiveError, Damaged, Flaw, Obstacle};
 #[cfg(feature = "fuzzing")]
 pub use format::fuzzing;
 pub use format::{Description, Key, UnixMs};
-pub use history::History;
+pub use history::{Beginning, History};
 pub use read::{Audit, Restored, Snapshot};
 pub use rules::{Timings, agreed_time, uploader};
 pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};

@@ -153,23 +153,25 @@ async fn an_emptied_archive_does_not_prove_that_a_page_is_lost() {
     assert!(is_conclusive(&rig).await);
 }
 
-// Known issue, expected to fail: only a node's memory tells which archive it had.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a bare mount point is taken for the archive")]
 async fn an_emptied_archive_proves_nothing_after_a_restart_either() {
     let mut rig = archived().await;
     rig.stop();
+    let mut restarted = rig.reader();
+    let mut kept = restarted.recall(None);
+    restarted.join().await.unwrap();
     for name in rig.all_objects().await.keys() {
         rig.replace(name, None).await;
     }
-    let restarted = rig.reader();
-    restarted.join().await.unwrap();
-    let search = restarted.find_own_pages(DATABASE, IDENTITY, &[]);
-    let (_, is_conclusive) = search.await.unwrap();
-    assert!(
-        !is_conclusive,
-        "a bare mount point is taken for the archive"
-    );
+    moment().await;
+    for _ in 0..2 {
+        restarted = rig.reader();
+        let last = *kept.borrow();
+        kept = restarted.recall(last);
+        restarted.join().await.unwrap();
+        let search = restarted.find_own_pages(DATABASE, IDENTITY, &[]);
+        assert!(!search.await.unwrap().1);
+    }
 }
 
 /// Mail flows while the newest set is taken, and the log of that time is then lost.

@@ -277,7 +277,7 @@ fn with_checksum(body: &str) -> String {
 }
 
 /// `None` if the file is missing or garbled.
-fn read_checked(path: &Path) -> io::Result<Option<String>> {
+pub(super) fn read_checked(path: &Path) -> io::Result<Option<String>> {
     let read = || -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         (File::open(path)?.take(MAX_FILE_BYTES)).read_to_end(&mut bytes)?;
@@ -301,7 +301,7 @@ fn read_checked(path: &Path) -> io::Result<Option<String>> {
 }
 
 /// In place, since a torn file is written again.
-fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
+pub(super) fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
     let mut file = File::create(folder.join(name))?;
     file.write_all(with_checksum(body).as_bytes())?;
     file.sync_all()?;

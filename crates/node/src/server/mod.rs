@@ -6,6 +6,7 @@ mod deleted_files;
 mod doors;
 mod entrance;
 mod floor;
+mod known_archive;
 mod layout;
 mod listener;
 mod memory;
@@ -93,6 +94,9 @@ async fn serve(
     // On a thread, so that a hung disk does not keep a signal from being heard.
     let claim = move || DataFolder::claim(&path, node, &layout);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
+    if let Some((history, _)) = &archive {
+        known_archive::keep(history, folder.path.clone()).await?;
+    }
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
     tokio::spawn(mounts.clone().keep_scrubbing_owner());
     let settings = config.clone();
