@@ -12,3 +12,6 @@ whose id would be 48 days ahead of the clock and the epoch starts out there. No 
 **Test.** `a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it`.
 
 **Cost.** None in the first timeline. There, an account that follows such a migration still has an id above the epoch and below that range, so a later timeline gives it a lower, though different, UIDVALIDITY.
+
+**Still open.** If that id is at most 48 days ahead of the next timeline's epoch, an account that is undone and added again gets the same UIDVALIDITY
+(`a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it`). A timeline's own deletions leave such ids too, and if each of those sent the next account beyond the clocks, all would soon be there.

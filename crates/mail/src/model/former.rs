@@ -1,6 +1,7 @@
 //! What an address remembers of the account that was last deleted there.
 
 use std::mem::replace;
+use std::ops::RangeInclusive;
 
 use candor_store::{Epoch, ReadPages, WritePages};
 use serde::{Deserialize, Serialize};
@@ -12,15 +13,40 @@ use crate::{Access, Account, Address, FolderId, Incarnation, Revival};
 
 /// With this limit the record never spills.
 const MAX_LINE: usize = 16;
+const UNENDED: Epoch = Epoch(u32::MAX);
 
 #[derive(Serialize, Deserialize)]
 struct Former {
-    /// The INBOX ids of that account, and of those that restores made of it. They had one owner.
-    line: Vec<FolderId>,
+    /// That account, and those that restores made of it. They had one owner.
+    line: Vec<Life>,
     account: Account,
     access: Access,
     /// By any account of this address.
     spent: Spent,
+}
+
+/// An account that a new timeline has undone may have had the same id as another's.
+#[derive(Serialize, Deserialize)]
+struct Life {
+    inbox: FolderId,
+    timelines: RangeInclusive<Epoch>,
+}
+
+impl Life {
+    fn of(listing: &Listing, until: Epoch) -> Self {
+        let (inbox, timelines) = (listing.inbox, listing.timeline..=until);
+        Self { inbox, timelines }
+    }
+
+    fn is(&self, account: Incarnation) -> bool {
+        self.inbox == account.inbox && self.timelines.contains(&account.timeline)
+    }
+}
+
+impl Former {
+    fn has(&self, account: Incarnation) -> bool {
+        self.line.iter().any(|it| it.is(account))
+    }
 }
 
 fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Former>> {
@@ -50,8 +76,10 @@ pub(super) fn remember(
     let (mut line, mut spent) = find(pages, address)?
         .map(|it| (it.line, it.spent))
         .unwrap_or_default();
-    if !line.contains(&listing.inbox) {
-        line = vec![listing.inbox];
+    let (present, ended) = (listing.incarnation(timeline), Life::of(&listing, timeline));
+    match line.iter_mut().find(|it| it.is(present)) {
+        Some(life) => *life = ended,
+        None => line = vec![ended],
     }
     spent.inherit(pages, &listing, timeline)?;
     let former = Former {
@@ -71,10 +99,10 @@ pub(super) fn revive(
     now: Time,
 ) -> Result<Revival> {
     let (present, former) = (directory::find(pages, address)?, find(pages, address)?);
-    let is_in_line = |inbox| former.as_ref().is_some_and(|it| it.line.contains(&inbox));
-    match present.map(|it| it.inbox) {
-        Some(inbox) if inbox == was.inbox => return Ok(Revival::NeverDeleted),
-        Some(inbox) if is_in_line(inbox) && is_in_line(was.inbox) => {
+    let is_in_line = |account| former.as_ref().is_some_and(|it| it.has(account));
+    match present {
+        Some(it) if Life::of(&it, UNENDED).is(was) => return Ok(Revival::NeverDeleted),
+        Some(it) if is_in_line(it.incarnation(now.timeline)) && is_in_line(was) => {
             return Ok(Revival::MadeBefore);
         }
         Some(_) => return Ok(Revival::Taken),
@@ -85,9 +113,12 @@ pub(super) fn revive(
         ..Access::default()
     };
     let mut former = match former {
-        Some(former) if former.line.contains(&was.inbox) => former,
+        Some(former) if former.has(was) => former,
         other => Former {
-            line: vec![was.inbox],
+            line: vec![Life {
+                inbox: was.inbox,
+                timelines: was.timeline..=was.timeline,
+            }],
             account: locked.clone(),
             access: suspended.clone(),
             spent: other.map(|it| it.spent).unwrap_or_default(),
@@ -112,6 +143,6 @@ pub(super) fn revive(
     if former.line.len() >= MAX_LINE {
         former.line.remove(1);
     }
-    former.line.push(listing.inbox);
+    former.line.push(Life::of(&listing, UNENDED));
     put(pages, address, &former).map(|()| revival)
 }

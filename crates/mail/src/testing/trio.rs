@@ -9,7 +9,7 @@ use candor_disk::{Fault, FaultOptions, FaultyDisk, Rule};
 use candor_replica::{
     Action, Assignment, Chore, ChoreId, CoordinatorReply, CoordinatorRequest, FolderId,
 };
-use candor_replica::{Input, NodeId, Pacer, RepairSettings, Replica, TICK};
+use candor_replica::{Input, Message, NodeId, Pacer, RepairSettings, Replica, TICK};
 use candor_store::{Config, Identity, OpenMode, PAGE_BYTES, PageCache, PageId, Store};
 
 use crate::model::tests::support::address;
@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Trio {
     pub now: Duration,
     pub scrubs: bool,
+    /// It gets no log, and so falls behind. Restarts and losses leave it alone.
+    pub laggard: Option<NodeId>,
     pub changed: Vec<AccountKey>,
     config: Config,
     disks: [FaultyDisk<MemoryDisk>; 3],
@@ -40,6 +42,7 @@ impl Trio {
         let mut trio = Self {
             now: Duration::ZERO,
             scrubs: false,
+            laggard: None,
             changed: Vec::new(),
             config: Config {
                 log_bytes: 32 << 20,
@@ -66,7 +69,7 @@ impl Trio {
     }
 
     fn start_all(&mut self, mode: OpenMode) {
-        for node in NODES {
+        for node in self.all_but_the_laggard() {
             let opening = Store::open(self.config, PageCache::new(8 << 20), mode);
             let store = opening.finish(&self.disks[node.0 as usize]).unwrap();
             // As if the log had long been recycled.
@@ -84,9 +87,8 @@ impl Trio {
                 .extend(peers.map(|peer| (node, Input::PeerUp(peer))));
         }
         self.run_until(|trio| {
-            trio.copies
-                .values()
-                .all(|it| it.replica().status().caught_up)
+            (trio.copies.iter())
+                .all(|(&node, it)| it.replica().status().caught_up || trio.laggard == Some(node))
         });
     }
 
@@ -107,7 +109,11 @@ impl Trio {
                 .push_back((node, Input::Chore(ChoreId(0), chore)));
         }
         self.run_for(Duration::from_secs(1));
-        self.copies.clear();
+        self.copies.retain(|&node, _| Some(node) == self.laggard);
+    }
+
+    fn all_but_the_laggard(&self) -> Vec<NodeId> {
+        Vec::from_iter(NODES.into_iter().filter(|&it| Some(it) != self.laggard))
     }
 
     pub fn read_page(&self, page: PageId) -> Arc<Buffer> {
@@ -147,7 +153,7 @@ impl Trio {
     pub fn restart_with(&mut self, pages: &[PageId], image: &Arc<Buffer>) -> Vec<Arc<Buffer>> {
         self.stop_all();
         let images = pages.iter().map(|&page| self.read_page(page)).collect();
-        for node in NODES {
+        for node in self.all_but_the_laggard() {
             (pages.iter()).for_each(|&page| self.write_page(node, page, image));
         }
         self.start_all(OpenMode::Existing);
@@ -365,6 +371,12 @@ impl Trio {
                 node,
                 Input::Io(id, request.run(&self.disks[node.0 as usize])),
             ),
+            Output::Action(Action::Send(to, message))
+                if self.laggard == Some(to)
+                    && matches!(message, Message::Append(_) | Message::Log { .. }) =>
+            {
+                return;
+            }
             Output::Action(Action::Send(to, message)) => (to, Input::Message(node, message)),
             Output::Action(Action::Coordinator(request)) => {
                 if let CoordinatorRequest::Swap { expected, new } = request

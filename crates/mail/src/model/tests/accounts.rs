@@ -333,3 +333,21 @@ fn a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clo
     let after = lone.open(ANN, INBOX).folder.uid_validity.0;
     assert!(after > before, "its UIDVALIDITY fell");
 }
+
+// Known issue, expected to fail: nothing tells these ids from the timeline's own.
+#[test]
+#[should_panic(expected = "its UIDVALIDITY came back")]
+fn a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it() {
+    let added = |is_later| {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        let epoch = lone.unix_seconds as u32 + Epoch::TIMELINE_GAP;
+        (lone.write(|pages| graveyard::bury(pages, None, FolderId(epoch + 1000)))).unwrap();
+        lone.must(ANN, Change::DeleteAccount);
+        if is_later {
+            lone.lead_in(Epoch(epoch));
+        }
+        lone.must(ANN, create_accounts([ANN]));
+        lone.open(ANN, INBOX).folder.uid_validity
+    };
+    assert!(added(false) != added(true), "its UIDVALIDITY came back");
+}

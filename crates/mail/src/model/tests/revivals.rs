@@ -1,6 +1,9 @@
 //! What a restore of one account asks of the database.
 
+use candor_store::Epoch;
+
 use super::support::*;
+use crate::model::graveyard;
 use crate::*;
 
 impl Lone {
@@ -52,6 +55,29 @@ fn two_owners_of_an_address_get_nothing_of_each_other() {
     let (account, access, _) = lone.login();
     assert!(account.password_hash == "none" && access.is_suspended);
     assert_eq!(lone.revive(second), Revival::Taken);
+}
+
+/// After a loss, the first account of an address has the same ids in every timeline.
+#[test]
+fn an_owner_whom_a_new_timeline_has_undone_gives_nothing_to_the_next() {
+    let added = |is_later| {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        let now = lone.unix_seconds;
+        lone.must(ANN, Change::DeleteAccount);
+        (lone.write(|pages| graveyard::bury_unknown(pages, now))).unwrap();
+        if is_later {
+            lone.lead_in(Epoch(now as u32 + Epoch::TIMELINE_GAP));
+        }
+        lone.must(ANN, create_accounts([ANN]));
+        (lone.login().2, lone)
+    };
+    let ((undone, _), (next, mut lone)) = (added(false), added(true));
+    assert_eq!(lone.revive(next), Revival::NeverDeleted);
+    assert_eq!(lone.revive(undone), Revival::Taken);
+    lone.must(ANN, Change::DeleteAccount);
+    assert_eq!(lone.revive(undone), Revival::MadeLocked);
+    assert_eq!(lone.revive(undone), Revival::MadeBefore);
+    assert_eq!(lone.revive(next), Revival::Taken);
 }
 
 #[test]

@@ -105,6 +105,26 @@ fn nothing_is_given_up_for_a_read_error() {
     }
 }
 
+#[test]
+fn nothing_is_given_up_while_a_copy_has_yet_to_replay_the_page() {
+    let (mut trio, inbox) = with_mail();
+    trio.laggard = Some(NodeId((trio.active_node().0 + 1) % 3));
+    trio.change(ANN, create_accounts(["new@example.org"]))
+        .unwrap();
+    trio.lose(&[DIRECTORY]);
+    trio.scrub_until_named(1);
+    trio.run_for(20 * SECOND);
+    let (page, from) = (DIRECTORY, String::new());
+    assert_eq!(
+        trio.change(ANN, Change::GiveUpAccounts { page, from }),
+        TRY_AGAIN
+    );
+    trio.laggard = None;
+    trio.restart();
+    trio.run_until(|trio| trio.pending_pages() == 0);
+    assert_eq!(trio.read(ANN, inbox, 1), body(b'a'));
+}
+
 /// As when a source of its text returns just after the export has passed it over.
 #[test]
 fn a_message_that_has_lost_only_its_structure_is_not_given_up() {
