@@ -8,6 +8,7 @@ import test_members
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address
+from harness.etcd import Etcd
 from harness.fleet import Fleet
 from harness.system import is_running, wait_until
 from test_clones import linked
@@ -79,6 +80,22 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
         self.assertEqual(self.code, 401)
 
 
+class UnseenRestore(ClusterCase):
+    uses_etcd = True
+    add = test_members.RestoredCoordinator.add
+
+    def setUp(self):
+        super().setUp()
+        forget = test_members.ForgottenNumber.forget_number_4
+        _, asked = forget(self, Etcd.copy_files, Etcd.put_files_back)
+        self.number = self.add(asked)
+
+    # Known issue: to the nodes that run, one node is down and etcd has restarted.
+    @unittest.expectedFailure
+    def test_no_node_number_is_used_again_after_an_unseen_restore(self):
+        self.assertNotEqual(self.number, 4)
+
+
 class LoneActive(Moves, ClusterCase):
     uses_etcd = True
 
@@ -86,6 +103,7 @@ class LoneActive(Moves, ClusterCase):
         super().setUp()
         self.start(nodes=4, databases=1, users=1).wait_healthy()
         (self.joining,), active, passives = self.strangers(), self.active(), self.passives()
+        self.first_validity = self.validity()
         for node in passives:
             node.kill()
         self.etcd.kill()
@@ -95,6 +113,9 @@ class LoneActive(Moves, ClusterCase):
         wait_until(lambda: begin()[0] < 300, "the move to begin", pause=0.5)
         gives_up = lambda: "rebuilds none alone" in self.cluster.command("status").stdout
         wait_until(lambda: self.joining.id in self.holders() or gives_up(), "the move to end or wait", pause=0.2)
+
+    def validity(self):
+        return self.active().imap(address(0)).status("INBOX")["UIDVALIDITY"]
 
     def test_it_rebuilds_a_copy_on_an_operators_word(self):
         result = self.cluster.command("coordinator not-restored")
@@ -106,7 +127,9 @@ class LoneActive(Moves, ClusterCase):
             return self.joining.id in self.holders()
 
         wait_until(has_moved, "the move", pause=0.5)
+        wait_until(lambda: self.cluster.databases()[0]["state"] == "online", "the new timeline")
         self.active().lmtp().deliver(address(0), mail.message("hello"))
+        self.assertGreater(self.validity(), self.first_validity)
 
     # Known issue: it can't tell a restart of etcd from a restore that has undone its replacement.
     @unittest.expectedFailure

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 from harness import mail
 from harness.case import ClusterCase, FaultCase
@@ -105,6 +106,35 @@ class RestoredCoordinator(ClusterCase):
 
     def test_an_added_node_gets_no_used_number(self):
         self.assertNotEqual(self.add(self.away), 4)
+
+
+class ForgottenNumber(ClusterCase):
+    uses_etcd = True
+    add = RestoredCoordinator.add
+
+    def forget_number_4(self, back_up, restore):
+        """Returns the node that knows it, which is down, and one that does not."""
+        self.start(databases=1, users=1).wait_healthy()
+        informed, *others = self.cluster.nodes
+        for node in others:
+            node.kill()
+        backup = back_up(self.etcd)
+        self.assertEqual(self.add(informed), 4)
+        members = informed.data / "members"
+        wait_until(lambda: members.exists() and '"4":' in members.read_text(), "the file")
+        informed.kill()
+        restore(self.etcd, backup)
+        for node in others:
+            node.start()
+        return informed, others[0]
+
+    def test_a_node_without_etcd_is_asked_for_its_highest_number(self):
+        informed, asked = self.forget_number_4(Etcd.back_up, Etcd.restore)
+        config, nowhere = Path(informed.entry["config"]), f"http://127.0.0.1:{claim_ports()}"
+        config.write_text(config.read_text().replace(self.etcd.url, nowhere))
+        informed.start()
+        wait_until(lambda: linked(asked) == [1, 2, 3], "every node to answer")
+        self.assertGreater(self.add(asked), 4)
 
 
 class WipedCoordinator(Moves, ClusterCase):

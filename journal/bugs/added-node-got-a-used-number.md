@@ -16,4 +16,5 @@ Each node that answers is asked for its highest number, since it may not reach e
 
 **Left.** No skip is made after a restore that nobody notices. A number is then reused only if no running node knows it.
 
-**Test.** `test_members`: `test_an_added_node_gets_no_used_number`, `test_a_number_that_only_a_silent_node_knows_is_not_used_again`.
+**Test.** `test_members`: `test_an_added_node_gets_no_used_number`, `test_a_number_that_only_a_silent_node_knows_is_not_used_again`,
+`test_a_node_without_etcd_is_asked_for_its_highest_number`. `test_no_node_number_is_used_again_after_an_unseen_restore` is expected to fail.

@@ -11,6 +11,8 @@
 
 **Fix.** A standing lists the ids that its copy has committed, and `has_forked` compares them: the database waits, says why, and can be forced. `Store::contradicts` compares them too, so that the copy is set aside.
 
+**Left.** While it waits, the copies may go on claiming an epoch every few seconds. The status says why it waits, and forcing works.
+
 **Cost.** A standing is up to 1.5 KB longer. The model has no ids.
 
 **Test.** `forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced`, `a_seed_from_a_fork_that_opened_the_same_epoch_at_the_same_place_is_told_apart`.

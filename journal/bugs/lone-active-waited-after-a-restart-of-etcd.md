@@ -13,9 +13,9 @@ save mail and die, and etcd's files are put back. The active, the new node and e
 - *Taking an ordered move for consent.* The planner orders them too, and so did the operator in the run that lost mail.
 
 **Fix.** `candor coordinator not-restored` says what only the operator knows. It names the watch that each waiting active has then, so it excuses no later break.
-No new timeline begins, since nothing is given up if the word is true. A restore that was noticed still needs an acker's word.
+The rebuild then begins a new timeline (`wrong-word-on-a-restore-reused-uids.md`). A restore that was noticed still needs an acker's word.
 
-**Left.** Mail waits for that command. If it is given wrongly the database forks, and the other copies are set aside on their return.
+**Left.** Mail waits for that command. If it is given wrongly the database goes on without its latest mail, and the other copies are set aside on their return.
 
 **Cost.** A command, a message, and a field in a copy's status.
 

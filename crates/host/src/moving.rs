@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use candor_disk::{DatabaseId, FileId, FileKind};
 use candor_replica::{
-    Assignment, CoordinatorRequest, History, Input, Move, MoveRefusal, NodeId, Placement, RoleName,
+    Assignment, CoordinatorRequest, History, Input, Move, MoveRefusal, NodeId, NotRestored,
+    Placement, RoleName,
 };
 use candor_store::{LogPoint, StoreError};
 use tokio::time::{Instant, sleep, timeout};
@@ -80,9 +81,14 @@ impl Host {
 
     /// Only tells the active on `node`. Its status shows whether it has heard.
     pub fn vouch_for_watch(&self, node: NodeId, database: DatabaseId, watch: u64) {
+        let unix_seconds = self.now().unix_seconds;
+        let word = NotRestored {
+            watch,
+            unix_seconds,
+        };
         match node == self.me() {
-            true => self.drive(database, [Work::Input(Input::NotRestored { watch })]),
-            false => _ = self.send(node, Frame::NotRestored(database, watch)),
+            true => self.drive(database, [Work::Input(Input::NotRestored(word))]),
+            false => _ = self.send(node, Frame::NotRestored(database, word)),
         }
     }
 

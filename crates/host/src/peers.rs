@@ -240,8 +240,8 @@ impl LinkHandler for Host {
                 Ok(Frame::Move(database, order)) => {
                     Some((database, Work::Input(Input::Move(order))))
                 }
-                Ok(Frame::NotRestored(database, watch)) => {
-                    Some((database, Work::Input(Input::NotRestored { watch })))
+                Ok(Frame::NotRestored(database, word)) => {
+                    Some((database, Work::Input(Input::NotRestored(word))))
                 }
                 Ok(Frame::Ask(id, question)) => {
                     self.sort(question, frame.len(), Asker::Peer(node, id))

@@ -8,7 +8,8 @@ use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
 use candor_replica::{
-    Chore, ChoreReport, HealthMessage, History, Loss, Message, MoveOrder, NodeId, Witness,
+    Chore, ChoreReport, HealthMessage, History, Loss, Message, MoveOrder, NodeId, NotRestored,
+    Witness,
 };
 use candor_store::Lsn;
 use serde::{Deserialize, Serialize};
@@ -37,8 +38,7 @@ pub(crate) enum Frame {
     Health(HealthMessage),
     Prefer(DatabaseId, NodeId),
     Move(DatabaseId, MoveOrder),
-    /// With the watch that an operator vouches for.
-    NotRestored(DatabaseId, u64),
+    NotRestored(DatabaseId, NotRestored),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use candor_store::{
 
 use crate::{
     Chore, ChoreId, ChoreReport, CoordinatorReply, CoordinatorRequest, Evidence, Force, Incident,
-    KeptLogAlarm, Message, Move, MoveOrder, NodeId, Placement, Watched,
+    KeptLogAlarm, Message, Move, MoveOrder, NodeId, NotRestored, Placement, Watched,
 };
 
 /// How often a replica that wants ticks should get one.
@@ -38,11 +38,7 @@ pub enum Input {
         version: u64,
     },
     Watched(Watched),
-    /// An operator says that the coordinator had not gone back when this watch began.
-    /// See [`crate::CopyStatus::unproven_watch`].
-    NotRestored {
-        watch: u64,
-    },
+    NotRestored(NotRestored),
     /// The coordinator is in reach again, and may hold anything or nothing.
     CoordinatorBack,
     /// Hands the database over to another copy, which becomes the preferred one. Only the active

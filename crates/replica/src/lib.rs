@@ -36,7 +36,7 @@ pub mod decisions {
     pub use crate::standing::{Standing, common_end};
 }
 
-pub use active::Watched;
+pub use active::{NotRestored, Watched};
 pub use assignment::{Assignment, NodeId};
 pub use chores::{Chore, ChoreId, ChoreReport};
 pub use coordinator::{CoordinatorReply, CoordinatorRequest, NotedCommit};

@@ -111,9 +111,9 @@ impl Replica {
             }
             Input::AssignmentSeen { version } => cx.coordinator.hinted(version),
             Input::Watched(record) => cx.coordinator.watched = Some(record),
-            Input::NotRestored { watch } => {
+            Input::NotRestored(word) => {
                 if let Role::Active(active) = &mut self.role {
-                    active.vouch_for_watch(watch);
+                    active.vouch_for_watch(word);
                 }
             }
             Input::CoordinatorBack => {

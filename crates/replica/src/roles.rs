@@ -131,7 +131,9 @@ impl Role {
             // An active must learn how its swap ended. A claim can simply be made again.
             (Answer::Failed, Self::Active(_)) => {}
             (Answer::Failed, _) => cx.coordinator.withdraw(),
-            (Answer::Swapped(assignment), Self::Active(active)) => {
+            (Answer::Swapped(assignment), Self::Active(active))
+                if assignment.epoch == active.epoch() =>
+            {
                 cx.highest_version = cx.highest_version.max(assignment.version);
                 active.swapped(cx, assignment);
             }

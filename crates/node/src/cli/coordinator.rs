@@ -27,6 +27,8 @@ pub enum Command {
     ///
     /// Such an active waits once its connection to the coordinator has broken. If the coordinator's
     /// files or machines did go back, this can bring a database online without its latest mail.
+    /// So it goes on as if forced: mail apps download its folders again, and unknown addresses
+    /// wait for `candor database confirm-accounts`.
     NotRestored {
         #[command(flatten)]
         target: Target,
@@ -57,7 +59,8 @@ async fn vouch(client: &Client) -> anyhow::Result<()> {
     }
     for id in released {
         say(format_args!(
-            "Database {id} may be rebuilt from its active."
+            "Database {id} may be rebuilt from its active. Its folders then get new UIDVALIDITYs, \
+             and unknown addresses wait until you run `candor database confirm-accounts {id}`."
         ));
     }
     let unknown = Vec::from_iter(unknown.iter().map(|id| id.0));

@@ -94,7 +94,8 @@ impl Active {
         if let Some(proposal) = cx.coordinator.proposal() {
             invariant!(
                 cx,
-                proposal.version > self.assignment.version && proposal.epoch == self.epoch(),
+                proposal.version > self.assignment.version
+                    && (proposal.epoch == self.epoch() || self.not_restored.is_some()),
                 "an active proposes only a successor of its record"
             );
             invariant!(

@@ -26,7 +26,7 @@ use feed::{Feed, GATHER_FOR, News};
 use lag::LagClock;
 use moving::Mover;
 use watch::WatchProbe;
-pub use watch::Watched;
+pub use watch::{NotRestored, Watched};
 
 use crate::context::Context;
 use crate::failover::outranks;
@@ -55,6 +55,7 @@ pub(crate) struct Active {
     divergences: BTreeMap<NodeId, Divergence>,
     mover: Mover,
     watch_probe: WatchProbe,
+    not_restored: Option<NotRestored>,
     lag: LagClock,
     dispatch: Dispatch,
     /// When something that is held back may have to leave.
@@ -91,6 +92,7 @@ impl Active {
             divergences: BTreeMap::new(),
             mover: Mover::default(),
             watch_probe: None,
+            not_restored: None,
             lag: LagClock::new(cx.now),
             dispatch: Dispatch::default(),
             alarm: None,

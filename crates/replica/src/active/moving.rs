@@ -15,6 +15,7 @@ use candor_store::sabotage::Sabotage;
 
 use super::{Active, Feed, HAND_OVER_EVERY};
 use crate::context::Context;
+use crate::failover::claim_timeline;
 use crate::message::Ack;
 use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Placement, Proof};
 
@@ -267,7 +268,11 @@ impl Active {
         next.enrol(closing.joining, joining.follower.0, joining.follower.1);
         self.ackers.forget_mark(closing.leaving);
         self.mover.has_tried_to_finish = true;
-        Some(next)
+        // Claimed in the same swap, so that the new copy never counts in the old timeline.
+        match self.word_relied_on() {
+            Some(word) => claim_timeline(next, word.unix_seconds),
+            None => Some(next),
+        }
     }
 
     /// The move may have finished, and a restored coordinator have forgotten that. Then the new

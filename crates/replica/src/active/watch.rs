@@ -4,10 +4,12 @@
 //! have gone back unseen. That would end every watch. So the step needs one watch that was open
 //! when an acker last echoed a probe, and has shown this copy's own record since.
 //!
-//! A restart of the coordinator ends every watch too. Only an operator knows which of the two it was.
+//! A restart of the coordinator ends every watch too. Only an operator knows which of the two it was,
+//! and may be wrong. So a move that finishes on that word alone begins a new timeline.
 
 use candor_store::Epoch;
 use candor_store::sabotage::Sabotage;
+use serde::{Deserialize, Serialize};
 
 use super::Active;
 use crate::context::Context;
@@ -35,6 +37,14 @@ impl Watched {
 /// The present watch, and the probe that was sent after it had begun, while that is still needed.
 pub(super) type WatchProbe = Option<(u64, Option<Proof>)>;
 
+/// An operator says that the coordinator had not gone back when this watch began.
+/// See [`crate::CopyStatus::unproven_watch`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NotRestored {
+    pub watch: u64,
+    pub unix_seconds: u64,
+}
+
 impl Active {
     pub(super) fn probe_for_watch(&mut self, cx: &Context) {
         if let Some(Watched { watch, .. }) = cx.coordinator.watched
@@ -47,7 +57,7 @@ impl Active {
             && !self.is_published()
             && (self.copy_feeds()).any(|(_, feed)| feed.ack.is_some_and(|it| it.probe >= proof.0))
         {
-            self.vouch_for_watch(watch);
+            self.watch_probe = Some((watch, None));
         }
     }
 
@@ -58,10 +68,17 @@ impl Active {
     }
 
     /// That says nothing about a later watch.
-    pub fn vouch_for_watch(&mut self, watch: u64) {
-        if let Some((_, proof)) = self.watch_probe.as_mut().filter(|it| it.0 == watch) {
-            *proof = None;
+    pub fn vouch_for_watch(&mut self, word: NotRestored) {
+        if self.watch_probe.is_some_and(|it| it.0 == word.watch) {
+            self.not_restored = Some(word);
         }
+    }
+
+    /// The operator's word, if nothing else speaks for the present watch.
+    pub(super) fn word_relied_on(&self) -> Option<NotRestored> {
+        let (watch, proof) = self.watch_probe?;
+        let is_unproven = proof.is_some_and(|it| it.0 > self.proven);
+        (self.not_restored).filter(|it| it.watch == watch && is_unproven)
     }
 
     /// Whether such a watch has shown a record of this epoch with at least that version.
@@ -70,7 +87,7 @@ impl Active {
         both.is_some_and(|(shown, (watch, proof))| {
             (shown.watch, shown.epoch) == (watch, self.epoch())
                 && shown.version >= version
-                && proof.is_none_or(|it| it.0 <= self.proven)
+                && (proof.is_none_or(|it| it.0 <= self.proven) || self.word_relied_on().is_some())
         }) || Sabotage::IgnoreBrokenWatch.is_on()
     }
 }

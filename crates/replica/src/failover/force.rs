@@ -166,21 +166,25 @@ impl Force {
         record
     }
 
-    /// Raises a claim above every epoch and version that a missing copy can have seen.
-    ///
-    /// The coordinator may have forgotten those, an earlier forced activation among them. Epochs
-    /// rise more slowly than the clock, so the time is above them too. The first epoch of a
-    /// timeline is also its lowest UIDVALIDITY, and those start from the time as well.
     pub(super) fn raise(&self, mut claim: Assignment) -> Option<Assignment> {
         claim.reopen_move();
-        let now = self.unix_seconds.min(MAX_UNIX_SECONDS) as u32;
-        let epoch = claim.epoch.0.max(now).checked_add(Epoch::TIMELINE_GAP)?;
-        Some(Assignment {
-            epoch: Epoch(epoch),
-            version: claim.version.max(u64::from(epoch) * VERSIONS_PER_EPOCH),
-            ..claim
-        })
+        claim_timeline(claim, self.unix_seconds)
     }
+}
+
+/// Raises a claim above every epoch and version that a missing copy can have seen.
+///
+/// The coordinator may have forgotten those, an earlier forced activation among them. Epochs
+/// rise more slowly than the clock, so the time is above them too. The first epoch of a
+/// timeline is also its lowest UIDVALIDITY, and those start from the time as well.
+pub(crate) fn claim_timeline(claim: Assignment, unix_seconds: u64) -> Option<Assignment> {
+    let now = unix_seconds.min(MAX_UNIX_SECONDS) as u32;
+    let epoch = claim.epoch.0.max(now).checked_add(Epoch::TIMELINE_GAP)?;
+    Some(Assignment {
+        epoch: Epoch(epoch),
+        version: claim.version.max(u64::from(epoch) * VERSIONS_PER_EPOCH),
+        ..claim
+    })
 }
 
 pub(crate) struct PendingForce {

@@ -21,8 +21,8 @@ pub(crate) use canvass::Canvass;
 pub use canvass::claim;
 pub(crate) use chain::is_only_opened;
 pub use chain::outranks;
-pub(crate) use force::PendingForce;
 pub use force::{Force, Loss};
+pub(crate) use force::{PendingForce, claim_timeline};
 pub use rule::{Permit, WaitReason, Waiting, judge, outdates};
 
 use std::collections::BTreeMap;

@@ -1,7 +1,8 @@
 //! An operator who forces a waiting database on, and the host's part in setting a copy aside.
 
 use candor_disk::MemoryDisk;
-use candor_replica::{Input, Loss, NodeId};
+use candor_replica::{Input, Loss, NodeId, NotRestored};
+use candor_store::{Epoch, Position};
 use rand::RngExt;
 
 use super::Path;
@@ -48,7 +49,14 @@ impl Cluster {
 
     /// As `candor coordinator not-restored` does, with the watch that the node's status showed.
     pub fn vouch_for_watch(&mut self, node: NodeId, watch: u64) {
-        self.input(node, Input::NotRestored { watch });
+        // It accepts a new timeline, but no loss.
+        (self.logs.timelines).accept(Epoch(u32::MAX), Position(u64::MAX));
+        let unix_seconds = self.nodes[node].clock.read(self.now).unix_seconds;
+        let word = NotRestored {
+            watch,
+            unix_seconds,
+        };
+        self.input(node, Input::NotRestored(word));
     }
 
     /// This operator is hasty, but gives up no pages.

@@ -17,7 +17,7 @@ pub fn moving(script: impl Fn(&mut Cluster, [NodeId; 3])) {
     moving_in(Cluster::calm_with_spare_nodes, script);
 }
 
-fn moving_in(start: fn(u64) -> Cluster, script: impl Fn(&mut Cluster, [NodeId; 3])) {
+pub fn moving_in(start: fn(u64) -> Cluster, script: impl Fn(&mut Cluster, [NodeId; 3])) {
     for seed in 0..SEEDS / 2 {
         println!("seed {seed}");
         let mut cluster = start(seed);

@@ -6,8 +6,8 @@ use candor_replica::{Move, RoleName, WaitReason};
 use candor_sim::cluster::MACHINES;
 use candor_store::sabotage::Sabotage;
 
-use super::damage::stop_clients;
-use super::moves::{NEW, OTHER_NEW, move_copy, moving};
+use super::damage::{COLD, stop_clients};
+use super::moves::{NEW, OTHER_NEW, move_copy, moving, moving_in};
 use super::*;
 
 /// Runs the script, which must fail once a restore goes unnoticed.
@@ -96,7 +96,8 @@ fn restart_coordinator(cluster: &mut Cluster) {
 
 #[test]
 fn a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch() {
-    moving(|cluster, [active, one, other]| {
+    let start = Cluster::calm_with_spare_nodes_and_operator;
+    moving_in(start, |cluster, [active, one, other]| {
         cluster.kill(one);
         cluster.kill(other);
         let [earlier, present] = [(); 2].map(|()| {
@@ -111,6 +112,47 @@ fn a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch() {
         cluster.await_move();
         assert_delivers_within(cluster, active, SECOND);
     });
+}
+
+/// The active's successor has saved mail. Returns once the move's last swap has been stored.
+fn rebuild_on_a_wrong_word(cluster: &mut Cluster, [old, one, other]: [NodeId; 3]) {
+    cluster.judge_by_clients_alone();
+    stop_clients(cluster);
+    cluster.back_up_coordinator();
+    cluster.isolate(old);
+    cluster.cut_off_coordinator(old);
+    cluster.deliver_to(one, COLD, 1_000).unwrap();
+    cluster.kill(one);
+    cluster.kill(other);
+    cluster.restore_coordinator();
+    cluster.reconnect_coordinator();
+    cluster.heal_network();
+    cluster.begin_move(one, NEW);
+    cluster.run_for(SECOND);
+    let watch = cluster.status(old).unwrap().unproven_watch.unwrap();
+    cluster.vouch_for_watch(old, watch);
+    cluster.await_move();
+}
+
+/// A UID that the successor gave out is given again, so every UIDVALIDITY must change.
+#[test]
+fn a_rebuild_on_an_operators_word_takes_mail_only_in_a_new_timeline() {
+    for answer_is_lost in [false, true] {
+        let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+        let mut nodes = NODES;
+        nodes.rotate_left(cluster.active().unwrap().0 as usize);
+        let [old, _, other] = nodes;
+        rebuild_on_a_wrong_word(&mut cluster, nodes);
+        if answer_is_lost {
+            cluster.stop_coordinator();
+            cluster.run_for(3 * SECOND);
+            cluster.reconnect_coordinator();
+        }
+        cluster.deliver_to(old, COLD, 1_000).unwrap();
+        assert_ne!(cluster.replica(old).store().committed_timeline().0, 0);
+        cluster.start(other);
+        assert!(cluster.run_until(10 * SECOND, |it| it.set_aside(other).count() == 1));
+    }
 }
 
 #[test]
