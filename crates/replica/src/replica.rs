@@ -86,7 +86,7 @@ impl Replica {
                 self.repair.retention.patrol(cx);
                 if let Role::Active(active) = &mut self.role {
                     active.patrol(cx);
-                    active.note_exhausted_pages(cx, |it| self.repair.fetcher.is_exhausted(it));
+                    active.patrol_divergences(cx, &mut self.repair);
                 }
                 self.repair.patrol.patrol(cx);
                 self.patrol_moves();

@@ -2,7 +2,8 @@
 //!
 //! Its files are kept, but repair can no longer read them. So two things must hold:
 //!
-//! - This copy lacks no page that the other may have. Until then the other stays open, as a source.
+//! - This copy has read every page since, and lacks none that the other may have. Until then the
+//!   other stays open, as a source.
 //! - This log is the database's. Either a forced activation has given up the other's timeline, or
 //!   an acker has echoed a probe since, so that two copies agree and nobody has replaced this one.
 //!
@@ -17,11 +18,15 @@ use roaring::RoaringBitmap;
 use super::Active;
 use crate::context::Context;
 use crate::message::{Remedy, Session};
+use crate::repair::Repair;
 use crate::{Message, NodeId, Notice, Proof};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 /// The other copy gets this long to get over a read error, or to rebuild a page from its log.
 const SUPPLY_TIME: Duration = Duration::from_secs(60);
+/// Publishing takes a second copy, and no page is read before. So if it has not happened by then,
+/// the diverged copy has to make way.
+const PUBLISH_TIME: Duration = Duration::from_secs(1);
 
 pub(super) struct Divergence {
     session: Session,
@@ -29,8 +34,17 @@ pub(super) struct Divergence {
     proof: Option<Proof>,
     told_at: Option<Duration>,
     noted_at: Duration,
+    reading: Reading,
     /// The pending pages that it has been asked for in vain.
     lacks: RoaringBitmap,
+}
+
+/// That no page is pending says only that no damage has been met yet.
+#[derive(Clone, Copy)]
+enum Reading {
+    Wanted,
+    Running,
+    EndedAt(Duration),
 }
 
 impl Active {
@@ -54,22 +68,36 @@ impl Active {
             proof: (timeline >= cx.store.timeline()).then(|| self.request_proof()),
             told_at: None,
             noted_at: cx.now,
+            reading: Reading::Wanted,
             lacks: RoaringBitmap::new(),
         };
         self.divergences.insert(node, divergence);
     }
 
-    /// `is_exhausted` says that every peer that is up has failed the page since its link came up.
-    pub fn note_exhausted_pages(&mut self, cx: &Context, is_exhausted: impl Fn(PageId) -> bool) {
-        let divergences = self.divergences.values_mut();
-        for divergence in divergences.filter(|it| cx.since(it.noted_at) >= SUPPLY_TIME) {
-            let pending = cx.store.pending().iter();
-            divergence.lacks = pending.filter(|&page| is_exhausted(PageId(page))).collect();
+    /// Finds out which pages this copy lacks, and which of those nobody can supply.
+    pub fn patrol_divergences(&mut self, cx: &Context, repair: &mut Repair) {
+        for divergence in self.divergences.values_mut() {
+            match divergence.reading {
+                Reading::Wanted if cx.store.has_pages() => {
+                    repair.read_every_page(cx);
+                    divergence.reading = Reading::Running;
+                }
+                Reading::Running if repair.patrol.has_read_every_page() => {
+                    divergence.reading = Reading::EndedAt(cx.now)
+                }
+                Reading::EndedAt(at) if cx.since(at) >= SUPPLY_TIME => {
+                    // Every peer that is up has failed the page since its link came up.
+                    let is_exhausted = |&page: &u32| repair.fetcher.is_exhausted(PageId(page));
+                    divergence.lacks = cx.store.pending().iter().filter(is_exhausted).collect();
+                }
+                Reading::Wanted | Reading::Running | Reading::EndedAt(_) => {}
+            }
         }
     }
 
     pub(super) fn remedy_divergences(&mut self, cx: &mut Context) {
         let (feeds, proven, ackers) = (&self.feeds, self.proven, &self.assignment.ackers);
+        let is_published = self.assignment.published_epoch == self.assignment.epoch;
         self.divergences.retain(|&node, divergence| {
             let session = divergence.session;
             if feeds[&node].session() != Some(session) {
@@ -77,9 +105,14 @@ impl Active {
             }
             // A failover still looks for commits on a listed acker.
             let is_outvoted = |proof: Proof| proof.0 <= proven && !ackers.contains(&node);
+            let awaits_reading = match is_published {
+                true => !matches!(divergence.reading, Reading::EndedAt(_)),
+                false => cx.since(divergence.noted_at) < PUBLISH_TIME,
+            };
             let remedy = match cx.store.pending().is_subset(&divergence.lacks) {
                 _ if Sabotage::SetAsideAtOnce.is_on() => Remedy::SetAside,
                 false => Remedy::SupplyPages,
+                true if awaits_reading => return true,
                 true if divergence.proof.is_none_or(is_outvoted) => Remedy::SetAside,
                 true => return true,
             };

@@ -146,6 +146,12 @@ impl Repair {
         }
     }
 
+    /// In the background, until `Patrol::has_read_every_page`.
+    pub fn read_every_page(&mut self, cx: &Context) {
+        self.patrol.read_every_page(cx);
+        self.wake();
+    }
+
     /// Does not wait for the usual delay.
     pub fn read_back_rejected(&mut self, cx: &Context) {
         self.patrol

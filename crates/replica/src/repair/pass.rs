@@ -36,6 +36,11 @@ impl Pass {
         self.unread |= pages;
     }
 
+    /// A lost page that has been changed since is busy for good.
+    pub fn give_up_busy(&mut self, pages: &RoaringBitmap) {
+        self.busy -= pages;
+    }
+
     pub fn is_done(&self) -> bool {
         self.reading.is_none() && self.unread.is_empty() && self.busy.is_empty()
     }

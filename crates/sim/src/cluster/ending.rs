@@ -293,7 +293,19 @@ impl Cluster {
         self.await_reclaiming();
         // The last change waits this long for its checkpoint, on the slowest clock.
         self.run_for(self.swarm.config.checkpoint_interval.mul_f64(1.25));
-        self.expect("never quiet", |it| it.now > it.stirred_at + STRAGGLERS);
+        // The active takes one tick when the leases have ended, even if there is no upload.
+        // That may cut the only quiet stretch in two, and then the rest must follow it.
+        let deadline = self.now + PATIENCE;
+        while self.now <= self.stirred_at[0] + STRAGGLERS {
+            let [last, before] = self.stirred_at;
+            let is_lone = last < deadline && before + STRAGGLERS < deadline;
+            assert!(
+                self.now < deadline || is_lone,
+                "hang: never quiet {}",
+                self.describe()
+            );
+            self.run_for(LOOK_EVERY);
+        }
         let has_segments = |&node: &NodeId| self.replica(node).store().has_segments();
         assert!(
             !NODES.iter().any(has_segments),

@@ -168,7 +168,7 @@ impl Cluster {
             Local::Tick => {
                 process.is_tick_due = false;
                 if process.database().is_some_and(|copy| copy.wants_ticks()) {
-                    self.stirred_at = self.now;
+                    self.stirred_at = [self.now, self.stirred_at[0]];
                     self.input(node, Input::Tick);
                 }
             }
@@ -304,7 +304,7 @@ impl Cluster {
             .database()
             .and_then(|copy| copy.poll(clock))
         {
-            self.stirred_at = self.now;
+            self.stirred_at = [self.now, self.stirred_at[0]];
             match output {
                 Output::Action(action) => self.act(node, action),
                 Output::Reply(ticket, result) => {

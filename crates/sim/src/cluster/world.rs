@@ -101,8 +101,8 @@ pub struct Cluster {
     pub(super) totals: Totals,
     /// By node. Without these, each opening of a copy has the usual ones.
     pub(super) shares: Vec<NodeShares>,
-    /// When a copy last took a tick, used its disk, or spoke.
-    pub(super) stirred_at: Duration,
+    /// When a copy last took a tick, used its disk, or spoke. Then the time before that.
+    pub(super) stirred_at: [Duration; 2],
     agenda: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
     events_in_second: (u64, u64),
@@ -217,7 +217,7 @@ impl Cluster {
             incidents: Vec::new(),
             totals: Totals::default(),
             shares: Vec::new(),
-            stirred_at: Duration::ZERO,
+            stirred_at: [Duration::ZERO; 2],
             agenda: BTreeMap::new(),
             scheduled: 0,
             events_in_second: (0, 0),

@@ -13,7 +13,7 @@ use crate::{PROMPT, SECOND, SEEDS, assert_delivers_within};
 /// Longer than the nodes take to note a commit.
 const NOTED: u32 = 9;
 
-fn start(seed: u64) -> (Cluster, [NodeId; 3]) {
+pub fn start(seed: u64) -> (Cluster, [NodeId; 3]) {
     let cluster = Cluster::calm_with_operator(seed);
     let mut nodes = NODES;
     nodes.rotate_left(cluster.active().unwrap().0 as usize);
@@ -33,7 +33,7 @@ fn scenario(script: impl Fn(&mut Cluster, [NodeId; 3]) + panic::RefUnwindSafe) {
 }
 
 /// `dead` alone keeps the newest mail. `empty` has lost its disk, and `stale` never had that mail.
-fn lose_newest_mail(cluster: &mut Cluster, [dead, empty, stale]: [NodeId; 3]) -> Loss {
+pub fn lose_newest_mail(cluster: &mut Cluster, [dead, empty, stale]: [NodeId; 3]) -> Loss {
     cluster.isolate(stale);
     cluster.run_for(NOTED * SECOND);
     cluster.kill(dead);
@@ -53,13 +53,13 @@ fn await_loss(cluster: &mut Cluster) -> Loss {
 }
 
 /// Clients log in again first.
-fn force(cluster: &mut Cluster, loss: &Loss) {
+pub fn force(cluster: &mut Cluster, loss: &Loss) {
     cluster.force(loss);
     assert!(cluster.run_until(5 * SECOND, |it| it.active().is_some()));
     assert_delivers_within(cluster, loss.answering[0], 3 * SECOND);
 }
 
-fn is_set_aside(cluster: &Cluster, node: NodeId) -> bool {
+pub fn is_set_aside(cluster: &Cluster, node: NodeId) -> bool {
     cluster.set_aside(node).next().is_some()
 }
 

@@ -14,7 +14,7 @@ use spare::SparePass;
 use sweep::Sweep;
 
 use super::log_patrol::LogPatrol;
-use super::pass::READ_PAGES;
+use super::pass::{Pace, Pass, READ_PAGES};
 use super::retention::Retention;
 use crate::context::Context;
 
@@ -25,6 +25,8 @@ pub(crate) struct Patrol {
     sweep: Sweep,
     scrub: Scrub,
     pub spare: SparePass,
+    /// Before a diverged copy is set aside.
+    every_page: Pass,
 }
 
 impl Patrol {
@@ -34,6 +36,18 @@ impl Patrol {
             && self.repairs.is_idle()
             && self.sweep.is_idle()
             && self.spare.is_idle()
+            && self.every_page.is_done()
+    }
+
+    pub fn read_every_page(&mut self, cx: &Context) {
+        let mut pages = RoaringBitmap::new();
+        pages.insert_range(0..cx.store.page_count());
+        self.every_page.add(&pages);
+    }
+
+    /// But for those that were pending.
+    pub fn has_read_every_page(&self) -> bool {
+        self.every_page.is_done()
     }
 
     pub fn is_sweeping(&self) -> bool {
@@ -68,6 +82,8 @@ impl Patrol {
         self.sweep.advance(cx, log);
         self.scrub.advance(cx, log);
         self.spare.advance(cx);
+        self.every_page.give_up_busy(cx.store.pending());
+        self.every_page.advance(cx, Pace::Background);
     }
 
     pub fn inspected(&mut self, cx: &Context, id: ReadId) {
@@ -76,5 +92,6 @@ impl Patrol {
         self.sweep.inspected(cx, id);
         self.scrub.inspected(id);
         self.spare.inspected(cx, id);
+        self.every_page.inspected(cx, id);
     }
 }
