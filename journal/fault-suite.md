@@ -26,6 +26,18 @@ documents, without sight of the code. The table counts the first 38 bugs. [bugs/
 - Defences hide each other. With the sync or the distrust of restarted disks switched off, the commit positions
   noted in etcd still stopped the loss, so those sabotage tests take etcd down first.
 
+**The last search of fresh seeds** had an hour on a busy machine. That is far from the 100,000 of `cluster`, and 20,000 each of `forced` and `moving`, that should pass.
+
+| search | on ca4d6e9 | on 63411c4 | failed |
+|---|---|---|---|
+| `moving` | 4,000 from 27,000,000 | 1,500 from 27,004,000 | |
+| `forced` | 5,000 from 27,000,000 | 1,000 from 27,005,000 | [27,005,080](bugs/diverged-copy-was-a-last-source.md). With its fix, 750 from 27,010,000 passed |
+| `cluster` | 1,000 from 27,000,000 | 1,500 from 27,001,000 | [27,000,991](bugs/one-tick-passed-for-a-hang.md) |
+| `store` | 500 from 27,000,000, with 97,906 faults | | |
+| `deep` | 4 of its 19 searches: the archive's, two restores and two restarts, three liars, and two failovers with an acker change and a liar | | |
+
+On ca4d6e9, 205 of 212 [proofs](../docs/promise-check.md) passed. The other seven skip themselves, or take a step for granted that a fix prevents. They passed with that step changed.
+
 **A failover that looked slow.** With a flood of 3 MB messages, mail twice took 3.2 to 4 s to flow again after
 a kill, against a limit of 3 s, on a machine that was busy with other work. We guessed at a lagging passive.
 The logs say otherwise: the flood alone writes about 700 MB/s, as every byte is written six times, and the test
