@@ -122,7 +122,7 @@ impl Past {
             self.spent.insert(own);
             (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
         }
-        self.vacated.note(pages, tree, name, (from, to), own)
+        self.vacated.note(pages, tree, name, (from, to), folder)
     }
 
     pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::accounts::MAX_SEED;
-use super::{Result, keys, records};
-use crate::{SEPARATOR, UidValidity};
+use super::folders::FolderState;
+use super::origin::trailing;
+use super::{Result, keys, records, validity};
+use crate::{FolderId, SEPARATOR, UidValidity};
 
 /// Their keys fill about ten pages.
 pub(super) const MAX_KEYED: u32 = 4096;
@@ -22,6 +24,15 @@ const MAX_DEPARTURES: usize = 128;
 pub(super) struct Vacated {
     keyed: u32,
     overflow: Overflow,
+}
+
+/// What a name's key holds.
+#[derive(Serialize, Deserialize)]
+struct Left {
+    highest: u32,
+    /// The folder that left last, if a transfer filled it. Its UIDVALIDITY alone does not say which it was.
+    #[serde(with = "trailing")]
+    last: Option<(FolderId, UidValidity)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -53,6 +64,12 @@ fn rank(validity: UidValidity) -> Option<u32> {
     (u64::from(validity.0) <= MAX_SEED).then_some(validity.0)
 }
 
+/// The highest value that may have left a name, if this folder is to keep its own there. Two
+/// transfers can bring the same one for different mail.
+fn tolerated(folder: &FolderState) -> Option<u32> {
+    rank(validity::original(folder))?.checked_sub(folder.origin.is_some().into())
+}
+
 impl Vacated {
     /// The folder `name` has gone in the deletion of `from`, or in its rename.
     pub fn note(
@@ -61,16 +78,18 @@ impl Vacated {
         tree: Tree,
         name: &str,
         (from, to): (&str, Option<&str>),
-        validity: UidValidity,
+        folder: &FolderState,
     ) -> Result<()> {
-        let known: Option<u32> = records::get(pages, tree, &key(name))?;
+        let own = validity::original(folder);
+        let known: Option<Left> = records::get(pages, tree, &key(name))?;
         if known.is_none() && self.keyed >= MAX_KEYED {
-            self.overflow.note(from, to, validity);
+            self.overflow.note(from, to, own);
             return Ok(());
         }
         self.keyed += u32::from(known.is_none());
-        let highest = known.max(rank(validity)).unwrap_or(0);
-        records::put(pages, tree, &key(name), &highest)
+        let highest = known.map(|it| it.highest).max(rank(own)).unwrap_or(0);
+        let last = folder.origin.map(|_| (folder.id, own));
+        records::put(pages, tree, &key(name), &Left { highest, last })
     }
 
     /// Whether a folder needs a fresh UIDVALIDITY to take `name`, in a rename of `from` to `to`.
@@ -80,11 +99,14 @@ impl Vacated {
         tree: Tree,
         name: &str,
         (from, to): (&str, &str),
-        validity: UidValidity,
+        folder: &FolderState,
     ) -> Result<bool> {
-        Ok(match records::get::<u32>(pages, tree, &key(name))? {
-            Some(highest) => Some(highest) > rank(validity),
-            None => self.overflow.bars(name, (from, to), validity),
+        let Some(left) = records::get::<Left>(pages, tree, &key(name))? else {
+            return Ok(self.overflow.bars(name, (from, to), tolerated(folder)));
+        };
+        Ok(match left.last {
+            Some((id, own)) if own == validity::original(folder) => id != folder.id,
+            _ => Some(left.highest) > tolerated(folder),
         })
     }
 }
@@ -101,7 +123,7 @@ impl Overflow {
         self.departures.push(Departure { from, to, highest });
     }
 
-    fn bars(&self, name: &str, (from, to): (&str, &str), validity: UidValidity) -> bool {
+    fn bars(&self, name: &str, (from, to): (&str, &str), tolerated: Option<u32>) -> bool {
         let parents = name
             .match_indices(SEPARATOR)
             .map(|(end, _)| hash(&name[..end]));
@@ -113,7 +135,7 @@ impl Overflow {
                 && (it.from, it.to) != reverse
         };
         let highest = self.departures.iter().filter(had_it).map(|it| it.highest);
-        highest.chain(self.floor).max() > rank(validity)
+        highest.chain(self.floor).max() > tolerated
     }
 }
 
@@ -125,10 +147,10 @@ mod tests {
     fn a_name_that_is_no_longer_listed_still_bars_lower_values() {
         let mut vacated = Overflow::default();
         for number in 0..=MAX_DEPARTURES as u32 {
-            assert!(!vacated.bars("unused", ("a", "unused"), UidValidity(1)));
+            assert!(!vacated.bars("unused", ("a", "unused"), Some(1)));
             vacated.note(&number.to_string(), None, UidValidity(10 + number));
         }
-        assert!(vacated.bars("0", ("a", "0"), UidValidity(9)));
-        assert!(!vacated.bars("0", ("a", "0"), UidValidity(11)));
+        assert!(vacated.bars("0", ("a", "0"), Some(9)));
+        assert!(!vacated.bars("0", ("a", "0"), Some(11)));
     }
 }

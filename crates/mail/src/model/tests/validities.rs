@@ -129,6 +129,45 @@ fn a_folder_keeps_its_validity_under_a_name_that_was_never_used() {
 }
 
 #[test]
+fn a_validity_above_all_fresh_ones_outlasts_a_rename_and_its_undoing() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let high = UidValidity(4_000_000_000);
+    lone.transfer("Work", high);
+    for (from, to) in [("Work", "Play"), ("Play", "Work"), ("Work", "Play")] {
+        lone.must(ANN, rename(from, to));
+        assert_eq!(lone.validity(to), high);
+    }
+}
+
+// Known issue, expected to fail: fresh values count on from far below it.
+#[test]
+#[should_panic(expected = "the name's UIDVALIDITY fell")]
+fn a_rename_onto_a_name_that_had_a_very_high_validity_raises_it() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let high = UidValidity(4_000_000_000);
+    lone.transfer("Work", high);
+    lone.must(ANN, rename("Work", "Old"));
+    lone.must(ANN, create_folder("Play"));
+    lone.must(ANN, rename("Play", "Work"));
+    let after = lone.validity("Work");
+    assert!(after.0 > high.0, "the name's UIDVALIDITY fell");
+}
+
+/// As when they come from two sources, so that no pass sees both.
+#[test]
+fn a_folder_does_not_pass_for_another_that_was_transferred_with_the_same_validity() {
+    for used in [0, MAX_KEYED] {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        lone.use_up_names(0..used);
+        lone.transfer("Work", KEPT);
+        lone.transfer("Play", KEPT);
+        lone.must(ANN, rename("Work", "Old"));
+        lone.must(ANN, rename("Play", "Work"));
+        assert!(lone.validity("Work").0 > KEPT.0);
+    }
+}
+
+#[test]
 fn no_name_falls_after_more_of_them_than_are_remembered() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
     let numbers = [0, MAX_KEYED - 1, MAX_KEYED, MAX_KEYED + 199];
