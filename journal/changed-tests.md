@@ -154,6 +154,7 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_number_that_only_a_silent_node_knows_is_not_used_again` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Checked by another: the same steps and verdict |
 | `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` also kills the nodes that know of the removal | A peer now tells of it, so the link would last only moments, and the expected failure would be a race. The same assertion. The case with such a peer is a new test. Checked by another: it now shows just the case that is still open, and the new test has the other |
 | Two mends by the one who checked. `two_liars` asks the second liar for the reason only if the first follows it. `moving` counts the runs in which all disks lost a page towards its limit of excused runs, as `forced` does | Each only narrows what passes. Checked by another: both are stricter |
+| Two mends by the one who checked. `two_liars` asks the second liar for the reason only if the first follows it. `moving` counts the runs in which all disks lost a page towards its limit of excused runs, as `forced` does | Each only narrows what passes. Checked by another: stricter |
 | † `forced` demands 20 runs with several liars, and fewer than one in twenty that lose a page. The model's searches of noticed restores do without the watch | Checked by another: stricter |
 | † `a_copy_that_was_verified_before_the_active_knew_its_commits…` keeps the acker paused for 4 s, where it waited for the move to close | Checked by another: it no longer asserts that premise, but still fails if the copy does not verify again |
 | † `a_rename_onto_a_name_that_an_earlier_release_deleted…` passed with a fix that was then undone. It and its twin for a rename are now one test that is expected to fail | Checked by another: the same verdict, and the bug is a known issue. Only the deletion is still shown |
@@ -161,5 +162,5 @@ These four mends were made by the one who checked. A third person has since chec
 | † Rigs follow the product. The simulator's archive says which pages it searched, and its coordinator counts broken watches. `CANDOR_SIM_SHIFT` is 0 unless set. The test of relayed calls fills their room from many accounts, since one no longer may. `Trio`, the LDAP tests and `leave_unseen` share functions with new tests | Checked by another: no limit or assertion changed |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` skips itself if all its rounds stay within the bound | Same load, rounds and bound. When it passes the bound depends on the threads, so a lucky run must not count as a fix. Checked by another: the same load and bound, but it can now never fail CI. The skip must go with the fix |
 | `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long` is no longer expected to fail, and `a_deleted_log_outlasts_a_crash` has one more case | Each only demands more. Checked by another: stricter |
-| `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Not yet checked by another |
-| The simulator's check "never quiet" lets the ten quiet seconds end after its deadline, if one single event is all that happened in the ten before it: [bugs/one-tick-passed-for-a-hang.md](bugs/one-tick-passed-for-a-hang.md) | Looser by that one event. Any second one fails as before, and the ten seconds are still demanded. Not yet checked by another |
+| `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Checked by another: the black-box test is stricter. The other keeps its steps and assertions, but is looser in one way: any copy may now be set aside, not only the replaced one |
+| The simulator's check "never quiet" lets the ten quiet seconds end after its deadline, if one single event is all that happened in the ten before it: [bugs/one-tick-passed-for-a-hang.md](bugs/one-tick-passed-for-a-hang.md) | Looser by that one event. Any second one fails as before, and the ten seconds are still demanded. Checked by another: looser by just that event, which must come before the deadline. Whatever recurs still fails |
