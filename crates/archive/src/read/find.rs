@@ -12,12 +12,13 @@ use futures_util::future::{try_join, try_join_all};
 use futures_util::{StreamExt, stream};
 
 use crate::error::damage;
-use crate::format::{LOG_BLOCK_BYTES, Manifest, RANGE_PAGES, SegmentName, shard_of};
+use crate::format::{LOG_BLOCK_BYTES, Manifest, RANGE_PAGES, SegmentName, SetKind, shard_of};
 use crate::timeline::{REQUESTS_IN_FLIGHT, Timeline};
 use crate::{Flaw, History, Result};
 
-/// Older sets mostly name the same blocks, and need ever more log.
-const MAX_SETS_TRIED: usize = 3;
+/// Of older sets only the whole ones are tried, since a lost page causes another every ten minutes.
+/// None is once there were too many changes, since they need ever more log.
+const NEWEST_SETS: usize = 3;
 /// For the changes of all the pages that are looked for together.
 const MAX_CHANGE_BYTES: usize = 64 << 20;
 
@@ -25,16 +26,17 @@ pub(super) type Images = BTreeMap<PageId, VerifiedPage>;
 
 impl History {
     /// [`Self::find_pages`] for a running cluster, which must not take those of its copy.
-    /// Also whether the archive is the one that it was, and so really lacks the other pages.
+    /// Also whether the archive is the one that it was, and the search was not cut short: then it
+    /// really lacks the other pages.
     pub async fn find_own_pages(
         &self,
         database: DatabaseId,
         identity: Identity,
         wanted: &[(PageId, Lsn)],
     ) -> Result<(BTreeMap<PageId, VerifiedPage>, bool)> {
-        let search = self.find_pages(database, identity, wanted);
-        let (is_same, found) = try_join(self.check_recent_owner(), search).await?;
-        Ok((found, is_same))
+        let search = self.search(database, identity, wanted);
+        let (is_same, (found, is_cut_short)) = try_join(self.check_recent_owner(), search).await?;
+        Ok((found, is_same && !is_cut_short))
     }
 
     /// For each page, the image of that version, or else the newest older one that was found. A
@@ -45,22 +47,38 @@ impl History {
         identity: Identity,
         wanted: &[(PageId, Lsn)],
     ) -> Result<BTreeMap<PageId, VerifiedPage>> {
+        Ok(self.search(database, identity, wanted).await?.0)
+    }
+
+    /// Also whether it was cut short, so that the archive may have more.
+    async fn search(
+        &self,
+        database: DatabaseId,
+        identity: Identity,
+        wanted: &[(PageId, Lsn)],
+    ) -> Result<(Images, bool)> {
+        let mut is_cut_short = false;
         let (mut wanted, mut best) = (BTreeMap::from_iter(wanted.iter().copied()), Images::new());
         // An earlier timeline may have what the first set of a later one had to do without.
         for &epoch in self.recent_timelines(database).await?.iter() {
             let timeline = Timeline::new(self, database, identity, epoch);
             let sets = timeline.recent_sets().await?;
-            let tried = sets.iter().rev().take(MAX_SETS_TRIED).map(|&set| Some(set));
-            for set in Vec::from_iter(tried.chain(sets.is_empty().then_some(None))) {
+            let tried = sets.iter().rev().map(|&set| Some(set));
+            let tried = Vec::from_iter(tried.chain(sets.is_empty().then_some(None)));
+            for (number, set) in tried.into_iter().enumerate() {
+                let is_whole = set.is_some_and(|it| it.kind == SetKind::Whole);
+                if number >= NEWEST_SETS && (is_cut_short || !is_whole) {
+                    continue;
+                }
                 let manifest = match set {
                     Some(set) => timeline.usable(timeline.cached_manifest(set).await)?,
                     None => None,
                 };
                 let positions = wanted.iter().map(|(&page, it)| (page, it.position));
-                for (page, image) in timeline
-                    .find(manifest.as_deref(), positions.collect())
-                    .await?
-                {
+                let search = timeline.find(manifest.as_deref(), positions.collect());
+                let (images, has_stopped) = search.await?;
+                is_cut_short |= has_stopped;
+                for (page, image) in images {
                     let is_better = |old: &VerifiedPage| old.version() < image.version();
                     if image.version() <= wanted[&page] && best.get(&page).is_none_or(is_better) {
                         best.insert(page, image);
@@ -68,11 +86,11 @@ impl History {
                 }
                 wanted.retain(|page, it| best.get(page).is_none_or(|got| got.version() != *it));
                 if wanted.is_empty() {
-                    return Ok(best);
+                    return Ok((best, false));
                 }
             }
         }
-        Ok(best)
+        Ok((best, is_cut_short))
     }
 }
 
@@ -83,11 +101,12 @@ impl Timeline {
     }
 
     /// Where the wanted version cannot be had, the result has the set's older one, if any.
+    /// Also whether it stopped for too many changes.
     pub(super) async fn find(
         &self,
         manifest: Option<&Manifest>,
         wanted: BTreeMap<PageId, Position>,
-    ) -> Result<Images> {
+    ) -> Result<(Images, bool)> {
         let mut images = match manifest {
             Some(manifest) => self.bases(manifest, &wanted).await?,
             None => Images::new(),
@@ -126,7 +145,7 @@ impl Timeline {
                 }
             }
         }
-        Ok(images)
+        Ok((images, !walks.is_empty()))
     }
 
     fn redo(

@@ -75,7 +75,7 @@ impl Snapshot {
         }
         let mut images = BTreeMap::from_iter(pages.iter().map(|&page| (page, None)));
         let positions = wanted.iter().map(|&(page, it)| (page, it.position));
-        let mut found = timeline.find(Some(manifest), positions.collect()).await?;
+        let (mut found, _) = timeline.find(Some(manifest), positions.collect()).await?;
         let mut settle = |found: &mut super::find::Images, wanted: &mut Vec<(PageId, Lsn)>| {
             wanted.retain(|&(page, version)| {
                 let image = found.remove(&page).filter(|it| it.version() == version);

@@ -1,5 +1,6 @@
 mod damage;
 mod histories;
+mod limits;
 mod rig;
 mod rules;
 mod times;

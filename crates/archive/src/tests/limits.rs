@@ -1,0 +1,69 @@
+//! Mail is given up on the word of a search, so none may say that it is done before it is.
+
+use std::time::Duration;
+
+use candor_store::PageId;
+
+use super::rig::*;
+
+/// The three newest sets have lost their packs, and every set lacks the `withheld` pages.
+async fn is_found_from_an_old_set(withheld: &[PageId]) -> bool {
+    let mut rig = Rig::new();
+    rig.stop();
+    rig.copy.withheld.lock().extend(withheld);
+    // The ring laps, so the archive never gets the log that made the first page.
+    rig.copy.fill(0..1200);
+    rig.start();
+    let take_set = async || {
+        rig.archiver.want_page_set();
+        tokio::time::sleep(Duration::from_secs(20)).await;
+    };
+    take_set().await;
+    let old = rig.all_objects().await;
+    for _ in 0..3 {
+        rig.copy.edit(0..1, 1);
+        take_set().await;
+    }
+    rig.stop();
+    for name in rig.all_objects().await.keys() {
+        if name.contains("/packs/") && !old.contains_key(name) {
+            rig.replace(name, None).await;
+        }
+    }
+    let (reader, wanted) = (rig.reader(), rig.copy.versions()[0]);
+    let found = reader.find_pages(DATABASE, IDENTITY, &[wanted]).await;
+    found.unwrap().get(&wanted.0).map(|it| it.version()) == Some(wanted.1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_is_found_that_only_an_old_set_can_supply() {
+    assert!(is_found_from_an_old_set(&[]).await);
+}
+
+// Known issue, expected to fail: there can be thousands of such sets, and a search every few seconds.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "that set was not tried")]
+async fn a_page_is_found_that_only_an_old_set_with_a_hole_can_supply() {
+    let is_found = is_found_from_an_old_set(&[PageId(1)]).await;
+    assert!(is_found, "that set was not tried");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_meets_too_many_changes_proves_no_loss() {
+    let rig = Rig::new();
+    rig.copy.fill(0..1);
+    rig.flush().await;
+    rig.copy.edit(0..1, 2);
+    for first in (1..4200).step_by(200) {
+        rig.copy.fill(first..first + 200);
+        rig.flush().await;
+    }
+    let (reader, wanted) = (rig.reader(), rig.copy.versions());
+    let (page, version) = wanted[0];
+    for (wanted, is_found) in [(&wanted[..], false), (&wanted[..1], true)] {
+        let search = reader.find_own_pages(DATABASE, IDENTITY, wanted);
+        let (found, is_conclusive) = search.await.unwrap();
+        assert_eq!(found[&page].version() == version, is_found);
+        assert_eq!(is_conclusive, is_found);
+    }
+}

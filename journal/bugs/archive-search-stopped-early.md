@@ -1,0 +1,16 @@
+# A search of the archive stopped early, and counted as its last word
+
+**Found by** reading [the wait for final answers](mail-was-given-up-for-an-answer-that-was-not-final.md), and shown on the archive alone. A search said that the archive lacked a page which it had.
+That word is what `--accept-data-loss` waits for.
+
+**Cause.** It tried only the three newest page sets, which mostly share their packs. And it stopped after 64 MiB of changes, without saying so.
+
+**Fix** (`read/find.rs`). Every older whole set is tried too. A search that has met too many changes proves no loss.
+
+**Tests.** `a_page_is_found_that_only_an_old_set_can_supply`, `a_search_that_meets_too_many_changes_proves_no_loss`.
+
+**Cost.** While a page is lost for good, each round of its repair looks at every whole set: 30 or more by default. That was not measured.
+A page that needs over 64 MiB of changes is still not repaired from the archive, and now neither it nor those that are asked for with it can be given up.
+
+**Still open.** Older sets that lack a page, or are partial, are not tried: one lost page causes 144 of them a day, and a search every few seconds.
+That matters only if the newest are damaged, and the log since the last whole set has a gap (`a_page_is_found_that_only_an_old_set_with_a_hole_can_supply`).
