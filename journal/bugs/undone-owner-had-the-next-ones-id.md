@@ -10,3 +10,6 @@
 **Test.** `an_owner_whom_a_new_timeline_has_undone_gives_nothing_to_the_next`.
 
 **Cost.** The graveyard's record of an address, which no earlier release has, is longer. After a restore without a known password, a second one from another timeline needs `--same-owner`.
+
+**Still open.** An account is taken to have lived in every timeline since its own. If a second forced activation goes back to the first owner's copies, the timeline between is not one of them
+(`an_owner_of_a_timeline_that_was_given_up_gives_nothing_to_an_earlier_one`). The restore would have to check the live database's own line of timelines. That has not been tried.

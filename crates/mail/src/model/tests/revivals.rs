@@ -58,26 +58,37 @@ fn two_owners_of_an_address_get_nothing_of_each_other() {
 }
 
 /// After a loss, the first account of an address has the same ids in every timeline.
+fn added_after_loss(is_later: bool) -> (Incarnation, Lone) {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let now = lone.unix_seconds;
+    lone.must(ANN, Change::DeleteAccount);
+    (lone.write(|pages| graveyard::bury_unknown(pages, now))).unwrap();
+    if is_later {
+        lone.lead_in(Epoch(now as u32 + Epoch::TIMELINE_GAP));
+    }
+    lone.must(ANN, create_accounts([ANN]));
+    (lone.login().2, lone)
+}
+
 #[test]
 fn an_owner_whom_a_new_timeline_has_undone_gives_nothing_to_the_next() {
-    let added = |is_later| {
-        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-        let now = lone.unix_seconds;
-        lone.must(ANN, Change::DeleteAccount);
-        (lone.write(|pages| graveyard::bury_unknown(pages, now))).unwrap();
-        if is_later {
-            lone.lead_in(Epoch(now as u32 + Epoch::TIMELINE_GAP));
-        }
-        lone.must(ANN, create_accounts([ANN]));
-        (lone.login().2, lone)
-    };
-    let ((undone, _), (next, mut lone)) = (added(false), added(true));
+    let ((undone, _), (next, mut lone)) = (added_after_loss(false), added_after_loss(true));
     assert_eq!(lone.revive(next), Revival::NeverDeleted);
     assert_eq!(lone.revive(undone), Revival::Taken);
     lone.must(ANN, Change::DeleteAccount);
     assert_eq!(lone.revive(undone), Revival::MadeLocked);
     assert_eq!(lone.revive(undone), Revival::MadeBefore);
     assert_eq!(lone.revive(next), Revival::Taken);
+}
+
+// Known issue, expected to fail: an account does not know which timelines it has passed through.
+#[test]
+#[should_panic(expected = "two owners were taken for one")]
+fn an_owner_of_a_timeline_that_was_given_up_gives_nothing_to_an_earlier_one() {
+    let ((_, mut lone), (undone, _)) = (added_after_loss(false), added_after_loss(true));
+    lone.lead_in(Epoch(undone.timeline.0 + Epoch::TIMELINE_GAP));
+    let is_told_apart = lone.revive(undone) == Revival::Taken;
+    assert!(is_told_apart, "two owners were taken for one");
 }
 
 #[test]
