@@ -154,7 +154,6 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_number_that_only_a_silent_node_knows_is_not_used_again` is no longer expected to fail, and has moved to `test_members` | No step or assertion changed. Checked by another: the same steps and verdict |
 | `test_a_removed_node_gets_no_link_to_one_that_missed_its_removal` also kills the nodes that know of the removal | A peer now tells of it, so the link would last only moments, and the expected failure would be a race. The same assertion. The case with such a peer is a new test. Checked by another: it now shows just the case that is still open, and the new test has the other |
 | Two mends by the one who checked. `two_liars` asks the second liar for the reason only if the first follows it. `moving` counts the runs in which all disks lost a page towards its limit of excused runs, as `forced` does | Each only narrows what passes. Checked by another: both are stricter |
-| Two mends by the one who checked. `two_liars` asks the second liar for the reason only if the first follows it. `moving` counts the runs in which all disks lost a page towards its limit of excused runs, as `forced` does | Each only narrows what passes. Checked by another: stricter |
 | † `forced` demands 20 runs with several liars, and fewer than one in twenty that lose a page. The model's searches of noticed restores do without the watch | Checked by another: stricter |
 | † `a_copy_that_was_verified_before_the_active_knew_its_commits…` keeps the acker paused for 4 s, where it waited for the move to close | Checked by another: it no longer asserts that premise, but still fails if the copy does not verify again |
 | † `a_rename_onto_a_name_that_an_earlier_release_deleted…` passed with a fix that was then undone. It and its twin for a rename are now one test that is expected to fail | Checked by another: the same verdict, and the bug is a known issue. Only the deletion is still shown |
