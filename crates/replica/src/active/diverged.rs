@@ -2,8 +2,8 @@
 //!
 //! Its files are kept, but repair can no longer read them. So two things must hold:
 //!
-//! - This copy has read every page since, and lacks none that the other may have. Until then the
-//!   other stays open, as a source.
+//! - This copy has read every page since, lacks none that the other may have, and has read
+//!   its repairs back. Until then the other stays open, as a source.
 //! - This log is the database's. Either a forced activation has given up the other's timeline, or
 //!   an acker has echoed a probe since, so that two copies agree and nobody has replaced this one.
 //!
@@ -106,7 +106,7 @@ impl Active {
             // A failover still looks for commits on a listed acker.
             let is_outvoted = |proof: Proof| proof.0 <= proven && !ackers.contains(&node);
             let awaits_reading = match is_published {
-                true => !matches!(divergence.reading, Reading::EndedAt(_)),
+                true => !matches!(divergence.reading, Reading::EndedAt(_)) || awaits_read_back(cx),
                 false => cx.since(divergence.noted_at) < PUBLISH_TIME,
             };
             let remedy = match cx.store.pending().is_subset(&divergence.lacks) {
@@ -123,4 +123,10 @@ impl Active {
             true
         });
     }
+}
+
+/// The disk may yet lose a page that was just supplied. One that it keeps losing would never end
+/// the wait, and the store holds on to its image.
+fn awaits_read_back(cx: &Context) -> bool {
+    !(cx.store.unconfirmed() - cx.store.pending()).is_subset(cx.store.rejected())
 }

@@ -296,9 +296,9 @@ impl Cluster {
         // The active takes one tick when the leases have ended, even if there is no upload.
         // That may cut the only quiet stretch in two, and then the rest must follow it.
         let deadline = self.now + PATIENCE;
-        while self.now <= self.stirred_at[0] + STRAGGLERS {
-            let [last, before] = self.stirred_at;
-            let is_lone = last < deadline && before + STRAGGLERS < deadline;
+        while self.now <= self.stirred_at + STRAGGLERS {
+            let is_lone = self.stirred_at < deadline
+                && (self.stirred_before_lease_tick).is_some_and(|at| at + STRAGGLERS < deadline);
             assert!(
                 self.now < deadline || is_lone,
                 "hang: never quiet {}",
@@ -312,6 +312,21 @@ impl Cluster {
             "hang: log is kept for nothing {}",
             self.describe()
         );
+    }
+
+    /// Above the replica, a patrol does nothing but notice that the leases have ended.
+    pub(super) fn patrol(&mut self, node: NodeId) {
+        let was_idle = (self.process(node).database()).is_some_and(|it| !it.wants_ticks());
+        self.input(node, Input::Patrol);
+        let process = self.process(node);
+        process.have_leases_ended |= was_idle
+            && (process.database())
+                .is_some_and(|it| it.wants_ticks() && !it.replica().wants_ticks());
+    }
+
+    pub(super) fn stir(&mut self, is_for_leases: bool) {
+        self.stirred_before_lease_tick = is_for_leases.then_some(self.stirred_at);
+        self.stirred_at = self.now;
     }
 
     /// An upload that was given up is freed when its lease ends, and that is the last change.

@@ -76,6 +76,8 @@ pub(super) struct Process {
     cache: Arc<PageCache>,
     io_in_flight: usize,
     is_tick_due: bool,
+    /// The next tick is wanted only to look for uploads that were given up.
+    pub have_leases_ended: bool,
     /// The earliest that has been set, and has not rung.
     alarm: Option<Duration>,
     tickets: BTreeMap<Ticket, Attempt>,
@@ -101,6 +103,7 @@ impl Process {
             cache: PageCache::new(swarm.cache_bytes),
             io_in_flight: 0,
             is_tick_due: false,
+            have_leases_ended: false,
             alarm: None,
             tickets: BTreeMap::new(),
             next_ticket: 0,
@@ -128,7 +131,7 @@ impl Process {
         }
     }
 
-    fn database(&mut self) -> Option<&mut Database> {
+    pub fn database(&mut self) -> Option<&mut Database> {
         match &mut self.copy {
             Copy::Open(database) => Some(database),
             _ => None,
@@ -167,8 +170,9 @@ impl Cluster {
             }
             Local::Tick => {
                 process.is_tick_due = false;
+                let is_for_leases = std::mem::take(&mut process.have_leases_ended);
                 if process.database().is_some_and(|copy| copy.wants_ticks()) {
-                    self.stirred_at = [self.now, self.stirred_at[0]];
+                    self.stir(is_for_leases);
                     self.input(node, Input::Tick);
                 }
             }
@@ -183,7 +187,7 @@ impl Cluster {
             Local::Patrol => {
                 let gauge = process.pacer.space();
                 gauge.sample(self.disk(node));
-                self.input(node, Input::Patrol);
+                self.patrol(node);
                 self.review_alarm_for_room(node);
                 if self.swarm.moves_copies {
                     self.follow_record(node);
@@ -304,7 +308,7 @@ impl Cluster {
             .database()
             .and_then(|copy| copy.poll(clock))
         {
-            self.stirred_at = [self.now, self.stirred_at[0]];
+            self.stir(false);
             match output {
                 Output::Action(action) => self.act(node, action),
                 Output::Reply(ticket, result) => {

@@ -101,8 +101,10 @@ pub struct Cluster {
     pub(super) totals: Totals,
     /// By node. Without these, each opening of a copy has the usual ones.
     pub(super) shares: Vec<NodeShares>,
-    /// When a copy last took a tick, used its disk, or spoke. Then the time before that.
-    pub(super) stirred_at: [Duration; 2],
+    /// When a copy last took a tick, used its disk, or spoke.
+    pub(super) stirred_at: Duration,
+    /// The time before that, if the last was the tick that an active takes when the leases end.
+    pub(super) stirred_before_lease_tick: Option<Duration>,
     agenda: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
     events_in_second: (u64, u64),
@@ -217,7 +219,8 @@ impl Cluster {
             incidents: Vec::new(),
             totals: Totals::default(),
             shares: Vec::new(),
-            stirred_at: [Duration::ZERO; 2],
+            stirred_at: Duration::ZERO,
+            stirred_before_lease_tick: None,
             agenda: BTreeMap::new(),
             scheduled: 0,
             events_in_second: (0, 0),

@@ -1,37 +1,162 @@
 //! A copy that has diverged may be the last source of a page whose loss nobody has noticed yet.
 
-use crate::SECOND;
+use candor_disk::{Fault, FileKind, Filter, Rule};
+use candor_replica::NodeId;
+use candor_sim::cluster::Cluster;
+use candor_store::PageId;
+
 use crate::damage::*;
 use crate::forcing::{force, is_set_aside, lose_newest_mail, start};
+use crate::{SECOND, assert_delivers_within};
+
+/// The database was forced on without `dead`, which is still down and alone has the page.
+fn lose_a_page_unnoticed(seed: u64) -> (Cluster, [NodeId; 3], PageId) {
+    let (mut cluster, nodes @ [_, empty, stale]) = start(seed);
+    cluster.set_repair(replicas_only());
+    stop_clients(&mut cluster);
+    let page = new_body_page(&mut cluster, COLD);
+    // So that no new copy gets the page from the log.
+    lap_the_ring(&mut cluster);
+    lap_the_ring(&mut cluster);
+    stop_clients(&mut cluster);
+    cluster.set_load(true);
+    let loss = lose_newest_mail(&mut cluster, nodes);
+    force(&mut cluster, &loss);
+    cluster.set_load(false);
+    cluster.run_for(30 * SECOND);
+    for node in [empty, stale] {
+        rot_page(&cluster, node, page);
+        // So that no cache has it.
+        cluster.kill(node);
+        cluster.start(node);
+        cluster.run_for(5 * SECOND);
+    }
+    (cluster, nodes, page)
+}
+
+fn assert_has_page(cluster: &mut Cluster, node: NodeId, page: PageId) {
+    cluster.verify(node);
+    let pending = cluster.replica(node).store().pending();
+    assert!(pending.is_empty(), "lost page: {page} was set aside");
+}
 
 #[test]
 fn a_diverged_copy_supplies_a_page_that_nobody_had_missed() {
     for seed in 0..2 {
-        let (mut cluster, nodes @ [dead, empty, stale]) = start(seed);
-        let cluster = &mut cluster;
-        cluster.set_repair(replicas_only());
-        stop_clients(cluster);
-        let page = new_body_page(cluster, COLD);
-        // So that no new copy gets the page from the log.
-        lap_the_ring(cluster);
-        lap_the_ring(cluster);
-        stop_clients(cluster);
-        cluster.set_load(true);
-        let loss = lose_newest_mail(cluster, nodes);
-        force(cluster, &loss);
-        cluster.set_load(false);
-        cluster.run_for(30 * SECOND);
-        for node in [empty, stale] {
-            rot_page(cluster, node, page);
-            // So that no cache has it.
-            cluster.kill(node);
-            cluster.start(node);
-            cluster.run_for(5 * SECOND);
-        }
+        let (mut cluster, [dead, _, stale], page) = lose_a_page_unnoticed(seed);
         cluster.start(dead);
         assert!(cluster.run_until(20 * SECOND, |it| is_set_aside(it, dead)));
-        cluster.verify(stale);
-        let pending = cluster.replica(stale).store().pending();
-        assert!(pending.is_empty(), "lost page: {page} was set aside");
+        assert_has_page(&mut cluster, stale, page);
+    }
+}
+
+/// `lie` has both other disks lose the page that the diverged copy supplies. `reveal` ends that.
+fn lose_the_supplied_page(
+    seed: u64,
+    lie: fn(&Cluster, NodeId, PageId),
+    reveal: fn(&Cluster, NodeId),
+) {
+    let (mut cluster, [dead, empty, stale], page) = lose_a_page_unnoticed(seed);
+    [empty, stale]
+        .into_iter()
+        .for_each(|node| lie(&cluster, node, page));
+    cluster.start(dead);
+    cluster.run_until(5 * SECOND, |it| is_set_aside(it, dead));
+    // So that no new copy gets the page from a cache.
+    cluster.isolate(dead);
+    cluster.run_for(SECOND);
+    for node in [empty, stale] {
+        reveal(&cluster, node);
+        cluster.drop_page_cache(node);
+    }
+    cluster.heal_network();
+    assert!(cluster.run_until(60 * SECOND, |it| is_set_aside(it, dead)));
+    assert_has_page(&mut cluster, stale, page);
+}
+
+#[test]
+fn a_diverged_copy_stays_until_the_page_that_it_supplied_is_read_back() {
+    let drop_write = |cluster: &Cluster, node, page| {
+        let rule = Rule::new(Fault::Drop, cluster.file(FileKind::Pages));
+        cluster.disk(node).script(rule.touching(bytes_of(page)));
+    };
+    (0..2).for_each(|seed| lose_the_supplied_page(seed, drop_write, |_, _| {}));
+}
+
+// Known issue, expected to fail: the disk's cache answers the read-back.
+#[test]
+#[should_panic(expected = "was set aside")]
+fn a_supplied_page_outlasts_the_loss_of_two_disk_caches() {
+    lose_the_supplied_page(
+        0,
+        |it, node, _| (it.disk(node)).start_cache_fault(Filter::kinds([FileKind::Pages])),
+        |it, node| it.disk(node).lose_cache(),
+    );
+}
+
+/// All three start, and the passive dies before the epoch is published. Returns the active and it.
+fn lose_the_passive_amid_activation(
+    cluster: &mut Cluster,
+    nodes @ [_, empty, stale]: [NodeId; 3],
+) -> [NodeId; 2] {
+    let epoch = cluster.assignment().epoch;
+    cluster.kill(empty);
+    cluster.kill(stale);
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    let opens = |it: &Cluster, node| {
+        it.status(node).is_some() && it.replica(node).store().end().last.epoch > epoch
+    };
+    assert!(cluster.run_until(5 * SECOND, |it| opens(it, empty) || opens(it, stale)));
+    let [active, passive] = match opens(cluster, stale) {
+        true => [stale, empty],
+        false => [empty, stale],
+    };
+    cluster.kill(passive);
+    assert!(cluster.assignment().published_epoch <= epoch);
+    [active, passive]
+}
+
+#[test]
+fn a_diverged_copy_makes_way_if_the_database_cannot_come_online_without_its_node() {
+    for seed in 0..2 {
+        let (mut cluster, nodes @ [dead, ..]) = start(seed);
+        let loss = lose_newest_mail(&mut cluster, nodes);
+        force(&mut cluster, &loss);
+        cluster.run_for(5 * SECOND);
+        let [active, _] = lose_the_passive_amid_activation(&mut cluster, nodes);
+        assert_delivers_within(&mut cluster, active, 8 * SECOND);
+        assert!(is_set_aside(&cluster, dead));
+    }
+}
+
+// Known issue, expected to fail: no page is read while the fate of the log's tail is open.
+#[test]
+#[should_panic(expected = "was set aside")]
+fn a_diverged_copy_supplies_a_page_before_it_makes_way() {
+    for seed in 1..4 {
+        let (mut cluster, nodes @ [dead, ..], page) = lose_a_page_unnoticed(seed);
+        let [active, late] = lose_the_passive_amid_activation(&mut cluster, nodes);
+        cluster.run_for(10 * SECOND);
+        cluster.start(late);
+        assert!(cluster.run_until(60 * SECOND, |it| is_set_aside(it, dead)));
+        cluster.run_for(5 * SECOND);
+        assert_has_page(&mut cluster, active, page);
+    }
+}
+
+/// Nothing commits meanwhile, so the reading must not wait for the pages that clients have changed.
+#[test]
+fn a_diverged_copy_is_replaced_though_the_only_passive_has_died_under_load() {
+    for seed in 0..4 {
+        let (mut cluster, nodes @ [dead, empty, stale]) = start(seed);
+        let loss = lose_newest_mail(&mut cluster, nodes);
+        force(&mut cluster, &loss);
+        cluster.run_for(5 * SECOND);
+        let active = cluster.active().unwrap();
+        cluster.kill(if active == stale { empty } else { stale });
+        cluster.run_for(SECOND);
+        cluster.start(dead);
+        assert!(cluster.run_until(40 * SECOND, |it| is_set_aside(it, dead)));
+        assert_delivers_within(&mut cluster, active, 8 * SECOND);
     }
 }
