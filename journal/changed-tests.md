@@ -161,5 +161,5 @@ These four mends were made by the one who checked. A third person has since chec
 | † Rigs follow the product. The simulator's archive says which pages it searched, and its coordinator counts broken watches. `CANDOR_SIM_SHIFT` is 0 unless set. The test of relayed calls fills their room from many accounts, since one no longer may. `Trio`, the LDAP tests and `leave_unseen` share functions with new tests | Checked by another: no limit or assertion changed |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` skips itself if all its rounds stay within the bound | Same load, rounds and bound. When it passes the bound depends on the threads, so a lucky run must not count as a fix. Checked by another: the same load and bound, but it can now never fail CI. The skip must go with the fix |
 | `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long` is no longer expected to fail, and `a_deleted_log_outlasts_a_crash` has one more case | Each only demands more. Checked by another: stricter |
-| `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Checked by another: the black-box test is stricter. The other keeps its steps and assertions, but is looser in one way: any copy may now be set aside, not only the replaced one |
+| `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Checked by another: the black-box test is stricter. The other keeps its steps and assertions, but let any copy be set aside, not only the replaced one. So it now also starts both nodes, and demands that no other is |
 | The simulator's check "never quiet" lets the ten quiet seconds end after its deadline, if one single event is all that happened in the ten before it: [bugs/one-tick-passed-for-a-hang.md](bugs/one-tick-passed-for-a-hang.md) | Looser by that one event. Any second one fails as before, and the ten seconds are still demanded. Checked by another: looser by just that event, which must come before the deadline. Whatever recurs still fails. Since narrowed to its cause by the second who checked: it excuses only the tick that an active takes when the leases end, which a patrol asks for of an idle copy whose replica wants none. If that tick does anything, the check fails as before. Seed 27,000,991 needs the exception, and passes. The narrowing only demands more. Checked by another: all that passes now passed before the narrowing |

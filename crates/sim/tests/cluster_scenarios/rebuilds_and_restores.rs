@@ -111,6 +111,11 @@ fn a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch() {
         cluster.vouch_for_watch(active, present);
         cluster.await_move();
         assert_delivers_within(cluster, active, SECOND);
+        [one, other].into_iter().for_each(|it| cluster.start(it));
+        cluster.run_for(90 * SECOND);
+        for node in [active, other, NEW] {
+            assert!(cluster.set_aside(node).next().is_none());
+        }
     });
 }
 
