@@ -21,6 +21,9 @@ pub struct Config {
     /// The longest that a change waits for a checkpoint.
     pub checkpoint_interval: Duration,
     /// The caller reads pages back (`Store::begin_read_back`), and their log is kept until then.
+    // Saves a page that all copies lost, for about 57 kB read for each operation
+    // (journal/read-back.md). Off here, since a caller that never reads back would keep its log for
+    // good. Turn it on in any that does, as every node does.
     pub reads_back: bool,
     /// With this, a start looks at the pages that a lost log tail would have written first.
     pub next_free_pages: Option<NextFreePages>,

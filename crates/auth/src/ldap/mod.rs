@@ -44,6 +44,9 @@ pub struct Settings {
     pub urls: Vec<String>,
     pub ca: Option<PathBuf>,
     /// Otherwise `ldap://` uses STARTTLS.
+    // Reaches a directory that has no TLS. Off, since each password would cross the network in the
+    // clear. Turn it on for a server on loopback. No gain in speed was measured. LDAP is in
+    // journal/other-ways-to-log-in.md.
     #[serde(default)]
     pub cleartext: bool,
     /// For the search. Empty is anonymous.

@@ -26,6 +26,9 @@ pub enum Command {
         #[arg(long, conflicts_with = "databases")]
         all: bool,
         /// Do it. Without this, the command shows what would be given up, and exits with 1
+        // Brings a waiting database online. Off, since the missing copies may have newer mail. Give
+        // it once they are gone for good. The gain is the wait that it ends, and was not measured:
+        // journal/forced-activation.md.
         #[arg(long)]
         accept_data_loss: bool,
     },
@@ -44,6 +47,9 @@ pub enum Command {
         /// The database's number
         database: u32,
         /// Do it. Without this, the command shows their range of addresses, and exits with 1
+        // Lets those addresses be used again. Off, since a source of the lost page may still
+        // return. Give it once none can. Nothing was measured:
+        // journal/bugs/nothing-gave-up-a-lost-list-of-accounts.md.
         #[arg(long)]
         accept_data_loss: bool,
     },

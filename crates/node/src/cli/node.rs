@@ -21,6 +21,9 @@ pub enum Command {
         /// The node's number
         node: u32,
         /// Even if it keeps an old copy that may be the last to have some mail
+        // Gets a node out that would otherwise stay listed. Off, since its old copy may be a page's
+        // last source. Give it once its disk is gone for good. Nothing was measured:
+        // journal/bugs/node-with-a-last-source-was-removed.md.
         #[arg(long)]
         abandon_old_copies: bool,
         #[command(flatten)]

@@ -48,6 +48,9 @@ pub struct Options {
     #[arg(long, value_name = "N,..", value_delimiter = ',')]
     database: Vec<u32>,
     /// Where the archive is damaged, restore what it has, and list what it lacks
+    // Gets the rest out of a damaged archive. Off, so that no restore lacks mail unasked. Give it
+    // if there is no sounder copy of the archive. Nothing was measured:
+    // journal/bugs/one-bad-byte-forbade-any-restore.md.
     #[arg(long)]
     accept_data_loss: bool,
 }

@@ -80,6 +80,9 @@ pub enum Command {
         #[arg(long, value_name = "TIME", value_parser = super::restore::parse_time)]
         at: candor_archive::UnixMs,
         /// The address was deleted and added again since, but for the same person
+        // Restores across a deletion of the account. Off, since the address may have a new owner,
+        // who would get the former one's mail. Give it once you know that it is one person. Nothing
+        // was measured: journal/bugs/user-restore-opened-mail-to-the-wrong-person.md.
         #[arg(long)]
         same_owner: bool,
     },

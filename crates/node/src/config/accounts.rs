@@ -19,6 +19,9 @@ pub struct Logins {
 #[serde(default, deny_unknown_fields)]
 pub struct Delivery {
     pub delimiters: Delimiters,
+    // Files `user+lists` into the folder `lists` with no Sieve script. Off, since any sender could
+    // then choose the folder. Turn it on if users had that on their old server. Nothing was
+    // measured, and it has no journal entry: see docs/accounts.md.
     pub detail_folders: bool,
     pub site_script: Option<PathBuf>,
     pub relay: Option<RelayAddress>,

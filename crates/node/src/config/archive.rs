@@ -18,6 +18,9 @@ pub struct Archive {
     pub url: String,
     pub key_file: Option<PathBuf>,
     /// `candor dev` sets it when it is given no key.
+    // Leaves no key to lose. Off, since whoever can read the archive then reads all mail. Turn it
+    // on for trials. It saves no work, since a key that everybody knows is used instead
+    // (journal/archive.md, "Encryption"); nothing was measured.
     pub unencrypted: bool,
     pub keep_days: u16,
     pub log_every_seconds: u16,

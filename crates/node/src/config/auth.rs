@@ -21,6 +21,9 @@ pub struct Auth {
     /// Webmail hosts, which may name their clients.
     pub trusted_networks: Vec<Network>,
     /// At the first login that LDAP or a token vouches for.
+    // Saves adding each user by hand (not measured). Off, since anyone in the directory would get a
+    // mailbox, also after `user delete`. Turn it on if the directory lists just the mail users. See
+    // journal/other-ways-to-log-in.md and journal/bugs/ldap-took-other-spellings.md.
     pub create_accounts: bool,
     pub ldap: Option<ldap::Settings>,
     pub oauth: Option<oauth::Settings>,
@@ -35,6 +38,9 @@ pub struct Sasl {
     #[serde(default = "loopback")]
     pub networks: Vec<Network>,
     /// The protocol has no TLS, so this must be set for any address but loopback.
+    // Lets a Postfix on another host check logins. Off, since their passwords would cross the
+    // network in the clear. Turn it on only on a trusted network. Nothing was measured. The port is
+    // in journal/other-ways-to-log-in.md.
     #[serde(default)]
     pub cleartext: bool,
 }

@@ -44,6 +44,10 @@ pub struct Config {
     pub node: NodeId,
     pub data_dir: PathBuf,
     pub cache_mib: u64,
+    // Lets `candor fault` make this node's disk lie. Off, since the admin token could then destroy
+    // mail, and the injector does without io_uring (journal/threads-or-io-uring.md). Turn it on for
+    // tests and drills alone. Its cost was not measured. What it found is in
+    // journal/fault-suite.md.
     pub faulty_disks: bool,
     pub listen: Listen,
     pub tls: TlsFiles,

@@ -33,15 +33,27 @@ pub struct Security {
     #[arg(default_values_t = Security::default().lmtp_networks)]
     pub lmtp_networks: Vec<Network>,
     /// Put mail off until its sender has used STARTTLS
+    // Keeps mail from crossing the network in the clear. Off, since only loopback may deliver by
+    // default, and a sender without STARTTLS would get 451 for good. Turn it on with any wider
+    // `lmtp_networks`. Its cost was not measured, and it has no journal entry: see docs/tls.md.
     #[arg(long)]
     pub lmtp_requires_tls: bool,
     /// Take IMAP passwords without TLS
+    // Lets clients without TLS log in. Off, since anyone on the path reads the password. Turn it on
+    // behind a proxy that ends TLS, on a trusted network. No gain in speed was measured, and it has
+    // no journal entry: see docs/tls.md.
     #[arg(long)]
     pub allow_cleartext_passwords: bool,
     /// Answer plain HTTP on the admin port too, where it shows the token
+    // Serves tools that cannot use TLS. Off, since the token opens every account. Turn it on only
+    // if the admin port is on loopback or a trusted network. No gain in speed was measured, and it
+    // has no journal entry: see docs/tls.md.
     #[arg(long)]
     pub allow_cleartext_admin: bool,
     /// Send all mail between the nodes without TLS
+    // Needs no node certificates, and saves 2.5 to 3.6 ms of CPU for each MB delivered, to which
+    // TLS adds 13 to 26% (journal/tls.md). Off, since anyone on the path could read or alter mail.
+    // Turn it on, on all nodes, only on a network that nobody else can reach.
     #[arg(long)]
     pub cleartext_between_nodes: bool,
 }

@@ -71,9 +71,13 @@ pub struct Options {
     pub etcd_paths: EtcdPaths,
     /// Use TLS everywhere, as a real cluster does, with a CA in DIR/ca.pem. Each node takes one
     /// more port, for IMAPS, after the coordinator's
+    // Shows what a real cluster does. Off, so that a first trial needs no CA in its mail app. Turn
+    // it on to try clients with TLS. On the links it costs 13 to 26% more CPU for each MB delivered
+    // (journal/tls.md).
     #[arg(long)]
     pub tls: bool,
     /// Put the fault injector between each node and its disk. It starts out honest
+    // Sets `Config::faulty_disks` on each node, which says why it is off and when to use it.
     #[arg(long)]
     pub faulty_disks: bool,
     #[command(flatten)]

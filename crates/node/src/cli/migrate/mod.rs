@@ -63,12 +63,21 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     source_ca: Option<PathBuf>,
     /// Insist on STARTTLS even if the source is on this machine
+    // Protects the password in a tunnel that ends on this machine. Off, since other sources need
+    // TLS anyway, and a local one often has none. Give it if loopback leads elsewhere. Nothing was
+    // measured: journal/bugs/migrate-sent-passwords-in-the-clear.md.
     #[arg(long)]
     require_tls: bool,
     /// Send the password and the mail in the clear if a source on another machine offers no STARTTLS
+    // Reaches a source that has no TLS. Off, since anyone on the path reads the password. Give it
+    // only on a trusted network. Nothing was measured:
+    // journal/bugs/migrate-sent-passwords-in-the-clear.md.
     #[arg(long, conflicts_with_all = ["require_tls", "source_ca"])]
     allow_cleartext: bool,
     /// Take messages that are shorter than the source lists them, as some servers only estimate
+    // Lets a source with wrong sizes migrate. Off, since a message that was cut short would pass.
+    // Give it once you know that only the sizes are wrong. Nothing was measured:
+    // journal/bugs/packed-maildir-files-taken-for-mail.md.
     #[arg(long)]
     inexact_sizes: bool,
     /// Leave out this folder and those under it. It may be given several times
@@ -79,18 +88,33 @@ pub struct Options {
     #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
     parallel: u16,
     /// Copy afresh the folders that can't catch up. Never one that has received mail here
+    // Gets a pass over a clash. Off, since it drops what was copied, and mail apps may fetch the
+    // folder again. Give it when a pass reports a folder that cannot catch up. Nothing was
+    // measured: journal/bugs/migrating-afresh-used-uids-again.md.
     #[arg(long)]
     replace: bool,
     /// After --final, or if the source has lost most of its mail: expunge and delete here what the source lacks, though it may be the only copy
+    // Mirrors every deletion. Off, since a purged source would empty the only copy. Give it once
+    // you know that the user deleted that mail. Nothing was measured:
+    // journal/bugs/pass-after-cut-over-emptied-the-account.md.
     #[arg(long)]
     allow_deletions: bool,
     /// No mail app has used these accounts here. Say so to keep UIDVALIDITYs after a forced activation, a restore, or deletions by an earlier release
+    // Spares mail apps a download of each folder (not measured). Off, since an app that did see
+    // these UIDs would miss mail. Give it only after trials that no user saw:
+    // journal/bugs/forgotten-migrations-used-uids-again.md.
     #[arg(long)]
     never_served: bool,
     /// Compare every byte at the end, not only UIDs, flags, dates and sizes
+    // Finds bytes that differ at an equal size. Off, since it reads all mail again on both sides;
+    // that time was not measured by itself. Give it before the source is given up. See
+    // journal/mailbox-transfer.md.
     #[arg(long)]
     compare_content: bool,
     /// For the cut-over: also fail if an account has changed at the source meanwhile. Later passes only add
+    // Keeps later passes from deleting mail. Off, since earlier passes must follow a source that is
+    // in use. Give it at the cut-over. Nothing was measured:
+    // journal/bugs/pass-after-cut-over-emptied-the-account.md.
     #[arg(long = "final")]
     is_final: bool,
     /// Print each account's report as a line of JSON

@@ -32,6 +32,8 @@ pub struct Salvage {
     #[arg(value_name = "MAILDIR")]
     target: PathBuf,
     /// Then expunge the messages that are listed as lost, for good, so that the mailbox takes mail again
+    // Ends a quarantine. Off, since a source of the lost pages may still return. Give it once none
+    // can. Nothing was measured: journal/bugs/nothing-gave-up-a-lost-message.md.
     #[arg(long)]
     accept_data_loss: bool,
 }
