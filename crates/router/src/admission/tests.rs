@@ -217,3 +217,30 @@ fn a_greedy_account_or_database_is_refused_and_its_neighbours_are_not() {
         assert!(world.p99_ms(|it| !is_greedy(it)) < 250);
     }
 }
+
+/// Known issue: a window aims at 80 ms, and a flood fills it. The model has no shares at the active.
+#[test]
+#[should_panic(expected = "its neighbours waited")]
+fn a_greedy_account_keeps_its_neighbours_within_25_ms() {
+    let mut world = World::calm();
+    world.run(10_000, |world| {
+        (0..10).for_each(|_| world.begin(Some(GREEDY), Some(0)));
+        world.begin(None, Some(0));
+    });
+    let p99_ms = world.p99_ms(|it| it.account != GREEDY);
+    assert!(p99_ms <= 25, "its neighbours waited {p99_ms} ms");
+}
+
+/// Known issue: a saturated disk works in fits, and each is taken for a pause, which refuses nobody.
+#[test]
+#[should_panic(expected = "those let in waited")]
+fn those_let_in_past_capacity_are_quick_though_the_disks_work_in_fits() {
+    let mut world = World::calm();
+    world.run(20_000, |world| {
+        let is_paused = world.now_ms % 1000 < 250;
+        (world.servers.iter_mut()).for_each(|it| it.is_paused = is_paused);
+        (0..5 * 2 * CAPACITY * 3 / 4).for_each(|_| world.begin(None, None));
+    });
+    let p99_ms = world.p99_ms(|_| true);
+    assert!(p99_ms <= 500, "those let in waited {p99_ms} ms");
+}
