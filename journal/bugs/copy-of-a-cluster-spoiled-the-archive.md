@@ -1,5 +1,7 @@
 # A copy of a cluster wrote into production's archive
 
+**Found by** a review of 509fc70.
+
 **What broke.** A copy that was made as the README says added its own log to production's history. Restores mixed the two, and
 repair served the copy's mail in production, since a page's number and version then named two contents.
 

@@ -1,5 +1,7 @@
 # A deposed active finished a rebuild alone after a restore that nobody saw
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** As in `deposed-active-rebuilt-a-fork.md`, but etcd's files were copied back, and nobody said so. It was a known issue.
 
 **Cause.** The active took a swap that succeeded as proof that nobody had replaced it.

@@ -1,5 +1,7 @@
 # The disk's threads kept memory
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** A node with one copy and a cache of 8 MiB crept from 52 to 81 MiB between bursts, where 72 are promised. It was left over from [the last fix](allocator-took-a-node-past-its-bound.md).
 
 **Causes,** from a walk over the allocator's pages. Nothing leaks: what was in use grew by under 3 MiB in 25 rounds, while the process grew by 24.

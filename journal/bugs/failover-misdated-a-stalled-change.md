@@ -1,5 +1,7 @@
 # A failover misdated a stalled change
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** If a stall ended in a failover, or the active hung or died in it, `restore --at` had the change before it was saved.
 And a deposed active that got its acks late reported a stall that was none, so mail that its successor had confirmed was left out.
 

@@ -1,5 +1,7 @@
 # A failover was slow on a saturated disk
 
+**Found by** the test suite.
+
 **What broke.** `test_large_messages_in_flight_at_a_kill_arrive_whole` waited up to 5.4 s for mail, where 3 are promised, when its two variants shared
 one disk with the rest of the suite. A returning copy took up to a minute to catch up. Every database had its new active within 0.8 s.
 

@@ -1,5 +1,7 @@
 # Flush, status and verify called a broken archive restorable
 
+**Found by** a review of 509fc70.
+
 **What broke.** They did so with the packs gone, the last segment cut short, the uploader's folder not mounted, or a page set's
 log missing.
 

@@ -1,5 +1,7 @@
 # A full archive was never pruned, and lost+found stopped a restore
 
+**Found by** a review of 509fc70.
+
 **What broke.** Once the ring had overtaken a full archive, `keep_days` freed nothing. And an archive at the top of a file system
 could not be restored by an ordinary user.
 

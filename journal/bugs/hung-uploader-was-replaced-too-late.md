@@ -1,5 +1,7 @@
 # A hung uploader was replaced too late
 
+**Found by** the first promise check.
+
 **What broke.** Only the uploader's requests to S3 hung. A restore 11 s later lacked 15 s of mail, not at most 10.
 
 **Cause.** An uploader called itself stuck after 10 s, and a partner stood in after hearing that twice, 2 s apart.

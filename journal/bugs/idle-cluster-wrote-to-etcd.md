@@ -1,5 +1,7 @@
 # An idle cluster wrote to etcd
 
+**Found by** the test suite.
+
 **What broke.** `test_an_idle_cluster_says_what_is_wrong_and_what_to_do` failed in a full run: etcd's revision rose while nothing happened.
 Of 24 idle clusters, 7 wrote the `generation` key between their fifth and eighth second.
 

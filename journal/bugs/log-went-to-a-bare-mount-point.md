@@ -1,5 +1,7 @@
 # Log went to a bare mount point
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** When the share was unmounted under a running uploader, its log went to the local disk for up to an hour. The status
 said restorable, without lag, and a restore lacked that mail.
 

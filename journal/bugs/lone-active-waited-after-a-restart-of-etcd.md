@@ -1,5 +1,7 @@
 # A lone active rebuilt no copy after a mere restart of etcd
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** Both passives were gone, etcd restarted, and mail waited. It began with the rule of the unbroken watch (`deposed-active-rebuilt-after-an-unseen-restore.md`).
 The only way out was to bring up a dead node's config on an empty disk.
 

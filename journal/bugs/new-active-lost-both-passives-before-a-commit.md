@@ -1,5 +1,7 @@
 # A new active that lost both passives before its first commit rebuilt none
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** Both passives died just after an epoch was published. The status said "activating" for good, the planner saw no active, and a move that was ordered never closed. etcd was well throughout.
 
 **Cause.** The rule of the unbroken watch wanted the echo of an acker that counts, and none counts until its mark is synced. A copy reported itself active only after a commit.

@@ -1,5 +1,7 @@
 # Nobody uploaded while mail flowed
 
+**Found by** a review of 509fc70.
+
 **What broke.** If the uploader alone could not reach the archive, or restarted without etcd, the database's archiving stopped. In
 the second case no gauge was left to alert on.
 

@@ -1,5 +1,7 @@
 # Open: old copies fail over after an unseen restore has undone their rebuild
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What breaks.** B and C keep running, but are cut off. A rebuilds both elsewhere, and saves mail. A and the new copies go down, etcd's files are copied back,
 and nobody says so. B and C return, fail over, and serve without that mail.
 

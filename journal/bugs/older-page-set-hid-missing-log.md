@@ -1,5 +1,7 @@
 # An older page set hid that the end of the log was missing
 
+**Found by** a review of 509fc70.
+
 **What broke.** The archive had lost its last segments, as its newest page set proved. `candor restore` used an older set, lacked
 that mail, and exited with 0.
 

@@ -1,5 +1,7 @@
 # One bad byte in an index forbade any restore
 
+**Found by** a review of 509fc70.
+
 **What broke.** Even `--accept-data-loss` restored nothing of that database. And a restore that lacked one page never got ready
 under `candor dev`.
 

@@ -1,5 +1,7 @@
 # Past queues excused a hung page file
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** For a minute after all three disks were saturated, a hung page file kept its active for up to 30 s. It was left over from [the last fix](a-past-stall-excused-a-hung-file.md).
 
 **Cause.** On a disk that was quick again, only the log lost its excuse. Any other request might have been the next long sync of a busy disk.

@@ -1,5 +1,7 @@
 # Past queues excused a hung sync
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** For a minute after all three disks were saturated, a hung sync of any file but the log kept its active for four times the longest wait of those queues: 28 s after waits of 7.
 
 **Cause.** That factor is for queues that may still be growing. It also held once every other request was quick again.

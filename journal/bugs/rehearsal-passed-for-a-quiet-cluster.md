@@ -1,5 +1,7 @@
 # A rehearsal passed for a quiet cluster
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** A rehearsal archived beside production and changed something, such as deleting an account, while production took
 no mail. A later restore took the rehearsal's history without a word.
 

@@ -1,5 +1,7 @@
 # A removal was learnt only from etcd
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** A node was down while another was removed. While it could not reach etcd, it kept a link to the removed one, though all its other peers knew better.
 
 **Fix** (`host/src/members.rs`). A node without etcd asks its verified peers in turn who was removed, and ends those links. It does not save their word,

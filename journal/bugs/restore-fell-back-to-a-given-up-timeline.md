@@ -1,5 +1,7 @@
 # A restore fell back to a timeline that was given up
 
+**Found by** a review of 509fc70.
+
 **What broke.** Until the first page set after a forcing had ended, restores silently lacked all mail since. And if that set came
 from a clock that was behind, pruning deleted the earlier timeline.
 

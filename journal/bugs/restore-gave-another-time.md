@@ -1,5 +1,7 @@
 # A restore silently gave another time
 
+**Found by** a review of 509fc70.
+
 **What broke.** `restore --at` and `user restore` lacked seconds of mail after a plain restart, all the mail of an outage after a
 restart in it, and any amount after a wrong clock. They exited with 0.
 

@@ -1,5 +1,7 @@
 # A restore had a stalled change too early
 
+**Found by** the first promise check.
+
 **What broke.** With both passives paused, a delivery was logged before T and confirmed after it. `restore --at T` had it.
 
 **Cause.** The fix in `restore-gave-another-time.md` gave each record the time of its logging, plus 100 ms for the commit.

@@ -1,5 +1,7 @@
 # A restore onto hosts with racks served empty databases
 
+**Found by** a review of 509fc70.
+
 **What broke.** Following the guide, some databases came online empty, and their mail bounced. The guide also left out `candor
 certify`.
 

@@ -1,5 +1,7 @@
 # A restore took a dead cluster's history
 
+**Found by** a review of 509fc70.
+
 **What broke.** After a disaster, a plain restore lacked all mail since the first restore, if the old hosts had had power for a
 moment or one of their clocks had been ahead. A rehearsal of one database could win too.
 

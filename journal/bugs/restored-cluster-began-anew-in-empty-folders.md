@@ -1,5 +1,7 @@
 # A restored cluster began anew in empty folders
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** If the restored files were not yet in place, or `mv` had put each `data` folder inside a mount point, the databases
 came online empty and mail bounced.
 

@@ -1,5 +1,7 @@
 # A test's coordinator found its port taken
 
+**Found by** the test suite.
+
 **What broke.** `a_watch_lists_everything_and_then_each_change` failed once: its server's process got "address in use". The product was not at fault.
 
 **Cause, by reading.** The rig found a port by listening on it for a moment. A child that another thread was starting just then holds a copy of that

@@ -1,5 +1,7 @@
 # Two restores shared a UIDVALIDITY
 
+**Found by** a review of 509fc70.
+
 **What broke.** A first attempt served clients, and a second gave the same UIDVALIDITY and UID to another message.
 
 **Cause.** The new timeline was `max(time, newest in the archive) + gap`. For 48 days after a forcing or a rehearsal, the time

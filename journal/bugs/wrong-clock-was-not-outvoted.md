@@ -1,5 +1,7 @@
 # A wrong clock was not outvoted, though two were right
 
+**Found by** work on the fixes that came before it. Who saw it first was not recorded.
+
 **What broke.** After a power cut, a node whose clock was an hour behind came up first. Its first records had its own time, so a
 restore refused the whole hour before. One round of slow answers did the same.
 
