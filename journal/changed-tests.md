@@ -163,3 +163,5 @@ These four mends were made by the one who checked. A third person has since chec
 | `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long` is no longer expected to fail, and `a_deleted_log_outlasts_a_crash` has one more case | Each only demands more. Checked by another: stricter |
 | `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Checked by another: the black-box test is stricter. The other keeps its steps and assertions, but let any copy be set aside, not only the replaced one. So it now also starts both nodes, and demands that no other is |
 | The simulator's check "never quiet" lets the ten quiet seconds end after its deadline, if one single event is all that happened in the ten before it: [bugs/one-tick-passed-for-a-hang.md](bugs/one-tick-passed-for-a-hang.md) | Looser by that one event. Any second one fails as before, and the ten seconds are still demanded. Checked by another: looser by just that event, which must come before the deadline. Whatever recurs still fails. Since narrowed to its cause by the second who checked: it excuses only the tick that an active takes when the leases end, which a patrol asks for of an idle copy whose replica wants none. If that tick does anything, the check fails as before. Seed 27,000,991 needs the exception, and passes. The narrowing only demands more. Checked by another: all that passes now passed before the narrowing |
+| `a_diverged_copy_supplies_a_page_before_it_makes_way` and `a_supplied_page_outlasts_the_loss_of_two_disk_caches` are no longer expected to fail. `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up` look for the lost page when the copy is set aside, not at their deadline. `Sabotage::SetAsideAtOnce` also stops the reading of that copy | [Repair now gets the page from the log that was set aside](bugs/repair-did-not-read-what-was-set-aside.md), which both now demand. The same steps and deadlines. Not yet checked by another |
+| `forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced` shares its set-up with a new test | The same seed, steps and assertions. Not yet checked by another |

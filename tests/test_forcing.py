@@ -8,7 +8,7 @@ from pathlib import Path
 from harness import mail
 from harness.case import ClusterCase
 from harness.cluster import address, candor
-from harness.disk import BLOCK_BYTES, File, Pages, holding
+from harness.disk import BLOCK_BYTES, File, Pages, as_in, holding
 from harness.lmtp import LmtpError
 from harness.system import wait_until
 
@@ -170,6 +170,27 @@ class DeadNodes(ForcingCase):
         self.assertEqual(self.set_aside(self.a), [folder])
         shutil.rmtree(folder)
         wait_until(lambda: "ALARM" not in self.cluster.command("status").stdout, "the alarm to end")
+
+    def test_a_page_that_every_copy_has_lost_is_read_from_one_that_was_set_aside(self):
+        self.lose_newest_mail()
+        self.force_on()
+        self.a.start()
+        folder = self.assert_set_aside_with(self.a, self.lost)
+        self.assert_copies_identical()
+        before = {file.name: file.read_bytes() for file in folder.iterdir()}
+        for node in self.cluster.nodes:
+            node.kill()
+        for node in self.cluster.nodes:
+            pages = Pages(node, 0)
+            pages.put(as_in({}, holding(pages.all(), self.kept)))
+            # So that no log has them either.
+            log = File(node, 0, "log")
+            found = (log.path.read_bytes().find(message.split(b"\r\n")[30]) for message in self.kept)
+            log.write({at: bytes(8) for at in found if at >= 0})
+            node.start()
+        self.cluster.wait_healthy()
+        self.assert_inbox(self.c, self.kept)
+        self.assertTrue(before == {file.name: file.read_bytes() for file in folder.iterdir()})
 
     def test_two_new_folders_can_be_forced_on_and_the_old_ones_mounted_later(self):
         a, b, c = self.a, self.b, self.c

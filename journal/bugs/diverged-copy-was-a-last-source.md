@@ -14,11 +14,8 @@ what is missing counts from the end of that.
 
 **Cost.** One read of the database before the new copy is seeded, and two copies for that much longer. A failover, or a restart of the diverged copy, begins it again.
 
-**Open.** The files stay in `set-aside/`, but repair does not read them.
-
-- If the active cannot publish its epoch within a second, the diverged copy is set aside unread, since the database needs its node. Waiting for the reading hangs:
-  no page is read while the fate of the log's tail is open. `a_diverged_copy_supplies_a_page_before_it_makes_way` is expected to fail.
-- [A disk's cache can answer the read-back](supplied-page-was-not-read-back.md).
+**Two gaps were left**, and are closed by [reading what was set aside](repair-did-not-read-what-was-set-aside.md): the copy goes unread if the active cannot publish
+its epoch within a second, and [a disk's cache can answer the read-back](supplied-page-was-not-read-back.md).
 
 **Wrong guesses.** The first fix always waited for the reading. With both other copies diverged it never began, and the database stayed down: seed 27,006,067,
 and `a_diverged_copy_makes_way_if_the_database_cannot_come_online_without_its_node`. The first test passed without the fix, since the new copy was fed the page from a ring that had not yet lapped.

@@ -11,7 +11,7 @@
 
 **Fix.** A standing lists the ids that its copy has committed, and `has_forked` compares them: the database waits, says why, and can be forced. `Store::contradicts` compares them too, so that the copy is set aside.
 
-**Left.** While it waits, the copies may go on claiming an epoch every few seconds. The status says why it waits, and forcing works.
+While it waited, [the epoch could still rise](epoch-rose-while-two-forks-waited.md).
 
 **Cost.** A standing is up to 1.5 KB longer. The model has no ids.
 

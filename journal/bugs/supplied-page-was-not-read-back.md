@@ -12,7 +12,7 @@ or the wait might never end. The store keeps the image of such a page.
 
 **Cost.** After a repair, the new copy is seeded some 10 to 20 s later.
 
-**Open.** Any right read counts, even one that the disk's cache answers. If both disks then lose their caches before the new copy is seeded, the page is only in
-`set-aside/`. `a_supplied_page_outlasts_the_loss_of_two_disk_caches` is expected to fail. A longer wait would narrow that, but not close it.
+**A gap was left.** Any right read counts, even one that the disk's cache answers, and no longer wait would close that. So
+[repair now reads what was set aside](repair-did-not-read-what-was-set-aside.md).
 
 **Wrong guess.** That the read-back always comes 10 s after the repair. Other reads can confirm the page at once.

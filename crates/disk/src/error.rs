@@ -56,7 +56,7 @@ impl From<io::Error> for Cause {
 }
 
 impl DiskError {
-    pub(crate) fn new(file: FileId, operation: Operation, cause: impl Into<Cause>) -> Self {
+    pub fn new(file: FileId, operation: Operation, cause: impl Into<Cause>) -> Self {
         Self {
             file,
             operation,

@@ -35,7 +35,7 @@ pub struct SegmentName {
 
 impl SegmentName {
     /// `None` for any name that [`fmt::Display`] would not have made.
-    pub(crate) fn parse(file_name: &str) -> Option<Self> {
+    pub fn parse(file_name: &str) -> Option<Self> {
         let mut numbers = file_name.strip_prefix("segment-")?.split('-');
         let name = Self {
             start: numbers.next()?.parse().ok()?,

@@ -1,11 +1,12 @@
 //! A node's part in a forced activation, and in setting a diverged copy aside.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use candor_disk::{DatabaseId, Disk};
 use candor_replica::{Input, Loss, NodeId};
-use candor_store::{Lsn, StoreError};
+use candor_store::{Lsn, ReadId, StoreError, WantedPages};
 
 use crate::Host;
 use crate::copy::{HostedCopy, Work};
@@ -100,6 +101,26 @@ impl Host {
         }
     }
 
+    /// If the folder cannot be listed, there may be one.
+    pub(crate) async fn has_set_aside(&self, database: DatabaseId) -> bool {
+        let copies = self.on_disk(move |folder, _| folder.copies(database)).await;
+        !copies.is_ok_and(|it| it.is_empty())
+    }
+
+    pub(crate) fn fetch_set_aside(
+        &self,
+        copy: Arc<HostedCopy>,
+        generation: u64,
+        id: ReadId,
+        wanted: Box<WantedPages>,
+    ) {
+        let host = self.clone();
+        self.0.runtime.spawn_blocking(move || {
+            let found = host.0.set_aside.find_pages(copy.id, &wanted);
+            copy.post(host, Work::Result(generation, Input::SetAside(id, found)));
+        });
+    }
+
     async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&SetAside, &dyn Disk) -> io::Result<T> + Send + 'static,
@@ -114,6 +135,7 @@ pub(crate) async fn watch_set_aside(host: Host) {
     loop {
         // After an error the last list stands.
         _ = host.on_disk(|folder, _| folder.refresh()).await;
+        host.0.set_aside.close_old_copies();
         tokio::time::sleep(LIST_SET_ASIDE_EVERY).await;
     }
 }

@@ -8,6 +8,8 @@
 //! An entry appears by one rename, so a crash leaves it whole or absent. Only an operator removes
 //! one. Every call here blocks.
 
+mod reading;
+
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -19,6 +21,7 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 
 const FOLDER: &str = "set-aside";
+const DIVERGED: &str = "diverged";
 const MAX_ENTRIES_A_DATABASE: usize = 4;
 const PAGES_A_READ: usize = 256;
 
@@ -28,6 +31,7 @@ pub(crate) struct SetAside {
     entries: Mutex<Vec<(DatabaseId, String)>>,
     /// Held while an entry is made.
     adding: Mutex<()>,
+    opened: Mutex<reading::Opened>,
 }
 
 impl SetAside {
@@ -36,6 +40,7 @@ impl SetAside {
             data_folder: data_folder.to_owned(),
             entries: Mutex::default(),
             adding: Mutex::default(),
+            opened: Mutex::default(),
         }
     }
 
@@ -75,7 +80,7 @@ impl SetAside {
         {
             return sync(&self.folder()).map(|()| entry.into());
         }
-        self.add(database, "diverged", || {
+        self.add(database, DIVERGED, || {
             disk.release(database);
             Ok(self.copy_folder(database))
         })

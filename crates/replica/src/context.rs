@@ -48,6 +48,8 @@ pub(crate) struct Context {
     pub folder: FolderId,
     /// The cluster came from an archive, so this database never begins anew.
     pub was_restored: bool,
+    /// The node has set a copy of this database aside, which repair can read.
+    pub has_set_aside: bool,
     pub store: Store,
     pub coordinator: Coordinator,
     pub pacer: Pacer,
@@ -130,6 +132,7 @@ impl Context {
             },
             folder,
             was_restored: false,
+            has_set_aside: false,
             promised: (store.end().last.epoch, None),
             highest_version: store.end().mark,
             placement: Placement::default(),

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_disk::{DiskError, Outcome, Request};
+use candor_disk::{Buffer, DiskError, Outcome, Request};
 use candor_store::{
-    Epoch, Finding, IoId, JobId, Lsn, PageFault, PageId, Position, ReadId, StoreError,
+    Epoch, Finding, IoId, JobId, Lsn, PageFault, PageId, Position, ReadId, StoreError, WantedPages,
 };
 
 use crate::{
@@ -65,6 +65,15 @@ pub enum Input {
     /// What the archive had, if anything. A second answer may bring what came too late for the first.
     /// Then the pages that it was searched for, unless the search has failed or not ended.
     Archived(ReadId, Vec<(PageId, Bytes)>, Vec<PageId>),
+    SetAside(ReadId, SetAsidePages),
+}
+
+/// What [`candor_store::SetAsideCopy::find`] gave, for each copy of the database that the node has set aside.
+#[derive(Debug, Default)]
+pub struct SetAsidePages {
+    pub images: Vec<(PageId, Buffer)>,
+    /// So they may hold more.
+    pub has_read_error: bool,
 }
 
 #[derive(Debug)]
@@ -74,6 +83,8 @@ pub enum Action {
     Coordinator(CoordinatorRequest),
     /// These versions of pages. It must get an `Input::Archived` within a few seconds.
     FetchArchived(ReadId, Vec<(PageId, Lsn)>),
+    /// It must get an `Input::SetAside`.
+    FetchSetAside(ReadId, Box<WantedPages>),
     /// An interrupted job is worth running again.
     Ready(JobId),
     /// `None` if the copy could not do it.

@@ -46,7 +46,7 @@ pub use health::{
 };
 pub use history::History;
 pub use identity::{FolderId, InstanceId, Member};
-pub use interface::{Action, Input, Notice, PATROL, Proof, TICK};
+pub use interface::{Action, Input, Notice, PATROL, Proof, SetAsidePages, TICK};
 pub use message::{Message, Witness};
 pub use placement::{Move, MoveOrder, MoveRefusal, Placement};
 pub use repair::{Incident, Pacer, RepairCounts, RepairSettings, RepairSource, SourceFailure};

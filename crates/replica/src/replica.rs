@@ -123,6 +123,7 @@ impl Replica {
             Input::Archived(id, images, searched) => {
                 (self.repair.fetcher).archive_answered(cx, id, images, searched)
             }
+            Input::SetAside(id, found) => self.repair.fetcher.take_set_aside(cx, id, found),
             Input::Force(order) => self.role.force(cx, order),
             Input::Move(order) => {
                 if let Role::Active(active) = &mut self.role {

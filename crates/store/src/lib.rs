@@ -23,6 +23,7 @@ mod recovery;
 mod root;
 mod routine;
 pub mod sabotage;
+mod set_aside;
 mod store;
 mod waiting;
 
@@ -40,6 +41,7 @@ pub use page::{PAGE_BYTES, PAYLOAD_BYTES, Payload, VerifiedPage, claimed_version
 pub use pager::Patched;
 pub use recovery::{OpenMode, Opening};
 pub use routine::{Routine, Step};
+pub use set_aside::{SetAsideCopy, WantedPages};
 pub use store::{
     CheckReport, Deleting, OpeningRetries, ReadErrorTimer, SegmentBytes, SegmentOutcome, Store,
 };

@@ -25,7 +25,7 @@ pub enum Sabotage {
     RetryWithoutId,
     /// Commit positions that a forced activation gave up still count in later failovers.
     CommitsOutliveTimeline,
-    /// A diverged copy is set aside on any leader's word.
+    /// A diverged copy is set aside on any leader's word, and never read again.
     SetAsideAtOnce,
     /// A forced activation leaves UIDVALIDITY as it was.
     KeepUidValidity,

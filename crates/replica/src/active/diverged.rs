@@ -1,6 +1,6 @@
 //! Deciding when a copy whose committed log differs from this one may be set aside (I11).
 //!
-//! Its files are kept, but repair can no longer read them. So two things must hold:
+//! Repair can still read its files, but an operator may take them away. So two things must hold:
 //!
 //! - This copy has read every page since, lacks none that the other may have, and has read
 //!   its repairs back. Until then the other stays open, as a source.
@@ -109,7 +109,9 @@ impl Active {
                 true => !matches!(divergence.reading, Reading::EndedAt(_)) || awaits_read_back(cx),
                 false => cx.since(divergence.noted_at) < PUBLISH_TIME,
             };
-            let remedy = match cx.store.pending().is_subset(&divergence.lacks) {
+            // A recovering copy takes no page, and recovers only by publishing.
+            let must_make_way = !is_published && !awaits_reading && cx.store.is_recovering();
+            let remedy = match must_make_way || cx.store.pending().is_subset(&divergence.lacks) {
                 _ if Sabotage::SetAsideAtOnce.is_on() => Remedy::SetAside,
                 false => Remedy::SupplyPages,
                 true if awaits_reading => return true,

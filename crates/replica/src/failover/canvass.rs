@@ -148,7 +148,12 @@ impl Canvass {
         let is_under_way = cx.up.contains(&known.candidate)
             && (heard.get(&known.candidate)).is_none_or(|its| its.promised < known.epoch);
         let delay = PATIENCE * (rank + u32::from(is_under_way));
-        if cx.since(since) >= delay && cx.coordinator.proposal().is_none() {
+        // Two claims in a row have failed, perhaps on the word of a copy that is about to speak.
+        let is_unheard = |node| cx.up.contains(&node) && !heard.contains_key(&node);
+        let awaits_third = known.epoch.0.saturating_sub(known.published_epoch.0) >= 2
+            && cx.since(self.began) < ANNOUNCE_EVERY
+            && claim.placement().voters().any(is_unheard);
+        if cx.since(since) >= delay && !awaits_third && cx.coordinator.proposal().is_none() {
             if force.is_some() {
                 cx.note_forced_claim(claim.epoch);
             }

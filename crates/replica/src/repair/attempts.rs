@@ -28,6 +28,8 @@ struct Attempt {
     is_unsure: bool,
     /// A short walk of the log has failed. A long one comes after the peers.
     needs_long_walk: bool,
+    /// The last search of the set-aside copies met a read error.
+    is_unread_in_set_aside: bool,
     failed_rounds: u32,
     /// How many rounds had failed when the archive was first, and last, searched to the end.
     archive_searched_after: Option<(u32, u32)>,
@@ -92,7 +94,7 @@ impl Attempts {
 
     pub fn may_try(&self, page: PageId, supplier: Supplier) -> bool {
         self.pages.get(&page).is_none_or(|attempt| {
-            let is_its_turn = supplier != Supplier::Log
+            let is_its_turn = !matches!(supplier, Supplier::Log | Supplier::SetAside)
                 || attempt
                     .failed_rounds
                     .is_multiple_of(ROUNDS_BETWEEN_LOCAL_TRIES);
@@ -104,6 +106,15 @@ impl Attempts {
         let attempt = self.pages.entry(page).or_default();
         attempt.tried.push(supplier);
         attempt.is_unsure |= !is_sure;
+    }
+
+    pub fn set_aside_failed(&mut self, page: PageId, has_read_error: bool) {
+        self.failed(page, Supplier::SetAside, true);
+        self.pages.entry(page).or_default().is_unread_in_set_aside = has_read_error;
+    }
+
+    pub fn is_unread_in_set_aside(&self, page: PageId) -> bool {
+        (self.pages.get(&page)).is_some_and(|attempt| attempt.is_unread_in_set_aside)
     }
 
     pub fn needs_long_walk(&self, page: PageId) -> bool {

@@ -21,6 +21,8 @@ pub enum RepairSource {
     OlderPatch(NodeId),
     #[error("the log")]
     Log,
+    #[error("a copy that was set aside")]
+    SetAside,
     #[error("the archive")]
     Archive,
 }
@@ -125,7 +127,7 @@ impl Cases {
         self.counts.pages_repaired += 1;
         match incident.source.get_or_insert(RepairSource::Local) {
             RepairSource::Local => {}
-            RepairSource::Patch(_) => self.counts.from_patches += 1,
+            RepairSource::Patch(_) | RepairSource::SetAside => self.counts.from_patches += 1,
             RepairSource::NewerPatch(_) => self.counts.from_newer_patches += 1,
             RepairSource::OlderPatch(_) | RepairSource::Log => self.counts.from_log += 1,
             RepairSource::Archive => self.counts.from_archive += 1,

@@ -5,6 +5,7 @@
 
 mod archive;
 mod no_source;
+mod set_aside;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,11 +58,6 @@ impl Fetcher {
         self.requests.is_empty() && cx.store.pending().is_empty()
     }
 
-    /// Every source that is up has failed the page, since the last [`Self::start_afresh`].
-    pub fn is_exhausted(&self, page: PageId) -> bool {
-        self.attempts.is_exhausted(page)
-    }
-
     pub fn unrepairable(&self) -> (&BTreeSet<PageId>, u64) {
         (&self.attempts.unrepairable, self.attempts.changes)
     }
@@ -97,7 +93,7 @@ impl Fetcher {
     fn asked_of(&mut self, supplier: Supplier) -> &mut BTreeSet<PageId> {
         match supplier {
             Supplier::Log => &mut self.rebuilding,
-            Supplier::Disk | Supplier::Peer(_) | Supplier::Archive => &mut self.asked,
+            _ => &mut self.asked,
         }
     }
 
@@ -218,7 +214,7 @@ impl Fetcher {
                     let is_late = cx.since(request.grant.at) > ANSWER_PATIENCE;
                     (is_late || !cx.up.contains(&node)).then_some((id.0, node))
                 }
-                Supplier::Disk | Supplier::Log | Supplier::Archive => None,
+                Supplier::Disk | Supplier::Log | Supplier::Archive | Supplier::SetAside => None,
             });
         for (id, node) in lost.collect::<Vec<_>>() {
             self.peer_answered(cx, node, id, Vec::new(), Duration::ZERO);
@@ -363,7 +359,7 @@ impl Fetcher {
                 .any(|&s| can_try(&self.attempts, cx, *page, s))
         };
         let mut failed: Vec<_> = pages.extract_if(.., has_none).collect();
-        if self.ask_archive(cx, &mut failed, urgency) {
+        if self.ask_last_resorts(cx, &mut failed, urgency) {
             return true;
         }
         if !failed.is_empty() {
@@ -431,6 +427,7 @@ impl Fetcher {
                     .map(|&page| (page, self.attempts.take_older(page)));
                 cx.store.rebuild(id, with_older.collect(), max_changes);
             }
+            Supplier::SetAside => set_aside::request(cx, id, &pages),
             Supplier::Archive => archive::request(cx, id, &pages),
             Supplier::Peer(node) => {
                 cx.send(node, fetch_pages(cx, id.0, &pages));

@@ -79,6 +79,7 @@ pub(crate) enum Supplier {
     Disk,
     Log,
     Peer(NodeId),
+    SetAside,
     Archive,
 }
 

@@ -1,3 +1,4 @@
+use candor_store::sabotage::Sabotage;
 use candor_store::{Interrupt, JobId, PageId, VerifiedPage};
 
 use super::Replica;
@@ -6,6 +7,11 @@ impl Replica {
     /// A restore leaves a log on every copy, so three empty ones are not a new database then.
     pub fn set_restored(&mut self, was_restored: bool) {
         self.cx.was_restored = was_restored;
+    }
+
+    /// If so, it gives `Action::FetchSetAside` for the pages that no running copy has.
+    pub fn set_has_set_aside(&mut self, has_set_aside: bool) {
+        self.cx.has_set_aside = has_set_aside && !Sabotage::SetAsideAtOnce.is_on();
     }
 
     /// See [`candor_store::Store::set_time`].

@@ -240,6 +240,7 @@ impl Cluster {
     fn replace_disk(&mut self, node: NodeId, contents: MemoryDisk) {
         self.kill(node);
         self.story(format_args!("disk of {node} replaced"));
+        self.lose_set_aside(node);
         self.swap_disk(node, contents);
     }
 

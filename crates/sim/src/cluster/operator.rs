@@ -1,8 +1,11 @@
 //! An operator who forces a waiting database on, and the host's part in setting a copy aside.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use candor_disk::MemoryDisk;
-use candor_replica::{Input, Loss, NodeId, NotRestored};
-use candor_store::{Epoch, Position};
+use candor_replica::{Input, Loss, NodeId, NotRestored, SetAsidePages};
+use candor_store::{Epoch, Position, ReadId, SetAsideCopy, WantedPages};
 use rand::RngExt;
 
 use super::Path;
@@ -14,6 +17,8 @@ use super::world::{Cluster, Event};
 pub(super) struct Operator {
     /// What each node's disk held when its copy was set aside.
     set_aside: Vec<(NodeId, MemoryDisk)>,
+    /// How many of those each node had when its disk was last replaced.
+    gone: BTreeMap<NodeId, usize>,
 }
 
 impl Cluster {
@@ -77,6 +82,28 @@ impl Cluster {
     pub fn set_aside(&self, node: NodeId) -> impl Iterator<Item = &MemoryDisk> {
         let all = self.operator.set_aside.iter();
         all.filter_map(move |(of, disk)| (*of == node).then_some(disk))
+    }
+
+    /// They go with the node's disk.
+    pub(super) fn lose_set_aside(&mut self, node: NodeId) {
+        let count = self.set_aside(node).count();
+        self.operator.gone.insert(node, count);
+    }
+
+    pub(super) fn readable_set_aside(&self, node: NodeId) -> impl Iterator<Item = &MemoryDisk> {
+        let gone = self.operator.gone.get(&node).copied();
+        self.set_aside(node).skip(gone.unwrap_or(0))
+    }
+
+    pub(super) fn fetch_set_aside(&mut self, node: NodeId, id: ReadId, wanted: &WantedPages) {
+        let mut found = SetAsidePages::default();
+        for disk in self.readable_set_aside(node) {
+            if let Ok(copy) = SetAsideCopy::open(wanted).finish(disk) {
+                found.images.extend(copy.find(wanted).finish(disk));
+            }
+        }
+        let answer = Local::Input(Input::SetAside(id, found));
+        self.tell(node, Duration::from_millis(20), answer);
     }
 
     /// The simulated disk holds one database, so it is swapped whole, segments and all.

@@ -242,6 +242,7 @@ impl Cluster {
                 let pacer = self.process(node).pacer.clone();
                 let folder = self.nodes[node].device.folder;
                 let mut replica = Replica::new(node, folder, store, pacer, self.random.random());
+                replica.set_has_set_aside(self.readable_set_aside(node).next().is_some());
                 replica.set_restored(self.was_restored && !Sabotage::BeginRestoredAnew.is_on());
                 let saved = self.nodes[node].device.placement.clone();
                 replica.handle(now, Input::PlacementSaved(saved));
@@ -372,6 +373,7 @@ impl Cluster {
         match action {
             Action::SampleSpace => process.pacer.space().sample(self.disk(node)),
             Action::FetchArchived(id, wanted) => self.fetch_archived(node, id, wanted),
+            Action::FetchSetAside(id, wanted) => self.fetch_set_aside(node, id, &wanted),
             Action::Incident(incident) => self.incident(node, *incident),
             Action::Io(id, request) => {
                 process.io_in_flight += 1;

@@ -81,6 +81,7 @@ impl Cluster {
                 (Path::RepairedByOlderPatch, allowed.log_rebuilds)
             }
             Some(RepairSource::Log) => (Path::RepairedFromLog, allowed.log_rebuilds),
+            Some(RepairSource::SetAside) => (Path::RepairedByPatch, self.swarm.has_operator),
             Some(RepairSource::Archive) => (Path::RepairedByPatch, self.archive.is_some()),
         };
         assert!(is_allowed, "forbidden source: node {node}: {incident:?}");

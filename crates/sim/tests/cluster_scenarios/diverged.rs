@@ -83,9 +83,8 @@ fn a_diverged_copy_stays_until_the_page_that_it_supplied_is_read_back() {
     (0..2).for_each(|seed| lose_the_supplied_page(seed, drop_write, |_, _| {}));
 }
 
-// Known issue, expected to fail: the disk's cache answers the read-back.
+/// The disk's cache answers the read-back.
 #[test]
-#[should_panic(expected = "was set aside")]
 fn a_supplied_page_outlasts_the_loss_of_two_disk_caches() {
     lose_the_supplied_page(
         0,
@@ -129,9 +128,8 @@ fn a_diverged_copy_makes_way_if_the_database_cannot_come_online_without_its_node
     }
 }
 
-// Known issue, expected to fail: no page is read while the fate of the log's tail is open.
+/// No page is read while the fate of the log's tail is open.
 #[test]
-#[should_panic(expected = "was set aside")]
 fn a_diverged_copy_supplies_a_page_before_it_makes_way() {
     for seed in 1..4 {
         let (mut cluster, nodes @ [dead, ..], page) = lose_a_page_unnoticed(seed);
@@ -139,6 +137,23 @@ fn a_diverged_copy_supplies_a_page_before_it_makes_way() {
         cluster.run_for(10 * SECOND);
         cluster.start(late);
         assert!(cluster.run_until(60 * SECOND, |it| is_set_aside(it, dead)));
+        cluster.run_for(5 * SECOND);
+        assert_has_page(&mut cluster, active, page);
+    }
+}
+
+#[test]
+fn an_active_that_lacks_a_page_comes_online_with_the_node_of_a_diverged_copy() {
+    for seed in 1..3 {
+        let (mut cluster, nodes @ [_, empty, stale], page) = lose_a_page_unnoticed(seed);
+        [empty, stale].into_iter().for_each(|it| cluster.verify(it));
+        cluster.deliver(stale).unwrap();
+        cluster.save(&[empty, stale]);
+        cluster.deliver(stale).unwrap();
+        let [active, _] = lose_the_passive_amid_activation(&mut cluster, nodes);
+        let store = cluster.replica(active).store();
+        assert!(store.is_recovering() && store.pending().contains(page.0));
+        assert_delivers_within(&mut cluster, active, 8 * SECOND);
         cluster.run_for(5 * SECOND);
         assert_has_page(&mut cluster, active, page);
     }

@@ -293,6 +293,15 @@ fn a_diverged_copy_supplies_pages_before_it_is_set_aside() {
     scenario(return_with_the_last_good_page);
 }
 
+/// The page comes back only afterwards, from the log that was set aside.
+fn assert_set_aside_without(it: &mut Cluster, [dead, stale]: [NodeId; 2], page: PageId, secs: u32) {
+    let lacks_page = |it: &Cluster| it.replica(stale).store().pending().contains(page.0);
+    let is_replaced = it.run_until(secs * SECOND, |it| is_set_aside(it, dead));
+    assert!(is_replaced, "the diverged copy stays");
+    assert!(lacks_page(it));
+    assert!(it.run_until(10 * SECOND, |it| !lacks_page(it)));
+}
+
 #[test]
 fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
     let (mut cluster, nodes @ [dead, _, stale]) = start(0);
@@ -303,9 +312,7 @@ fn a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good() {
     cluster.start(dead);
     cluster.run_for(50 * SECOND);
     assert!(!is_set_aside(&cluster, dead), "it had no time to supply");
-    cluster.run_for(70 * SECOND);
-    assert!(cluster.replica(stale).store().pending().contains(page.0));
-    assert!(is_set_aside(&cluster, dead), "the diverged copy stays");
+    assert_set_aside_without(&mut cluster, [dead, stale], page, 70);
 }
 
 #[test]
@@ -314,9 +321,7 @@ fn a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up() {
     let page = force_without_a_page(&mut cluster, nodes, true);
     cluster.set_load(false);
     cluster.start(dead);
-    cluster.run_for(120 * SECOND);
-    assert!(cluster.replica(stale).store().pending().contains(page.0));
-    assert!(is_set_aside(&cluster, dead), "the diverged copy stays");
+    assert_set_aside_without(&mut cluster, [dead, stale], page, 120);
 }
 
 #[test]

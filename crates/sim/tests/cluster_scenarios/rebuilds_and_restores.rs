@@ -291,9 +291,8 @@ fn the_last_copy_records_the_moves_that_the_coordinator_forgot() {
 }
 
 /// Two machines and the coordinator are reverted, and start as they did the first time.
-#[test]
-fn forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced() {
-    let mut cluster = Cluster::calm_with_operator(0);
+fn fork_one_epoch(seed: u64, both_save_mail: bool) -> (Cluster, NodeId) {
+    let mut cluster = Cluster::calm_with_operator(seed);
     cluster.judge_by_clients_alone();
     let mut nodes = NODES;
     nodes.rotate_left(cluster.active().unwrap().0 as usize);
@@ -314,14 +313,41 @@ fn forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced() {
     restart(&mut cluster, &reverted);
     restart(&mut cluster, &[third]);
     cluster.deliver(third).unwrap();
+    if both_save_mail {
+        cluster.deliver_to(third, COLD, 50_000).unwrap();
+    }
     cluster.run_for(3 * SECOND);
     nodes.into_iter().for_each(|node| cluster.kill(node));
     (reverted.into_iter()).for_each(|node| cluster.roll_back_disk(node));
     cluster.restore_coordinator();
     restart(&mut cluster, &reverted);
     assert!(cluster.active().is_some());
+    if both_save_mail {
+        cluster.deliver_to(nodes[0], COLD, 100).unwrap();
+        cluster.run_for(3 * SECOND);
+    }
 
     restart(&mut cluster, &nodes);
+    (cluster, third)
+}
+
+#[test]
+fn a_database_that_waits_on_two_forks_keeps_its_epoch() {
+    for seed in 0..4 {
+        let (mut cluster, _) = fork_one_epoch(seed, true);
+        cluster.run_for(5 * SECOND);
+        let epoch = cluster.assignment().epoch;
+        cluster.run_for(30 * SECOND);
+        assert_eq!(
+            (cluster.active(), cluster.assignment().epoch),
+            (None, epoch)
+        );
+    }
+}
+
+#[test]
+fn forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced() {
+    let (mut cluster, third) = fork_one_epoch(0, false);
     let waiting = cluster.status(third).unwrap().waiting;
     assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::Forked));
     cluster.force(&cluster.loss().unwrap());

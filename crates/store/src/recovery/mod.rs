@@ -65,7 +65,11 @@ impl Store {
     }
 }
 
-async fn recover(io: &Io, config: &mut Config, mode: OpenMode) -> Result<Recovered, StoreError> {
+pub(crate) async fn recover(
+    io: &Io,
+    config: &mut Config,
+    mode: OpenMode,
+) -> Result<Recovered, StoreError> {
     config.validate()?;
     let mut findings = Vec::new();
     let named = find_root(io, config, mode, &mut findings).await?;

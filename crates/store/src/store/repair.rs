@@ -11,7 +11,7 @@ use crate::page::Stamp;
 use crate::pager::{Patched, Purpose};
 use crate::rebuild::{self, Patchwork};
 use crate::routine::Routine;
-use crate::{PageFault, PageId, Position, ReadId, Record, VerifiedPage, log};
+use crate::{PageFault, PageId, Position, ReadId, Record, VerifiedPage, WantedPages, log};
 
 impl Store {
     /// The pages that are damaged, or probably out of date. Reading one settles which.
@@ -109,6 +109,16 @@ impl Store {
             return Patched::NotNeeded;
         }
         self.pager.patch(page, image, &mut self.out)
+    }
+
+    /// What to ask of a copy that was set aside.
+    pub fn want(&self, pages: &[PageId]) -> WantedPages {
+        WantedPages {
+            config: self.config,
+            epochs: self.log.epochs.clone(),
+            end: self.end().position,
+            pages: pages.iter().map(|&it| (it, self.version(it))).collect(),
+        }
     }
 
     /// Whether any job waits for a page from the disk.

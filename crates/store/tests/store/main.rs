@@ -19,5 +19,6 @@ mod read_back;
 mod read_errors;
 mod rebuilds;
 mod refusals;
+mod set_aside;
 mod tampering;
 mod trees;

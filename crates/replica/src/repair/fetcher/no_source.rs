@@ -7,6 +7,11 @@ use crate::NodeId;
 use crate::context::Context;
 
 impl Fetcher {
+    /// Every source that is up has failed the page, since the last [`Self::start_afresh`].
+    pub fn is_exhausted(&self, page: PageId) -> bool {
+        self.attempts.is_exhausted(page)
+    }
+
     /// Every copy is up and has tried all that it can, and so has each old copy that answers.
     pub fn has_no_source(&self, cx: &Context, page: PageId) -> bool {
         let has_denied = |node| self.attempts.has_denied(page, node);
@@ -23,11 +28,12 @@ impl Fetcher {
         }
     }
 
-    /// This copy's disk, its log and the archive have all failed the page.
+    /// This copy's disk, its log, what was set aside and the archive have all failed the page.
     fn has_tried_all(&self, cx: &Context, page: PageId) -> bool {
         self.is_exhausted(page)
             && (!cx.pacer.has_archive() || self.attempts.has_exhausted_archive(page))
             && !is_unreadable(cx, page)
+            && !self.attempts.is_unread_in_set_aside(page)
     }
 
     /// Before the images of that answer are offered.

@@ -1,0 +1,20 @@
+# Repair did not read what was set aside
+
+**Found by** the developer, by scripts for the gaps in [two](diverged-copy-was-a-last-source.md) [fixes](supplied-page-was-not-read-back.md), in session 2. A diverged copy made way unread, or
+both other disks lost their caches after it had supplied a page. That mail was then only in `set-aside/`.
+
+**Cause.** Setting a copy aside ended its life as a source, and no moment for that is safe.
+
+**Fix** (`store::set_aside`, `repair::fetcher::set_aside`). When peers and log have failed a page, a copy asks its node's `diverged` entries, before the archive. They give the page from
+their page file or their log, or an older image to roll forward. The other copies then get it from this one. The entries are only read. While one gives read errors, no page is given up.
+
+A fork can give one version other bytes. So an entry supplies only versions up to the end of the last epoch whose id both copies have. That epoch itself counts only
+if the epochs show where the two logs part.
+
+**Tests.** `a_diverged_copy_supplies_a_page_before_it_makes_way`, `a_supplied_page_outlasts_the_loss_of_two_disk_caches`, the store's `set_aside.rs`, and
+`test_a_page_that_every_copy_has_lost_is_read_from_one_that_was_set_aside`.
+
+**Cost.** While a page is lost, each entry's map and the end of its log are read once a minute.
+
+**Limits.** An entry is read only while its node runs a copy of that database, and not if its root or map is beyond use, or it has no epoch ids. An active that is
+reverted with its memory forks an epoch under one id, which only the last rule guards against.
