@@ -13,7 +13,7 @@ it was written. Every read or swap of a record fetches that key too, and then as
 
 | how it went back | how that shows |
 |---|---|
-| `snapshot restore` | The raft log begins anew. The key holds an earlier index, which the nodes keep within an eighth of the real one, as of etcd's last change. They fill a young log to 128 entries |
+| `snapshot restore` | The raft log begins anew. The key holds an earlier index, which the nodes keep within an eighth of the real one, as of etcd's last change. They fill a young log to 128 entries. Each revision since must have added an entry |
 | Files copied back, or machines reverted | A running node sees an older revision than it saw before. That fails if all restart, or etcd passes that revision first |
 | Either, or the built-in coordinator's file | `candor coordinator restored` |
 
@@ -23,7 +23,7 @@ A member that lags does not answer a linearizable read until it has caught up.
 **Rejected.** etcd's cluster id and term: a restore with the same members gives the same id, and a young cluster has the same term.
 
 **Files that go back unseen and unannounced.** etcd is then in a state that it really had. The same goes for a snapshot if other users of that etcd
-write seven eighths of its whole former log before any node looks. A deposed active still moves no copy alone: `bugs/deposed-active-rebuilt-after-an-unseen-restore.md`.
+fill seven eighths of its whole former log with requests that change no key, before any node looks. A deposed active still moves no copy alone: `bugs/deposed-active-rebuilt-after-an-unseen-restore.md`.
 Two forks remain: `bugs/old-copies-fail-over-after-an-unseen-restore.md`.
 
 **Cost.** One more round trip for each read or swap of a record, and two small reads a node twice a second. etcd must answer `Maintenance/Status`.

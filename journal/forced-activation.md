@@ -12,7 +12,7 @@ noted in etcd, `known_commit` in roots and rings, page versions, UIDs and MODSEQ
 | A counter in etcd and in a shared page | One write each, and one more page that every call needs | The two can disagree, and a restored etcd forgets its half |
 | **A jump in the epoch** | Nothing is written but the record that opens the epoch | It is there or it is not |
 
-**Choice.** A forced epoch is `max(time, last epoch) + 2^22`. Any step that large starts a *timeline*, named by its first
+**Choice.** A forced epoch is the time, plus 2^22 as often as it takes to pass the last epoch by that much. Any step that large starts a *timeline*, named by its first
 epoch. Logs, maps and seeds already list their epochs, so every copy knows its timeline with no new field.
 
 - Commit positions count only within a timeline. The new log outranks the old by the ordinary rule.
@@ -20,8 +20,8 @@ epoch. Logs, maps and seeds already list their epochs, so every copy knows its t
 - An older account's UIDVALIDITYs count up from the timeline's name. Those of the first timeline start from the time,
   so the new ones are higher, unless a clock was 48 days wrong or an account has made 4 million folders. Even then a
   clash needs the same folder name to meet the very same number.
-- The clock covers a forced activation that etcd and all answering copies have forgotten.
-- The 32-bit epoch leaves room for over 500 forced activations of one database.
+- The clock covers one forced activation that etcd and all answering copies have forgotten, [but not two](bugs/earlier-forcing-outranked-a-later-one.md).
+- The 32-bit epoch leaves room for 250 to 500 forced activations of one database.
 
 The order is held in memory for 15 s, and is void once any epoch is published. My first design stored it in etcd, so
 that it would finish by itself. A backup taken at that moment would have ordered a second loss that nobody was shown.

@@ -277,6 +277,40 @@ class LostLog(ForcingCase):
         self.assert_inbox(self.b, kept + new)
 
 
+class TwoTimelines(ForcingCase):
+    def force_without_etcds_memory(self, *nodes):
+        self.etcd.wipe()
+        for node in nodes:
+            node.start()
+        wait_until(lambda: "--accept-data-loss" in self.force(0).stderr, self.cluster.summary)
+        self.force_on()
+
+    def test_a_copy_that_was_forced_on_more_often_but_earlier_undoes_no_mail(self):
+        a, b, c = self.a, self.b, self.c
+        expected = self.deliver(a, "first", 1)
+        self.assert_copies_identical()
+        c.kill()
+        for _ in range(2):
+            a.kill()
+            b.kill()
+            self.force_without_etcds_memory(a, b)
+            self.deliver(a, "given up", 1)
+        a.kill()
+        b.kill()
+        a.replace_disk()
+        self.force_without_etcds_memory(a, c)
+        expected += self.deliver(c, "last", 1)
+
+        b.start()
+        wait_until(lambda: "forced on twice" in (self.database().get("reason") or ""), self.cluster.summary)
+        self.assertIn(f"waits for node {b.id}:", self.cluster.command("status").stdout)
+        b.kill()
+        (b.data / "db0").rename(self.folder / "old-disk/db0")
+        b.start()
+        self.cluster.wait_healthy()
+        self.assert_inbox(b, expected)
+
+
 class BrokenPromise(ForcingCase):
     def forget_mail(self, back_up, restore):
         """Two disks and etcd go back, with all nodes down. Returns the mail from before, and since."""
@@ -311,6 +345,13 @@ class BrokenPromise(ForcingCase):
 
     def test_a_restored_snapshot_is_noticed_by_nodes_that_remember_nothing(self):
         self.assert_waits_for_the_third_copy(*self.forget_mail(self.etcd.back_up, self.etcd.restore))
+
+    def test_a_restored_snapshot_is_noticed_though_etcds_other_users_write_first(self):
+        def restore(backup):
+            self.etcd.restore(backup)
+            self.etcd.write_as_another_user(times=300)
+
+        self.assert_waits_for_the_third_copy(*self.forget_mail(self.etcd.back_up, restore))
 
     def test_an_operator_can_say_that_the_files_of_etcd_went_back(self):
         def restore(backup):

@@ -78,6 +78,12 @@ class Etcd:
         found = json.loads(self.ask("get", "--prefix", "", "--write-out=json")).get("kvs", [])
         return {decoded(item["key"]): decoded(item.get("value", "")) for item in found}
 
+    def write_as_another_user(self, times):
+        request = json.dumps({"key": base64.b64encode(b"/another").decode()}).encode()
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for _ in range(times):
+            opener.open(self.url + "/v3/kv/put", request, timeout=30).close()
+
     def fill_up(self):
         """Starts again over its quota: it answers reads, and refuses writes until `make_room`."""
         self.kill()

@@ -56,6 +56,17 @@ impl Epoch {
     pub fn starts_timeline(self, parent: Self) -> bool {
         self.0.saturating_sub(parent.0) >= Self::TIMELINE_GAP
     }
+
+    /// The first epoch of a timeline that follows this epoch. It is the time, raised by whole gaps
+    /// only, so that two such timelines differ even where this epoch is ahead of the clock.
+    pub fn next_timeline(self, unix_seconds: u64) -> Option<Self> {
+        // A clock that is far ahead must not use up the epochs.
+        let now = unix_seconds.min(3 << 30) as u32;
+        let gaps = self.0.saturating_sub(now).div_ceil(Self::TIMELINE_GAP) + 1;
+        Some(Self(
+            now.checked_add(gaps.checked_mul(Self::TIMELINE_GAP)?)?,
+        ))
+    }
 }
 
 impl PageId {

@@ -25,8 +25,6 @@ const MAX_WRITE_PAGES: usize = 256;
 const RANGES_IN_FLIGHT: usize = 2;
 const SEARCH_BATCH_PAGES: usize = 256;
 const MAX_NAMED_OBJECTS: usize = 16;
-/// A clock that is far ahead must not use up the epochs.
-const MAX_UNIX_SECONDS: u64 = 3 << 30;
 
 #[derive(Debug)]
 pub struct Restored {
@@ -110,12 +108,9 @@ impl History {
     }
 }
 
-/// As in a forced activation, the time is above whatever epochs the archive has not seen. It is
-/// raised by whole gaps only, so that two restores differ even where `last` is ahead of the clock.
+/// As in a forced activation, the time is above whatever epochs the archive has not seen.
 pub(crate) fn new_timeline(now: UnixMs, last: Epoch) -> Epoch {
-    let now = (now.0 / 1000).min(MAX_UNIX_SECONDS) as u32;
-    let gaps = last.0.saturating_sub(now).div_ceil(Epoch::TIMELINE_GAP) + 1;
-    Epoch(now.saturating_add(gaps.saturating_mul(Epoch::TIMELINE_GAP)))
+    last.next_timeline(now.0 / 1000).unwrap_or(Epoch(u32::MAX))
 }
 
 impl Copies<'_> {

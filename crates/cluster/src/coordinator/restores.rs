@@ -3,7 +3,8 @@
 //! One key names the coordinator's *generation*. Whoever notices a restore starts a new one, and every
 //! record of another generation is doubted from then on. A restore shows in one of three ways:
 //!
-//! - `snapshot restore` begins the raft log anew, so its index is below the one stored in that key.
+//! - `snapshot restore` begins the raft log anew, so its index is below the one stored in that key,
+//!   plus one for each revision since. Thus the writes of etcd's other users hide nothing.
 //! - Files that were copied back show an older revision to a node that has seen a later one.
 //! - An operator says so.
 
@@ -32,6 +33,8 @@ struct Generation {
     nonce: u64,
     /// The raft log was at least this long when the key was written.
     raft_index: u64,
+    /// No lower than the revision at that index. Absent until a node has looked twice.
+    revision: Option<u64>,
 }
 
 impl Record for Generation {
@@ -65,13 +68,14 @@ impl Found {
 
     /// `before` must be from before the transaction was sent.
     fn shows_restore(&self, before: Option<Sighting>) -> bool {
+        // Each revision takes an entry of the raft log.
         self.progress.is_some_and(|now| match self.generation {
             Some(stored) => {
+                let since = (stored.revision).map_or(0, |it| now.revision.saturating_sub(it));
                 let same = before.filter(|it| it.nonce == Some(stored.nonce));
-                now.raft_index < stored.raft_index
+                now.raft_index < stored.raft_index.saturating_add(since)
                     || same.is_some_and(|it| now.revision < it.revision)
             }
-            // Each revision takes an entry of the raft log.
             None => now.raft_index < now.revision,
         })
     }
@@ -135,11 +139,14 @@ impl Coordinator {
             };
             is_due |= *revision != Some(progress.revision) || raft_index < MIN_RAFT_INDEX;
             let lags = |it: Generation| raft_index > it.raft_index + it.raft_index / 8 + 8;
-            if stored.is_none_or(|it| is_due && lags(it)) {
+            if stored.is_none_or(|it| it.revision.is_none() || is_due && lags(it)) {
+                // The first look took its revision before its index, and others may write between.
+                let later = self.look(deadline).await?.progress;
                 let new = Generation {
                     id: found.id(),
                     nonce: stored.map_or_else(random, |it| it.nonce),
                     raft_index,
+                    revision: later.map(|it| it.revision),
                 };
                 self.replace_generation(found, new, deadline).await?;
             }
@@ -215,6 +222,7 @@ impl Coordinator {
             id: random().max(1),
             nonce: random(),
             raft_index: found.raft_index(),
+            revision: None,
         };
         self.replace_generation(found, new, deadline).await
     }

@@ -17,9 +17,7 @@ use crate::{Assignment, Move, NodeId, NotedCommit};
 
 /// An order is good for a few attempts. After that the operator must look again.
 const ORDER_LIFETIME: Duration = Duration::from_secs(15);
-/// A clock that is far ahead must not use up the epochs.
-const MAX_UNIX_SECONDS: u64 = 3 << 30;
-/// Each skipped epoch stands for this many skipped versions of the assignment.
+/// Each skipped epoch stands for this many skipped versions of the assignment, and placements.
 const VERSIONS_PER_EPOCH: u64 = 1 << 10;
 
 /// What a forced activation would keep and give up, as one waiting copy sees it.
@@ -172,17 +170,19 @@ impl Force {
     }
 }
 
-/// Raises a claim above every epoch and version that a missing copy can have seen.
+/// Raises a claim above every epoch, version and placement that a missing copy can have seen.
 ///
 /// The coordinator may have forgotten those, an earlier forced activation among them. Epochs
-/// rise more slowly than the clock, so the time is above them too. The first epoch of a
-/// timeline is also its lowest UIDVALIDITY, and those start from the time as well.
+/// rise more slowly than the clock, so the time is above them too, unless that copy is two
+/// timelines ahead: see `rule::unordered_timeline`. The first epoch of a timeline is also its
+/// lowest UIDVALIDITY, and those start from the time as well.
 pub(crate) fn claim_timeline(claim: Assignment, unix_seconds: u64) -> Option<Assignment> {
-    let now = unix_seconds.min(MAX_UNIX_SECONDS) as u32;
-    let epoch = claim.epoch.0.max(now).checked_add(Epoch::TIMELINE_GAP)?;
+    let epoch = claim.epoch.next_timeline(unix_seconds)?;
+    let least = u64::from(epoch.0) * VERSIONS_PER_EPOCH;
     Some(Assignment {
-        epoch: Epoch(epoch),
-        version: claim.version.max(u64::from(epoch) * VERSIONS_PER_EPOCH),
+        epoch,
+        version: claim.version.max(least),
+        placement_number: claim.placement_number.max(least),
         ..claim
     })
 }
@@ -237,5 +237,32 @@ impl Role {
             Self::Passive(_) => return None,
         };
         Loss::new(cx, &heard).filter(|_| waiting.reason != WaitReason::NoCoordinator)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_forcings_that_know_nothing_of_each_other_get_different_timelines() {
+        let now = 1_800_000_000;
+        let claim = Assignment {
+            epoch: Epoch(now as u32 + Epoch::TIMELINE_GAP),
+            ..Assignment::new([0, 1, 2].map(NodeId).into())
+        };
+        let [first, second] = [60, 120].map(|it| claim_timeline(claim.clone(), now + it).unwrap());
+        assert!(first.epoch.starts_timeline(claim.epoch) && second.epoch > first.epoch);
+    }
+
+    // Known issue, expected to fail: nothing that the last forcing can ask knows of the others.
+    #[test]
+    #[should_panic(expected = "is lower")]
+    fn a_forcing_outranks_two_earlier_ones_that_it_never_knew() {
+        let (now, first) = (1_800_000_000, Assignment::new([0, 1, 2].map(NodeId).into()));
+        let once = claim_timeline(first.clone(), now).unwrap();
+        let twice = claim_timeline(once, now + 60).unwrap();
+        let last = claim_timeline(first, now + 120).unwrap();
+        assert!(last.epoch > twice.epoch, "its timeline is lower");
     }
 }

@@ -57,6 +57,13 @@ pub enum WaitReason {
          gone back to a backup, run `candor coordinator not-restored`"
     )]
     WatchBroke,
+    #[error(
+        "it was forced on twice, with different copies, and nothing tells which came later. \
+         Forcing keeps the mail of the nodes named here, and sets the other copies aside. To keep \
+         the others' mail instead, stop the named nodes, move this database's folder out of their \
+         data folders, and start them"
+    )]
+    TwoTimelines,
 }
 
 pub struct Permit {
@@ -137,6 +144,9 @@ pub fn judge(
     }
 
     let chain = chain::best(heard, assignment.published_epoch);
+    if let Some(holders) = unordered_timeline(&chain, assignment.published_epoch, heard) {
+        return wait(WaitReason::TwoTimelines, holders);
+    }
     let (epoch, end) = end_of(&chain);
     let noted_commit = assignment.known_commit(noted_commit);
     if epoch < assignment.published_epoch || end < known_commit(&chain, noted_commit, heard) {
@@ -153,6 +163,29 @@ pub fn judge(
         is_vouched_for: !assignment.doubted && (untrusted.is_empty() || is_first),
         wants_third: !untrusted.is_empty() && !silent.is_empty(),
     })
+}
+
+/// The copies on `chain`'s timeline, if another that they never knew may have begun after it.
+///
+/// Each timeline is a gap above the last that its copies knew, so a higher one need not be later.
+/// It is, if the record names it, or if two copies have it and the record does not name the other.
+fn unordered_timeline(chain: &[Run], published: Epoch, heard: &Heard) -> Option<Vec<NodeId>> {
+    let is_on_chain =
+        |run: &Run| (chain.iter()).any(|it| [it.epoch, it.parent].contains(&run.epoch));
+    let kept = heard
+        .values()
+        .filter(|its| its.runs.last().is_some_and(is_on_chain));
+    let timeline = kept.map(|its| its.timeline).max()?;
+    let holders = heard.iter().filter(|(_, its)| its.timeline == timeline);
+    let holders = Vec::from_iter(holders.map(|(&node, _)| node));
+    let is_rival = |its: &Standing| {
+        let own = || its.runs.iter().filter(|run| run.epoch >= its.timeline);
+        (Epoch(1)..timeline).contains(&its.timeline)
+            && !own().any(is_on_chain)
+            && !own().all(chain::is_only_opened)
+            && (holders.len() < 2 || its.timeline <= published)
+    };
+    (published < timeline && heard.values().any(is_rival)).then_some(holders)
 }
 
 /// Whether its last commit is not on `chain`, though no forced activation has given it up.
@@ -247,6 +280,36 @@ mod tests {
         assert_eq!(awaited(&heard), None);
         heard.insert(NodeId(1), standing(&[(1, 500)]));
         assert_eq!(awaited(&heard), Some(vec![leaving]));
+    }
+
+    #[test]
+    fn a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later() {
+        let [low, high] = [1, 2].map(|gaps| 1 + gaps * Epoch::TIMELINE_GAP);
+        let on = |timeline, epochs: &[(u32, u64)]| Standing {
+            timeline: Epoch(timeline),
+            ..standing(epochs)
+        };
+        let (lower, higher) = (
+            on(low, &[(1, 1000), (low, 2000)]),
+            on(high, &[(1, 1000), (high, 3000)]),
+        );
+        let heir = on(high, &[(1, 1000), (low, 1500), (high, 3000)]);
+        let awaited = |published, logs: [&Standing; 3]| {
+            let claim = Assignment {
+                published_epoch: Epoch(published),
+                ..Assignment::new([0, 1, 2].map(NodeId).into())
+            };
+            let heard = (0..).map(NodeId).zip(logs.map(Standing::clone)).collect();
+            let waiting = judge(&claim, NotedCommit::default(), &heard).err()?;
+            assert_eq!(waiting.reason, WaitReason::TwoTimelines);
+            Some(waiting.nodes.len())
+        };
+        assert_eq!(awaited(low, [&lower, &lower, &higher]), Some(1));
+        assert_eq!(awaited(0, [&lower, &lower, &higher]), Some(1));
+        assert_eq!(awaited(low, [&lower, &higher, &higher]), Some(2));
+        assert_eq!(awaited(0, [&lower, &higher, &higher]), None);
+        assert_eq!(awaited(high, [&lower, &lower, &higher]), None);
+        assert_eq!(awaited(low, [&lower, &lower, &heir]), None);
     }
 
     #[test]

@@ -1,0 +1,58 @@
+//! Copies are forced on, and others return that know what the coordinator has forgotten.
+
+use candor_replica::WaitReason;
+
+use super::moves::{NEW, OTHER_NEW, move_copy, moving_in};
+use super::*;
+
+/// All other nodes are down.
+fn force_after_a_restore(cluster: &mut Cluster, nodes: [NodeId; 2]) {
+    cluster.run_for(SECOND);
+    cluster.restore_coordinator_visibly();
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND);
+    cluster.force(&cluster.loss().expect("it waits"));
+    assert!(cluster.run_until(5 * SECOND, |it| it.active().is_some()));
+    // Clients log in again, which takes a change.
+    cluster.run_for(3 * SECOND);
+}
+
+#[test]
+fn copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back() {
+    let start = Cluster::calm_with_spare_nodes_and_operator;
+    moving_in(start, |cluster, [active, one, other]| {
+        cluster.back_up_coordinator();
+        for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
+            cluster.kill(leaving);
+            move_copy(cluster, leaving, joining);
+        }
+        let missing = [active, NEW, OTHER_NEW];
+        missing.into_iter().for_each(|node| cluster.kill(node));
+        force_after_a_restore(cluster, [one, other]);
+        missing.into_iter().for_each(|node| cluster.start(node));
+        cluster.run_for(30 * SECOND);
+        assert_delivers_within(cluster, one, 3 * SECOND);
+        assert!(cluster.assignment().copies.contains(&one));
+    });
+}
+
+#[test]
+fn a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover() {
+    let (mut cluster, [one, other, last]) = super::forcing::start(0);
+    cluster.judge_by_clients_alone();
+    cluster.back_up_coordinator();
+    cluster.kill(last);
+    for _ in 0..2 {
+        [one, other].into_iter().for_each(|node| cluster.kill(node));
+        force_after_a_restore(&mut cluster, [one, other]);
+    }
+    [one, other].into_iter().for_each(|node| cluster.kill(node));
+    cluster.wipe_disk(one);
+    force_after_a_restore(&mut cluster, [one, last]);
+    cluster.start(other);
+    cluster.run_for(15 * SECOND);
+    let waiting = cluster.status(last).unwrap().waiting;
+    assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::TwoTimelines));
+    cluster.force(&cluster.loss().unwrap());
+    assert!(cluster.run_until(30 * SECOND, |it| it.active() == Some(other)));
+}

@@ -1,0 +1,18 @@
+# An earlier forcing outranked a later one
+
+**Found by** the tester of the core, in session 3. Two copies were forced on twice. etcd was wiped, and the third was forced on with an empty one, and took mail.
+When one of the first two returned it won, and that mail was set aside. In a second form, two forcings got the same epoch, so one UIDVALIDITY and UID named two messages.
+
+**Cause.** A timeline began at `max(time, last epoch) + gap`. For 48 days after any timeline the clock played no part, as in
+[two-restores-shared-a-uidvalidity.md](two-restores-shared-a-uidvalidity.md). And the rule took a higher timeline for a later one.
+
+**Fix.** Forcing and restores share `Epoch::next_timeline`: the time plus whole gaps. A failover waits if a copy has mail on a timeline that the best log never knew,
+unless the record names the best one's, or two copies have that and the record does not name the other (`rule::unordered_timeline`).
+
+**Tests.** `two_forcings_that_know_nothing_of_each_other_get_different_timelines`, `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later`,
+the simulator's `a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover`, and `test_forcing.TwoTimelines`. The model has no forcing.
+
+**Cost.** The returning copy stops the database until an operator chooses. A forcing may use up two gaps of epochs. A new reason to wait.
+
+**Left.** The last forcing cannot be the highest, since nothing that it can ask knows of the others, and any margin that it added they would have added twice.
+`a_forcing_outranks_two_earlier_ones_that_it_never_knew` is expected to fail.

@@ -1,0 +1,12 @@
+# A forgotten rebuild took a forced database back
+
+**Found by** the tester of the core, in session 3. Two copies were rebuilt elsewhere, the three present ones went down, and etcd was restored. The two old ones were forced on, and took mail.
+When the others returned they put their placement into etcd, and the database waited. Forcing it again set the newer mail aside.
+
+**Cause.** A new timeline passed every epoch and version that a missing copy could have seen, but not its placement's number.
+
+**Fix.** `claim_timeline` raises that too. The returning copies are dismissed, and set aside.
+
+**Test.** The simulator's `copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back`. The model has no forcing.
+
+**Cost.** A forced database looks as if its copies had moved. So `node remove` of a silent node verifies it first, and its nodes save a placement.
