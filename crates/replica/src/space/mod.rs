@@ -14,7 +14,7 @@ mod footprint;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -118,6 +118,8 @@ struct State {
     copies: BTreeMap<DatabaseId, Footprint>,
     /// As of the same sample as `disk`.
     files: BTreeMap<FileId, Holding>,
+    /// Since the latest sample began. What it finds of their files may no longer be true.
+    forgotten: BTreeSet<DatabaseId>,
     report: Option<SpaceReport>,
 }
 
@@ -138,7 +140,11 @@ impl SpaceGauge {
         let Some(before) = disk.space() else {
             return;
         };
-        let shortfalls = self.state.lock().shortfalls(before);
+        let shortfalls = {
+            let mut state = self.state.lock();
+            state.forgotten.clear();
+            state.shortfalls(before)
+        };
         let mut free_bytes = before.free_bytes;
         let mut holdings = Vec::new();
         for (file, holding, wanted) in shortfalls {
@@ -168,6 +174,7 @@ impl SpaceGauge {
             disk.space()
         };
         let mut state = self.state.lock();
+        holdings.retain(|(file, _)| !state.forgotten.contains(&file.database));
         state.files.extend(holdings);
         state.disk = after.or(Some(before));
         state.assess();
@@ -196,7 +203,9 @@ impl SpaceGauge {
 
     /// For a copy that has just been opened, or harmed. Its files may not be the ones that were measured.
     pub(crate) fn forget_files(&self, database: DatabaseId) {
-        (self.state.lock().files).retain(|file, _| file.database != database);
+        let mut state = self.state.lock();
+        state.files.retain(|file, _| file.database != database);
+        state.forgotten.insert(database);
     }
 
     /// Between samples, this is how the gauge follows the disk as it fills. Returns true if a burst

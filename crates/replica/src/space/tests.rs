@@ -1,4 +1,6 @@
-use candor_disk::{Buffer, MemoryDisk};
+use std::ops::Range;
+
+use candor_disk::{Buffer, DiskError, MemoryDisk, SegmentName};
 
 use super::*;
 
@@ -126,4 +128,60 @@ fn every_file_can_be_written_after_another_program_has_filled_the_disk() {
         assert_eq!(disk.write(file, 0, &data), Ok(()));
         assert!(disk.write(file, 8 * MIB, &data).is_err());
     }
+}
+
+/// Its log is truncated, and the gauge told so, just after each reserve for that log.
+struct Truncating(MemoryDisk, SpaceGauge);
+
+impl Disk for Truncating {
+    fn reserve(&self, file: FileId, bytes: Range<u64>) -> Result<(), DiskError> {
+        self.0.reserve(file, bytes)?;
+        if file.kind == FileKind::Log {
+            self.0.truncate(file, 0);
+            self.1.forget_files(file.database);
+        }
+        Ok(())
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        self.0.space()
+    }
+
+    fn length(&self, file: FileId) -> Result<u64, DiskError> {
+        self.0.length(file)
+    }
+
+    fn read(&self, _: FileId, _: u64, _: &mut [Buffer]) -> Result<usize, DiskError> {
+        unreachable!()
+    }
+
+    fn write(&self, _: FileId, _: u64, _: &[Arc<Buffer>]) -> Result<(), DiskError> {
+        unreachable!()
+    }
+
+    fn sync(&self, _: FileId) -> Result<(), DiskError> {
+        unreachable!()
+    }
+
+    fn segments(&self, _: DatabaseId) -> Result<Vec<SegmentName>, DiskError> {
+        unreachable!()
+    }
+
+    fn remove(&self, _: FileId) -> Result<(), DiskError> {
+        unreachable!()
+    }
+}
+
+#[test]
+fn a_log_that_is_truncated_during_a_sample_gets_its_reserve_at_the_next() {
+    let (gauge, database, kind) = (SpaceGauge::default(), DatabaseId(0), FileKind::Log);
+    let truncating = Truncating(MemoryDisk::new(), gauge.clone());
+    let disk = &truncating.0;
+    disk.set_capacity(Some(64 * MIB));
+    gauge.note_footprint(database, new_copy(8 * MIB));
+    gauge.sample(&truncating);
+    gauge.sample(disk);
+    disk.set_capacity(Some(disk.used_bytes()));
+    let data = [Buffer::zeroed(64 << 10).into()];
+    assert_eq!(disk.write(FileId { database, kind }, 0, &data), Ok(()));
 }
