@@ -1,6 +1,7 @@
 """An operator removes files from data folders, or mounts disks under nodes that are running."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -195,6 +196,22 @@ class TruncatedLogs(FolderCase):
             node.signal(signal.SIGTERM)
         for node in self.cluster.nodes:
             node.await_death()
+        in_parallel(Node.start, self.cluster.nodes)
+        self.cluster.wait_healthy()
+        self.assert_has_all_mail()
+
+    def test_a_copy_that_waits_after_a_restart_saves_their_mail_too(self):
+        self.deliver()
+        self.deliver()
+        for step in (Node.pause, Node.kill):
+            for node in self.cluster.nodes:
+                step(node)
+        self.a.start()
+        metrics = lambda: self.a.http("GET", "/metrics")[1].decode()
+        wait_until(lambda: re.search(r"copy_applied_bytes\{.*\} [1-9]", metrics()), "the copy to open")
+        self.truncate_logs()
+        self.a.signal(signal.SIGTERM)
+        self.a.await_death()
         in_parallel(Node.start, self.cluster.nodes)
         self.cluster.wait_healthy()
         self.assert_has_all_mail()

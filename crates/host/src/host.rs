@@ -325,6 +325,11 @@ impl Host {
         }
     }
 
+    /// Has this node's copy save from memory what its log has lost. Nothing waits for that.
+    pub fn save_truncated_log(&self, database: DatabaseId) {
+        self.drive(database, [Work::Input(Input::LogTruncated)]);
+    }
+
     /// Only asks. The status shows whether it happened.
     pub fn switchover(&self, database: DatabaseId, to: NodeId) {
         let route = self.0.routes.get(database.0 as usize);

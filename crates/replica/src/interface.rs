@@ -52,6 +52,8 @@ pub enum Input {
     Prefer(NodeId),
     /// [`crate::Health`] names other suspects.
     HealthChanged,
+    /// Another program has truncated the log's file, and no write has met that yet.
+    LogTruncated,
     /// Activates a database that waits. Every copy that answers should get the order.
     Force(Force),
     Chore(ChoreId, Chore),

@@ -93,6 +93,7 @@ impl Replica {
                 self.heed_health();
             }
             Input::HealthChanged => self.heed_health(),
+            Input::LogTruncated => cx.store.save_truncated_log(),
             Input::Message(from, message) => self.receive(from, message),
             Input::PeerUp(node) => {
                 cx.up.insert(node);

@@ -11,6 +11,8 @@ use candor_store::Position;
 use futures_util::future::join_all;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// A crash takes the mail of a truncated log. One call a copy tells of that.
+const GLANCE_EVERY: Duration = Duration::from_millis(250);
 /// A hung disk must not keep the process from ending.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 const PUT_BACK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -29,16 +31,32 @@ impl DeletedFiles {
     /// Never returns. A checkpoint misses a deleted file, and the copy gets it back as it opens again.
     pub async fn keep_looking(self, host: Host) {
         let is_harmed = |disk: &FileDisk, it| disk.misses_files(it) || disk.has_truncated_log(it);
+        let look = async {
+            loop {
+                tokio::time::sleep(LOOK_EVERY).await;
+                checkpoint(&host, self.find(is_harmed).await).await;
+            }
+        };
+        tokio::join!(look, self.keep_glancing(|it| host.save_truncated_log(it)));
+    }
+
+    async fn keep_glancing(&self, save: impl Fn(DatabaseId)) {
+        // A log counts as truncated until its next write, which may be far off.
+        let mut known = Vec::new();
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
-            checkpoint(&host, self.find(is_harmed).await).await;
+            tokio::time::sleep(GLANCE_EVERY).await;
+            let found = self.find(FileDisk::has_truncated_log).await;
+            (found.iter().filter(|it| !known.contains(*it))).for_each(|&it| save(it));
+            known = found;
         }
     }
 
     /// For a process that is about to end.
     pub async fn save_truncated(&self, host: &Host) {
         let look = tokio::time::timeout(LOOK_TIMEOUT, self.find(FileDisk::has_truncated_log));
-        checkpoint(host, look.await.unwrap_or_default()).await;
+        let found = look.await.unwrap_or_default();
+        found.iter().for_each(|&it| host.save_truncated_log(it));
+        checkpoint(host, found).await;
     }
 
     async fn find(&self, is_wanted: fn(&FileDisk, DatabaseId) -> bool) -> Vec<DatabaseId> {
@@ -69,4 +87,31 @@ async fn checkpoint(host: &Host, databases: Vec<DatabaseId>) {
         verify: false,
     };
     join_all((databases.into_iter()).map(|it| host.chore(host.me(), it, chore))).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use candor_disk::{BLOCK_BYTES, Buffer, Disk, FileId, FileKind};
+    use tokio::time::{Instant, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_truncated_log_is_noticed_soon_and_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let (database, kind) = (DatabaseId(0), FileKind::Log);
+        let files = DeletedFiles {
+            disk: FileDisk::open(folder.path()).unwrap().into(),
+            databases: vec![database],
+        };
+        let (log, data) = (FileId { database, kind }, Buffer::zeroed(BLOCK_BYTES));
+        files.disk.write(log, 0, &[data.into()]).unwrap();
+        std::fs::write(folder.path().join(log.to_string()), "").unwrap();
+        let (start, saved_at_ms) = (Instant::now(), RefCell::new(Vec::new()));
+        let save = |_| saved_at_ms.borrow_mut().push(start.elapsed().as_millis());
+        _ = timeout(Duration::from_secs(1), files.keep_glancing(save)).await;
+        assert_eq!(saved_at_ms.take(), [250]);
+    }
 }

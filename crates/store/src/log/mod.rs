@@ -43,6 +43,14 @@ pub(crate) struct Log {
     /// Records that recovery found beyond a hole, and that may yet join the log.
     islands: Vec<Run>,
     writer: Writer,
+    released: Option<Released>,
+}
+
+/// What the tail has given up since the start. Until that has recovered, no checkpoint can save it.
+struct Released {
+    start: LogPoint,
+    before_start: Option<Vec<u8>>,
+    records: Vec<Record>,
 }
 
 impl Log {
@@ -58,13 +66,18 @@ impl Log {
         let mut log = Self {
             tail: VecDeque::new(),
             tail_start: start,
-            before_tail: before_start,
+            before_tail: before_start.clone(),
             end: start,
             has_unread_end: false,
             durable: end.position,
             epochs,
             islands: Vec::new(),
             writer: Writer::new(end.position),
+            released: Some(Released {
+                start,
+                before_start,
+                records: Vec::new(),
+            }),
         };
         records.into_iter().for_each(|record| log.push(record));
         log.islands = islands;
@@ -157,6 +170,22 @@ impl Log {
                 known.extend_from_slice(&record.bytes()[(block - record.position()) as usize..]);
             }
             self.tail_start = record.end();
+            if let Some(released) = &mut self.released {
+                released.records.push(record);
+            }
+        }
+    }
+
+    pub fn forget_released(&mut self) {
+        self.released = None;
+    }
+
+    /// For a file that was truncated, and so has lost the unknown bytes of its first block too.
+    pub fn take_back_released(&mut self) {
+        if let Some(released) = &mut self.released {
+            (released.records.drain(..).rev()).for_each(|it| self.tail.push_front(it));
+            (self.tail_start, self.before_tail) = (released.start, released.before_start.clone());
+            self.give_up_start_of_block();
         }
     }
 

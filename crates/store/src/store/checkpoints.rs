@@ -116,11 +116,21 @@ impl Store {
             }
     }
 
-    /// If the log was truncated, a checkpoint saves what is applied, and the rest is written again.
+    /// A checkpoint saves what is applied, and the rest is written again. A copy that is recovering
+    /// can make no checkpoint, so it writes all again.
+    pub fn save_truncated_log(&mut self) {
+        let mut from = self.applied().position;
+        if self.is_recovering() {
+            self.log.take_back_released();
+            from = self.checkpoint().position.max(self.log.tail_start());
+        }
+        self.log.write_again_from(from);
+        self.request_checkpoint();
+    }
+
     pub(super) fn write_refused(&mut self, error: &DiskError) {
         if error.cause == Cause::Truncated && self.failure.is_none() {
-            self.log.write_again_from(self.applied().position);
-            self.request_checkpoint();
+            self.save_truncated_log();
             self.out.retry_refused();
         }
     }

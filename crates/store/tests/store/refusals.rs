@@ -114,6 +114,28 @@ fn a_truncated_log_takes_no_record_until_a_restart_would_find_it() {
 }
 
 #[test]
+fn a_recovering_copy_writes_a_truncated_log_again() {
+    let mut node = Node::leader();
+    node.edit(3, 1);
+    node.request_checkpoint();
+    node.settle();
+    (4..8).for_each(|page| _ = node.edit(page, 2));
+    let end = node.end();
+    node.reopen(OpenMode::Existing).unwrap();
+    for _ in 0..2 {
+        node.settle();
+        assert!(node.is_recovering() && node.applied().position > node.checkpoint().position);
+        node.truncate(FileKind::Log, 0);
+        node.save_truncated_log();
+    }
+    node.settle();
+    node.reopen(OpenMode::Existing).unwrap();
+    assert_eq!(node.end(), end);
+    node.restart();
+    node.assert_serves_all_but(&[]);
+}
+
+#[test]
 fn a_copy_cannot_be_created_on_a_full_disk_but_can_afterwards() {
     let (disk, cache) = (new_disk(0), PageCache::new(CACHE_BYTES));
     disk.inner().full(true);

@@ -1,0 +1,22 @@
+# A waiting copy left a truncated log unsaved
+
+**What broke.** All nodes restarted while etcd was down, and `log` was truncated on each. A clean stop 12 s later lost all mail since the last checkpoint, though memory still had it.
+
+**Found by** the tester of the core, in session 3.
+
+**Cause.** The look at an idle copy only asked for a checkpoint, and a copy that is still recovering can make none. Only a write to the log had anything written again,
+and then not the records that the start had already applied.
+
+**Fix.**
+- The look tells the store itself, which acts as it does when a write meets the truncation. So an idle copy also writes again what it has not yet applied.
+- A recovering copy keeps the records that it has applied, and writes the whole log since its checkpoint again.
+- The look for a truncation comes every 0.25 s, not every 5.
+
+**Wrong guess.** That asking for a checkpoint more often would do. An idle log counts as truncated until its next write, so that would make four checkpoints a second.
+
+**Cost.** Four `statx` calls a second for each copy. Until it has recovered, a copy keeps the records that its start has read. No format changes.
+
+**Left.** A crash before the look, or before the write has landed: [a-second-log-file.md](../a-second-log-file.md).
+A copy that has recovered, but whose checkpoints are held for a file that it could not read, does not save what it has applied.
+
+**Tests.** `test_a_copy_that_waits_after_a_restart_saves_their_mail_too`, `a_recovering_copy_writes_a_truncated_log_again` and `a_truncated_log_is_noticed_soon_and_once`.
