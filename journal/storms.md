@@ -14,7 +14,8 @@ its own two databases' log included, goes through one 40 MB/s queue with a 250 m
 ## Figures
 
 **`capped` no longer meets its limits**: on 509fc70 and ca4d6e9, affected reads had a p99 of 2.3 to 2.6 s, other reads and deliveries of 2.6 to 2.8 s, and
-repair took 55 to 58 s. The cause is not known. The figures below are older, and `all` still bears them out.
+repair took 55 to 58 s. Reads that wait for a repair now hold their account's turns and the node's passes, and the liar's actives may move to the capped node:
+[repairs-held-up-other-reads.md](bugs/repairs-held-up-other-reads.md). The figures below are older than those rules. `all` still bears them out, and `capped` does not.
 
 These are p99s in milliseconds, with the quiet phase's in brackets, on 32 cores and one disk. "Ahead of repair" counts only
 the affected reads that came before background repair could have reached them. Three runs each on an otherwise idle machine:
@@ -35,7 +36,7 @@ One run each on a second machine. The first four are plotted.
 |**unpaced**|6,277|5,280|12,585 (7)|10,743 (17)|611|a fifth in 60 s|
 |all, 397,846 pages (400,000 asked for)|18|95|5 (9)|11 (17)|27|108 s|
 
-Every paced run met the limits, except that ten times the pages take 108 s and not 60. Under the cap, the source's own two
+Every paced run then met the limits, except that ten times the pages take 108 s and not 60. Under the cap, the source's own two
 databases were slower too: deliveries 89 to 110, against about 63 when quiet.
 
 **With the machine overloaded by other work, the limits were missed**, on slightly earlier code. At load averages of 120

@@ -99,3 +99,32 @@ async fn a_search_result_that_waits_for_a_stalled_reader_is_counted() {
     let _stalled = stall(&world, &outflow, "NOOP", "SEARCH ALL").await;
     assert!(outflow.held_bytes() >= size_of::<u32>() << 17);
 }
+
+// Known issue, expected to fail: a session is not told that its read waits for a repair.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited behind the others")]
+async fn reads_that_wait_for_a_repair_hold_up_no_other_read_of_their_account() {
+    let ((world, _), outflow) = (World::with_messages(2).await, Outflow::default());
+    let mut repairing = world.clone();
+    repairing.delay = Duration::from_millis(500);
+    let mut clients = Vec::new();
+    for world in [&repairing; 8].into_iter().chain([&world]) {
+        let settings = Settings {
+            outflow: outflow.clone(),
+            ..Settings::default()
+        };
+        let mut client = world.connect(settings).await;
+        client.log_in().await;
+        client.run("EXAMINE INBOX").await;
+        clients.push(client);
+    }
+    let mut other = clients.pop().unwrap();
+    for client in &mut clients {
+        client.send("a FETCH 1 BODY[]\r\n").await;
+    }
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    let began = tokio::time::Instant::now();
+    other.run("FETCH 2 BODY[]").await;
+    let took = began.elapsed();
+    assert!(took.as_millis() < 50, "it waited behind the others");
+}
