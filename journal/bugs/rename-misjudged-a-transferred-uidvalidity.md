@@ -10,7 +10,6 @@
 
 **Cost.** Up to 10 more bytes in such a key.
 
-**Left.** A value above 3 × 2³⁰ still falls when another folder takes its name, since no fresh one is higher (`a_rename_onto_a_name_that_had_a_very_high_validity_raises_it`, expected to fail). Counting on from it could use up the account's ids. Beyond 4,096 names, a folder that was made here can take the name of a transferred one with the same value.
-In an account whose ids lie [beyond the clock](uidvalidity-beyond-the-clock-came-back.md), a folder that returns to its name is raised without need.
+**Left.** A value above 3 × 2³⁰ still falls when another folder takes its name, since no fresh one is higher (`a_rename_onto_a_name_that_had_a_very_high_validity_raises_it`, expected to fail). Counting on from it could use up the account's ids.
 
 **Tests.** `a_validity_above_all_fresh_ones_outlasts_a_rename_and_its_undoing`, `a_folder_does_not_pass_for_another_that_was_transferred_with_the_same_validity`.

@@ -6,12 +6,18 @@ account that was migrated with a UIDVALIDITY far ahead of the clock.
 
 **Cause.** A timeline keeps clear of earlier ones by counting from its epoch, which is near the clock. These ids are far above both.
 
-**Fix** (`model/validity.rs`). An account whose ids lie beyond any clock is shifted by an eighth of the epoch in every timeline, its own too. In a later timeline, a new account
-whose id would be 48 days ahead of the clock and the epoch starts out there. No earlier release gave such ids.
+**Fix** (`model/validity.rs`, `accounts::next_inbox`). An account whose ids lie beyond any clock is shifted by an eighth of the epoch in every timeline, its own too. A new account starts out there if its id would be
+24 days ahead of the clock and the epoch, or ahead at all while the graveyard's highest id is from an earlier timeline. The graveyard now says which timeline buried that. 509fc70 gave no such ids.
 
-**Test.** `a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it`.
+**Wrong guess.** 150d936 did this only in later timelines, and from 48 days on. So an account of the first timeline still fell, and one whose id was just ahead of the next epoch came back with the same value.
+It took such ids for a timeline's own. Found by the developer, by reading.
 
-**Cost.** None in the first timeline. There, an account that follows such a migration still has an id above the epoch and below that range, so a later timeline gives it a lower, though different, UIDVALIDITY.
+**Tests.** `a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it`, `a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it`,
+`a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clock`, `a_timelines_own_deletions_leave_its_uid_validities_near_the_clock`.
 
-**Still open.** If that id is at most 48 days ahead of the next timeline's epoch, an account that is undone and added again gets the same UIDVALIDITY
-(`a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it`). A timeline's own deletions leave such ids too, and if each of those sent the next account beyond the clocks, all would soon be there.
+**Cost.** Up to 5 more bytes in one record. More new accounts get values from 3,489,660,928 up: also those added by a node whose clock is 24 days behind an earlier deletion,
+and those added within 48 days of a restore or forced activation under an earlier release, if that also deleted or confirmed accounts. No existing value changes.
+
+**Still open.** An account that has ids ahead of the next epoch all the same, from an earlier release or a fast clock, gets a lower, though different, value
+(`a_new_timeline_raises_the_uid_validity_of_an_account_that_a_fast_clock_added`). It looks like any other, and no shift by id and epoch alone can help: at an epoch 48 days above its id it must stay 48 days, or the upgrade changes the values of all restored accounts.
+The epochs below that are more than the shifts that are left for them, so rising shifts must repeat, and two restores would give the same value for other mail.

@@ -61,8 +61,13 @@ pub(super) fn next_inbox(pages: &mut dyn ReadPages, now: Time) -> Result<FolderI
     let seed = now.unix_seconds.min(MAX_SEED) as u32;
     // An earlier timeline may have had an account of this name.
     let floor = seed.max(now.timeline.0);
-    // Then that one had this very id. Beyond the clocks, `validity` tells the two apart.
-    if now.timeline != Epoch(0) && inbox.0.saturating_sub(floor) > Epoch::TIMELINE_GAP {
+    // The next timeline must start well above this id, and no earlier one may have given it out.
+    // Beyond the clocks, `validity` sees to both.
+    let leeway = match graveyard::is_highest_of(pages, now.timeline)? {
+        true => Epoch::TIMELINE_GAP / 2,
+        false => 0,
+    };
+    if inbox.0 >= floor.saturating_add(leeway) {
         return Ok(FolderId(inbox.0.max(graveyard::ABOVE_ANY_FOLDER as u32)));
     }
     Ok(FolderId(inbox.0.max(floor)))
@@ -168,7 +173,7 @@ pub(super) fn delete(
     if let Some(tree) = tree {
         disk_space::release_all(pages, tree)?;
     }
-    graveyard::bury(pages, tree, FolderId(last.max(validity.0)))?;
+    graveyard::bury(pages, tree, FolderId(last.max(validity.0)), now.timeline)?;
     super::former::remember(pages, address, now.timeline)?;
     directory::delete(pages, address)
 }

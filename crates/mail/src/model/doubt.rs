@@ -32,7 +32,7 @@ pub(super) fn confirm(pages: &mut dyn WritePages, now: Time) -> Result<()> {
         return Ok(());
     }
     let last = accounts::next_inbox(pages, now)?;
-    graveyard::bury(pages, None, last)?;
+    graveyard::bury(pages, None, last, now.timeline)?;
     records::put(pages, TREE, CONFIRMED, &(now.timeline, last))
 }
 

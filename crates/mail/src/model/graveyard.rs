@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! key            value
-//! 0              the highest FolderId that any of them had, and any that `former` does not know
+//! 0              the highest FolderId that any of them had, any that `former` does not know, and a timeline
 //! 1, root u32    (empty) a tree that is still to be freed
 //! 2, address     what `former` remembers of the last of that address
 //! ```
 
-use candor_store::{Interrupt, PageId, ReadPages, WritePages};
+use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{KeyRange, Progress, Tree, TreeError};
 use serde::{Deserialize, Serialize};
@@ -34,10 +34,19 @@ struct Highest {
     /// Absent if an earlier release wrote this, which remembered nothing else of an account.
     #[serde(with = "trailing")]
     forgotten: Option<FolderId>,
+    /// The one that buried `folder`, if that is known.
+    #[serde(with = "trailing")]
+    timeline: Option<Epoch>,
 }
 
 pub(super) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
     Ok(records::get(pages, TREE, HIGHEST_FOLDER)?.unwrap_or(FolderId(0)))
+}
+
+/// Otherwise a timeline that was given up may have counted on from the same highest id.
+pub(super) fn is_highest_of(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
+    let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
+    Ok(highest.and_then(|it| it.timeline).unwrap_or(Epoch(0)) == timeline)
 }
 
 /// Any address may have had UIDVALIDITYs up to this one, without `former` knowing.
@@ -77,8 +86,12 @@ pub(super) fn bury_unknown(pages: &mut dyn WritePages, unix_seconds: u64) -> Res
 
 /// Any address may have had any source's UIDVALIDITY.
 fn doubt_all(pages: &mut dyn WritePages, folder: FolderId) -> Result<()> {
-    let forgotten = Some(FolderId(u32::MAX));
-    records::put(pages, TREE, HIGHEST_FOLDER, &Highest { folder, forgotten })?;
+    let highest = Highest {
+        folder,
+        forgotten: Some(FolderId(u32::MAX)),
+        timeline: None,
+    };
+    records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
     back_up(pages)
 }
 
@@ -86,11 +99,13 @@ pub(super) fn bury(
     pages: &mut dyn WritePages,
     tree: Option<Tree>,
     last_folder: FolderId,
+    timeline: Epoch,
 ) -> Result<()> {
     if last_folder.0 > highest_folder(pages)?.0 {
         let highest = Highest {
             folder: last_folder,
             forgotten: Some(highest_forgotten(pages)?),
+            timeline: Some(timeline),
         };
         records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
     }

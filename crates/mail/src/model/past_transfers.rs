@@ -29,7 +29,7 @@ pub(super) struct Past {
     /// That of the first transfer.
     pub timeline: Option<Epoch>,
     /// A folder that a transfer filled has given up its name.
-    has_parted: bool,
+    pub has_parted: bool,
     /// The only restore whose messages are taken.
     pub restorer: Option<TransferId>,
     pub vacated: Vacated,

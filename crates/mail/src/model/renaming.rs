@@ -106,7 +106,8 @@ impl Renaming {
         // It could take the name of the other folder that has its UIDVALIDITY, and pass for that one.
         let is_shared = before.origin.is_some_and(|it| it.is_validity_shared);
         let own = validity::original(&before);
-        if (is_shared || past.vacated.bars(pages, tree, new, (from, to), &before)?)
+        let (vacated, has_parted) = (&past.vacated, past.has_parted);
+        if (is_shared || vacated.bars(pages, tree, new, (from, to), &before, has_parted)?)
             && let Ok(next) = id_after(mailbox.header.last_folder)
         {
             (mailbox.header.last_folder, fresh) = (next, Some(UidValidity(next.0)));

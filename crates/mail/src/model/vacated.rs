@@ -30,7 +30,7 @@ pub(super) struct Vacated {
 #[derive(Serialize, Deserialize)]
 struct Left {
     highest: u32,
-    /// The folder that left last, if a transfer filled it. Its UIDVALIDITY alone does not say which it was.
+    /// The folder that left last, if a transfer filled it or it has no rank. `highest` does not say which it was.
     #[serde(with = "trailing")]
     last: Option<(FolderId, UidValidity)>,
 }
@@ -64,10 +64,11 @@ fn rank(validity: UidValidity) -> Option<u32> {
     (u64::from(validity.0) <= MAX_SEED).then_some(validity.0)
 }
 
-/// The highest value that may have left a name, if this folder is to keep its own there. Two
-/// transfers can bring the same one for different mail.
-fn tolerated(folder: &FolderState) -> Option<u32> {
-    rank(validity::original(folder))?.checked_sub(folder.origin.is_some().into())
+/// The highest value that may have left a name, if this folder is to keep its own there. A transfer
+/// can bring one that another folder has too, for different mail.
+fn tolerated(folder: &FolderState, may_have_twin: bool) -> Option<u32> {
+    let may_have_twin = may_have_twin || folder.origin.is_some();
+    rank(validity::original(folder))?.checked_sub(may_have_twin.into())
 }
 
 impl Vacated {
@@ -88,7 +89,7 @@ impl Vacated {
         }
         self.keyed += u32::from(known.is_none());
         let highest = known.map(|it| it.highest).max(rank(own)).unwrap_or(0);
-        let last = folder.origin.map(|_| (folder.id, own));
+        let last = (folder.origin.is_some() || rank(own).is_none()).then_some((folder.id, own));
         records::put(pages, tree, &key(name), &Left { highest, last })
     }
 
@@ -100,13 +101,24 @@ impl Vacated {
         name: &str,
         (from, to): (&str, &str),
         folder: &FolderState,
+        has_transferred_parted: bool,
     ) -> Result<bool> {
         let Some(left) = records::get::<Left>(pages, tree, &key(name))? else {
-            return Ok(self.overflow.bars(name, (from, to), tolerated(folder)));
+            // The small record does not say which folder left.
+            let rename = Some((from, to)).filter(|_| !has_transferred_parted);
+            let tolerated = tolerated(folder, has_transferred_parted);
+            return Ok(self.overflow.bars(name, rename, tolerated));
         };
+        let own = validity::original(folder);
         Ok(match left.last {
-            Some((id, own)) if own == validity::original(folder) => id != folder.id,
-            _ => Some(left.highest) > tolerated(folder),
+            Some((id, its)) if its == own => id != folder.id,
+            // Among ids beyond the clocks, the last to leave had the highest.
+            Some((id, its)) if rank(UidValidity(id.0)).is_none() && id.0 <= its.0 => {
+                folder.origin.is_some() || its.0 > own.0
+            }
+            // An earlier release wrote this for such an id.
+            None if left.highest == 0 => true,
+            last => Some(left.highest) > tolerated(folder, last.is_some()),
         })
     }
 }
@@ -123,16 +135,16 @@ impl Overflow {
         self.departures.push(Departure { from, to, highest });
     }
 
-    fn bars(&self, name: &str, (from, to): (&str, &str), tolerated: Option<u32>) -> bool {
+    fn bars(&self, name: &str, rename: Option<(&str, &str)>, tolerated: Option<u32>) -> bool {
         let parents = name
             .match_indices(SEPARATOR)
             .map(|(end, _)| hash(&name[..end]));
         let (parents, name) = (Vec::from_iter(parents), hash(name));
         // What went the other way has kept its UIDVALIDITY since, or has a higher one.
-        let reverse = (hash(to), Some(hash(from)));
+        let reverse = rename.map(|(from, to)| (hash(to), Some(hash(from))));
         let had_it = |it: &&Departure| {
             (it.from == name || (it.to.is_some() && parents.contains(&it.from)))
-                && (it.from, it.to) != reverse
+                && Some((it.from, it.to)) != reverse
         };
         let highest = self.departures.iter().filter(had_it).map(|it| it.highest);
         highest.chain(self.floor).max() > tolerated
@@ -147,10 +159,10 @@ mod tests {
     fn a_name_that_is_no_longer_listed_still_bars_lower_values() {
         let mut vacated = Overflow::default();
         for number in 0..=MAX_DEPARTURES as u32 {
-            assert!(!vacated.bars("unused", ("a", "unused"), Some(1)));
+            assert!(!vacated.bars("unused", Some(("a", "unused")), Some(1)));
             vacated.note(&number.to_string(), None, UidValidity(10 + number));
         }
-        assert!(vacated.bars("0", ("a", "0"), Some(9)));
-        assert!(!vacated.bars("0", ("a", "0"), Some(11)));
+        assert!(vacated.bars("0", Some(("a", "0")), Some(9)));
+        assert!(!vacated.bars("0", Some(("a", "0")), Some(11)));
     }
 }

@@ -8,8 +8,8 @@
 //! A folder that a transfer filled has its source's UIDVALIDITY in place of its id. A later timeline
 //! shifts that by as much as it does the ids. The same goes for one that a rename has raised.
 //!
-//! After a loss, ids lie beyond any clock, and so beyond any timeline's epoch. Each timeline shifts all
-//! such accounts alike, its own too, since one that was given up may have had their ids.
+//! After a loss, or if they would be far ahead, ids lie beyond any clock and any timeline's epoch. Each
+//! timeline shifts all such accounts alike, its own too, since one that was given up may have had their ids.
 //!
 //! Nothing is written for this. The log says which timeline it is in, on every copy alike.
 

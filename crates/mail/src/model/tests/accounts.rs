@@ -295,7 +295,7 @@ fn a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it() {
             let now = lone.unix_seconds;
             let bury = |pages: &mut dyn candor_store::WritePages| match is_after_loss {
                 true => graveyard::bury_unknown(pages, now),
-                false => graveyard::bury(pages, None, FolderId(3_000_000_000)),
+                false => graveyard::bury(pages, None, FolderId(3_000_000_000), Epoch(0)),
             };
             lone.write(bury).unwrap();
             lone.must(ANN, create_accounts(["older@example.org"]));
@@ -320,12 +320,10 @@ fn a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it() {
     }
 }
 
-// Known issue, expected to fail: another shift would change what earlier releases have shown.
 #[test]
-#[should_panic(expected = "its UIDVALIDITY fell")]
 fn a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clock() {
     let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
-    (lone.write(|pages| graveyard::bury(pages, None, FolderId(3_000_000_000)))).unwrap();
+    (lone.write(|pages| graveyard::bury(pages, None, FolderId(3_000_000_000), Epoch(0)))).unwrap();
     lone.must(ANN, Change::DeleteAccount);
     lone.must(ANN, create_accounts([ANN]));
     let before = lone.open(ANN, INBOX).folder.uid_validity.0;
@@ -334,20 +332,50 @@ fn a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clo
     assert!(after > before, "its UIDVALIDITY fell");
 }
 
-// Known issue, expected to fail: nothing tells these ids from the timeline's own.
+// Known issue, expected to fail: another shift would change what earlier timelines have shown.
 #[test]
-#[should_panic(expected = "its UIDVALIDITY came back")]
+#[should_panic(expected = "its UIDVALIDITY fell")]
+fn a_new_timeline_raises_the_uid_validity_of_an_account_that_a_fast_clock_added() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let now = std::mem::replace(&mut lone.unix_seconds, 3_000_000_000);
+    lone.must(ANN, Change::DeleteAccount);
+    lone.must(ANN, create_accounts([ANN]));
+    let before = lone.open(ANN, INBOX).folder.uid_validity.0;
+    lone.lead_in(Epoch(now as u32 + Epoch::TIMELINE_GAP));
+    let after = lone.open(ANN, INBOX).folder.uid_validity.0;
+    assert!(after > before, "its UIDVALIDITY fell");
+}
+
+#[test]
 fn a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it() {
     let added = |is_later| {
         let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
         let epoch = lone.unix_seconds as u32 + Epoch::TIMELINE_GAP;
-        (lone.write(|pages| graveyard::bury(pages, None, FolderId(epoch + 1000)))).unwrap();
+        let highest = FolderId(epoch + 1000);
+        (lone.write(|pages| graveyard::bury(pages, None, highest, Epoch(0)))).unwrap();
         lone.must(ANN, Change::DeleteAccount);
         if is_later {
             lone.lead_in(Epoch(epoch));
         }
         lone.must(ANN, create_accounts([ANN]));
-        lone.open(ANN, INBOX).folder.uid_validity
+        let validity = lone.open(ANN, INBOX).folder.uid_validity.0;
+        assert!(
+            validity != highest.0 + 1,
+            "an earlier release gave that one"
+        );
+        validity
     };
-    assert!(added(false) != added(true), "its UIDVALIDITY came back");
+    assert!(added(false) < added(true), "its UIDVALIDITY came back");
+}
+
+#[test]
+fn a_timelines_own_deletions_leave_its_uid_validities_near_the_clock() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    let epoch = lone.unix_seconds as u32 + Epoch::TIMELINE_GAP;
+    lone.lead_in(Epoch(epoch));
+    for change in [Change::DeleteAccount, Change::ConfirmAccounts] {
+        lone.must(ANN, change);
+        lone.must(ANN, create_accounts([ANN]));
+        assert!(lone.open(ANN, INBOX).folder.uid_validity.0 < epoch + 10);
+    }
 }

@@ -4,7 +4,7 @@ use candor_tree::KeyRange;
 
 use super::support::*;
 use super::transfers::{FIRST, KEPT, SECOND, finish};
-use crate::model::{keys, mailbox::Mailbox, records, vacated::MAX_KEYED};
+use crate::model::{graveyard, keys, mailbox::Mailbox, records, vacated::MAX_KEYED};
 use crate::*;
 
 impl Lone {
@@ -165,6 +165,60 @@ fn a_folder_does_not_pass_for_another_that_was_transferred_with_the_same_validit
         lone.must(ANN, rename("Play", "Work"));
         assert!(lone.validity("Work").0 > KEPT.0);
     }
+}
+
+/// As when a folder's export is migrated back beside it.
+#[test]
+fn a_folder_that_was_made_here_does_not_pass_for_a_transferred_one() {
+    for (used, is_reused) in [(0, false), (0, true), (MAX_KEYED, false)] {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        lone.use_up_names(0..used);
+        lone.must(ANN, create_folder("Play"));
+        let shared = lone.validity("Play");
+        lone.transfer("Work", shared);
+        lone.must(ANN, delete_folder("Work"));
+        if is_reused {
+            lone.transfer("Work", KEPT);
+            lone.must(ANN, delete_folder("Work"));
+        }
+        lone.must(ANN, rename("Play", "Work"));
+        assert!(lone.validity("Work").0 > shared.0, "{used} {is_reused}");
+    }
+}
+
+#[test]
+fn nor_does_a_transferred_one_that_seems_to_undo_a_rename() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    lone.use_up_names(0..MAX_KEYED);
+    lone.transfer("Work", KEPT);
+    lone.must(ANN, rename("Work", "Play"));
+    lone.must(ANN, delete_folder("Play"));
+    lone.transfer("Play", KEPT);
+    lone.must(ANN, rename("Play", "Work"));
+    assert!(lone.validity("Work").0 > KEPT.0);
+}
+
+#[test]
+fn beyond_the_clocks_too_a_rename_raises_only_what_would_fall() {
+    let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+    (lone.write(|pages| graveyard::bury_unknown(pages, 0))).unwrap();
+    lone.must(ANN, Change::DeleteAccount);
+    lone.must(ANN, create_accounts([ANN]));
+    let [_, middle, newest] = ["a", "b", "c"].map(|name| {
+        lone.must(ANN, create_folder(name));
+        lone.validity(name)
+    });
+    for (from, to) in [("b", "x"), ("x", "b")] {
+        lone.must(ANN, rename(from, to));
+        assert_eq!(lone.validity(to), middle);
+    }
+    lone.must(ANN, rename("c", "x"));
+    assert_eq!(lone.validity("x"), newest);
+    lone.must(ANN, rename("a", "c"));
+    assert!(lone.validity("c").0 > newest.0);
+    lone.transfer("Work", KEPT);
+    lone.must(ANN, rename("Work", "a"));
+    assert!(lone.validity("a").0 > newest.0);
 }
 
 #[test]
