@@ -166,3 +166,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_diverged_copy_supplies_a_page_before_it_makes_way` and `a_supplied_page_outlasts_the_loss_of_two_disk_caches` are no longer expected to fail. `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up` look for the lost page when the copy is set aside, not at their deadline. `Sabotage::SetAsideAtOnce` also stops the reading of that copy | [Repair now gets the page from the log that was set aside](bugs/repair-did-not-read-what-was-set-aside.md), which both now demand. The same steps and deadlines. Not yet checked by another |
 | `forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced` shares its set-up with a new test | The same seed, steps and assertions. Not yet checked by another |
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` knows that the backed-up id was used by the value 3,489,660,928, where it wanted one within 10 of the source's | An account that far ahead now starts [beyond the clocks](bugs/uidvalidity-beyond-the-clock-came-back.md). The same steps, and the value must still be above the source's. Not yet checked by another |
+| `test_a_removed_nodes_admin_token_opens_nothing` takes the token from the removed node's config, and is no longer expected to fail | It used that of `cluster.json`, which is now the operator's alone and must stay valid. Its old steps, on configs with one token, are `test_a_token_that_a_removed_node_shared_opens_nothing`, still expected to fail. Not yet checked by another |

@@ -1,8 +1,10 @@
 """Bugs that are still open. What is in `setUp` must succeed: only the verdict is expected to fail."""
 
 import os
+import re
 import time
 import unittest
+from pathlib import Path
 
 import test_members
 from harness import mail
@@ -69,14 +71,21 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
     def setUp(self):
         super().setUp()
         self.start(nodes=4, databases=1, users=1).wait_healthy()
+        for node in self.cluster.nodes:
+            config = Path(node.entry["config"])
+            shared = f'admin_token = "{node.token}"'
+            config.write_text(re.sub(r"(?ms)^admin_token = .*?^\]$", shared, config.read_text()))
+            node.kill()
+            node.start()
+        self.cluster.wait_healthy()
         (removed,) = self.strangers()
         self.succeed("node drain", removed.id, "--wait")
         self.succeed("node remove", removed.id)
         self.code, _ = self.cluster.others(removed)[0].http("GET", "/v1/status", f"Bearer {removed.token}")
 
-    # Known issue: all nodes have the same, and only the operator can change it.
+    # Known issue: an earlier release gave all nodes the same, and only the operator can change it.
     @unittest.expectedFailure
-    def test_a_removed_nodes_admin_token_opens_nothing(self):
+    def test_a_token_that_a_removed_node_shared_opens_nothing(self):
         self.assertEqual(self.code, 401)
 
 

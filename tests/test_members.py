@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import tomllib
 from pathlib import Path
 
 from harness import mail
@@ -183,6 +184,32 @@ class MissedRemoval(Fleet, Moves, ClusterCase):
         listed = lambda: [node["id"] for node in self.away.status()["nodes"]]
         wait_until(lambda: self.removed.id not in listed(), "word of the removal")
         wait_until(lambda: self.away.id not in linked(self.removed), "the link to end")
+
+
+class Tokens(Fleet, Moves, ClusterCase):
+    uses_etcd = True
+
+    def test_a_removed_nodes_admin_token_opens_nothing(self):
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (removed,) = self.strangers()
+        others = self.cluster.others(removed)
+        self.succeed("node add", f"127.0.0.1:{claim_ports()}")
+        texts = {id: (self.cluster.dir / f"node{id}/config.toml").read_text() for id in range(1, 6)}
+        tokens = {id: tomllib.loads(text)["cluster"]["admin_token"] for id, text in texts.items()}
+        tokens[0] = self.cluster.description["admin_token"]
+        for id, text in texts.items():
+            self.assertEqual([holder for holder, token in tokens.items() if token in text], [id])
+
+        def refused(node):
+            codes = {id: node.http("GET", "/v1/users", f"Bearer {it}")[0] for id, it in tokens.items()}
+            return {id for id, code in codes.items() if code == 401}
+
+        wait_until(lambda: not any(map(refused, others)), "every token to open every node")
+        for id in (5, removed.id):
+            self.succeed("node drain", id, "--wait")
+            self.succeed("node remove", id)
+        gone = {5, removed.id}
+        wait_until(lambda: all(refused(node) == gone for node in others), "those tokens to end")
 
 
 class Moved(Fleet, ClusterCase):

@@ -1,16 +1,18 @@
-# A removed node keeps the admin token
+# A removed node kept the admin token
 
-**Open.** Whoever has a removed node's config can use the admin port, until the operator changes `admin_token`. **Found by** review.
-`test_a_removed_nodes_admin_token_opens_nothing` shows it, and is expected to fail.
+Whoever had a removed node's config could use the admin port, until the operator changed `admin_token`. **Found by** review.
 
-**Cause.** A cluster has one token, which every node must take from the operator's scripts, and which is in each config.
+**Cause.** A cluster had one token, which was in each config.
 
-**Why no node can fix it.** A request from the removed host has the same bytes as one from those scripts. To refuse the one is to refuse the other.
+**Fix** (`config/tokens.rs`). `init`, `dev` and `node add` give each node a token of its own, and the hashes of the others. An added node's hash travels with the membership. A token is refused once its node is removed.
+The operator's, in `admin.token` or `cluster.json`, is on no node. `node remove` names the secrets to change if the config cannot be wiped.
 
-| option | why not |
-|---|---|
-| `node remove` changes the token | It locks out every script, unasked. Nodes do not write their configs, and one that is down would go on with the old token |
-| Refuse the removed node's address | The file can be used from anywhere, and several nodes, or the operator, may share an address |
-| A token for each node, or only a hash in the configs | It would help new clusters, but is a new scheme of credentials. The token of any existing cluster is on the removed disk already, with `peer_secret`, `storage_secret` and the key for etcd |
+**Tests.** `test_a_removed_nodes_admin_token_opens_nothing`, `a_token_counts_until_its_node_is_removed_or_the_configs_own_is_changed`.
 
-None of these was built. **What helps:** `node remove` says to wipe the config. Otherwise change the token in each config, and restart one node at a time. In a trial mail flowed after each restart, and the old token then got `401` everywhere.
+**Cost.** A new key in configs, which earlier releases refuse, and one in the membership. `--config` with a removed node's file gets `401`. A node that has not heard of an added one refuses its token.
+One whose disk hangs at its start refuses other nodes' tokens, after 15 s.
+
+**Wrong guesses.** That no fix was possible. And that configs could hold only a hash: `candor status --config node1.toml` would then not work on the hosts.
+
+**Still open** where all configs have the same token (`test_a_token_that_a_removed_node_shared_opens_nothing`). A request from the removed host then has the same bytes as one from the operator's scripts,
+and nodes do not write their configs. [The operator can change them](../../docs/tls.md#renewing). The removed disk also has `peer_secret`, `storage_secret` and the key for etcd.

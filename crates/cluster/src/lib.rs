@@ -22,7 +22,7 @@ pub use links::{
     Lane, LinkHandler, LinkSettings, Links, MAX_FRAME_BYTES, Parts, PeerTls, Secret,
     after_ready_tasks, certified_name,
 };
-pub use membership::{Member, Membership};
+pub use membership::{Member, Membership, TokenHash};
 pub use storage_secret::StorageSecret;
 
 #[cfg(feature = "fuzzing")]

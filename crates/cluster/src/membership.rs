@@ -12,7 +12,14 @@ use serde::{Deserialize, Serialize};
 pub struct Membership {
     pub added: BTreeMap<NodeId, Member>,
     pub removed: BTreeSet<NodeId>,
+    /// Of the nodes that were added.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub token_hashes: BTreeSet<TokenHash>,
 }
+
+/// Who holds an admin token, and its hash in hexadecimal.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenHash(pub NodeId, pub String);
 
 /// Where others reach a node, as `host:port`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,12 +34,14 @@ pub struct Member {
 impl Membership {
     /// Returns whether anything was new. An entry that both have stays as it is here.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let before = (self.added.len(), self.removed.len());
+        let size = |it: &Self| it.added.len() + it.removed.len() + it.token_hashes.len();
+        let before = size(self);
         for (&node, member) in &other.added {
             self.added.entry(node).or_insert_with(|| member.clone());
         }
         self.removed.extend(&other.removed);
-        before != (self.added.len(), self.removed.len())
+        self.token_hashes.extend(other.token_hashes.iter().cloned());
+        before != size(self)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,12 +1,12 @@
 //! Adds a node to the cluster, or removes one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_cluster::{Coordinator, Member, Orders};
+use candor_cluster::{Coordinator, Member, Orders, TokenHash};
 use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_planner::COPIES;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
 use super::{ApiError, Shared};
-use crate::config::{check_host_and_port, check_rack_name};
+use crate::config::{check_host_and_port, check_rack_name, new_token, token_hash};
 
 /// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
 const SKIPS: Range<u32> = 1_000..10_000_000;
@@ -27,6 +27,14 @@ pub struct Added {
     pub id: NodeId,
     /// What its config must list: every node that the cluster has, or was made with.
     pub nodes: BTreeMap<NodeId, Member>,
+    /// Absent if all nodes have the same.
+    pub token: Option<OwnToken>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OwnToken {
+    pub admin_token: String,
+    pub token_hashes: BTreeSet<TokenHash>,
 }
 
 /// The same request again gives the same id, so one whose answer was lost can be repeated.
@@ -46,7 +54,7 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
         true => random_skip(),
         false => 1,
     };
-    let mut id = NodeId(0);
+    let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
     let change = |orders: &mut Orders| {
         overseer.learn(&orders.members);
         orders.members.merge(&overseer.membership());
@@ -75,13 +83,23 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             }
         };
         orders.members.added.insert(id, member.clone());
+        let hash = token.as_ref().map(|it| token_hash(id, it));
+        orders.members.token_hashes.extend(hash);
         Ok(())
     };
     let orders = admin.coordinator.change_orders(change).await?;
     overseer.learn(&orders.members);
     let (mut nodes, first) = (overseer.members(), &admin.host().layout().nodes);
     nodes.retain(|id, _| first.contains(id) || !orders.members.removed.contains(id));
-    Ok(Json(Added { id, nodes }))
+    let token = token.map(|admin_token| {
+        let mut token_hashes = overseer.valid_tokens();
+        token_hashes.insert(token_hash(id, &admin_token));
+        OwnToken {
+            admin_token,
+            token_hashes,
+        }
+    });
+    Ok(Json(Added { id, nodes, token }))
 }
 
 /// Whether any of these nodes may know of numbers that the coordinator has forgotten. A node that

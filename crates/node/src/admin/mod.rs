@@ -54,8 +54,6 @@ pub struct Admin {
     pub overseer: Overseer,
     pub shutdown: Shutdown,
     pub passwords: Passwords,
-    /// Hashes compare in constant time, whatever the lengths of the tokens.
-    pub token_hash: blake3::Hash,
     /// Only on a node that was started with faulty disks.
     pub injector: Option<Arc<faults::Injector>>,
     /// By protocol.
@@ -174,8 +172,7 @@ async fn authorize(
     let header = request.headers().get(AUTHORIZATION);
     match header.and_then(|header| header.to_str().ok()?.split_once(' ')) {
         Some((scheme, token))
-            if scheme.eq_ignore_ascii_case("Bearer")
-                && blake3::hash(token.as_bytes()) == admin.token_hash =>
+            if scheme.eq_ignore_ascii_case("Bearer") && admin.overseer.takes_token(token).await =>
         {
             Ok(next.run(request).await)
         }

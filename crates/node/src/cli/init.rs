@@ -45,7 +45,7 @@ pub struct Options {
     /// Node N keeps its mail in this folder's `nodeN`
     #[arg(long, value_name = "DIR", default_value = "/var/lib/candor")]
     data_dir: PathBuf,
-    /// Where to write the CA, and node1.toml with its folder node1-tls, and so on
+    /// Where to write the CA, admin.token, and node1.toml with its folder node1-tls, and so on
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
     #[command(flatten)]
@@ -84,6 +84,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     }
     let cluster = Cluster {
         keys: Keys::generate(),
+        token_hashes: Default::default(),
         databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
         log_mib: LOG_MIB,
         first_racks: number_racks(racks),
@@ -97,7 +98,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let file_of = |node: NodeId| options.out.join(format!("node{node}.toml"));
     let ca = certificates::authority_files(&options.out);
     let files = hosts.iter().map(|(id, _)| file_of(*id));
-    let mut files = files.chain([ca.key.clone(), ca.certificate.clone()]);
+    let token = options.out.join("admin.token");
+    let mut files = files.chain([ca.key.clone(), ca.certificate.clone(), token.clone()]);
     if let Some(file) = files.find(|file| file.exists()) {
         let file = file.display();
         bail!("{file} exists, and may hold a cluster's only keys; nothing was written");
@@ -105,6 +107,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     std::fs::create_dir_all(&options.out)
         .with_context(|| format!("cannot create {}", options.out.display()))?;
     certificates::create_authority(&ca)?;
+    files::create_private(&token, &format!("{}\n", cluster.keys.admin_token))
+        .with_context(|| format!("cannot write {}", token.display()))?;
     for (node, host) in hosts {
         let folder = format!("node{node}-tls");
         let earlier = options.hosts[..node.0 as usize - 1].iter();
@@ -127,7 +131,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             proxies: Proxies::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
-            cluster: cluster.clone(),
+            cluster: cluster.as_given_to(node),
         };
         certificates::equip(&config, &ca, &options.out.join(&folder), &[])?;
         let file = file_of(node);
@@ -148,8 +152,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
          Keep a copy of one file: stored mail cannot be read without its storage_secret.\n\
          LMTP takes mail only from lmtp_networks, in each file.\n\
          Keep {} off the nodes: only `candor certify` needs it.\n\
+         So too {}, which is for your scripts: a node's own token ends with its removal.\n\
          Mail apps will not trust mail.pem until you replace it, and mail.key, with your own.",
-        ca.key.display()
+        ca.key.display(),
+        token.display()
     ));
     Ok(())
 }

@@ -52,7 +52,7 @@ impl Add {
         };
         let (client, member) = (self.target.client()?, self.host.member());
         let answer = client.change(Method::POST, &["nodes"], &member).await?;
-        let Added { id, nodes } = answer.json().await?;
+        let Added { id, nodes, token } = answer.json().await?;
 
         let name = format!("node{id}");
         let (folder, file, tls, data_dir) = match dev_dir.map(|dir| dir.join(&name)) {
@@ -86,6 +86,10 @@ impl Add {
             .filter(|it| !first.contains(it))
             .collect();
         config.cluster.members = nodes;
+        if let Some(token) = token {
+            config.cluster.keys.admin_token = token.admin_token;
+            config.cluster.token_hashes = token.token_hashes;
+        }
         let file = folder.join(file);
         let write = || {
             ensure!(!file.exists(), "it exists");
@@ -125,7 +129,8 @@ pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::
     client.change(Method::DELETE, &path, &removal).await?;
     say(format_args!(
         "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
-         are. Its own config holds the cluster's secrets, so wipe that."
+         are. Its own config holds the cluster's secrets, so wipe that. If you cannot, change \
+         `peer_secret`, and `admin_token` too if other configs have the same: see docs/tls.md."
     ));
     Ok(())
 }

@@ -11,13 +11,14 @@ mod repair;
 mod security;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use candor_cluster::{CoordinatorAddress, FirstRacks, Layout, Secret, StorageSecret};
+use candor_cluster::{CoordinatorAddress, FirstRacks, Layout, Secret, StorageSecret, TokenHash};
 use candor_replica::{NodeId, RepairSettings};
 use candor_tls::Connector;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,7 @@ pub use fleet::{FleetSettings, check_host_and_port, check_rack_name, number_rack
 pub use proxies::Proxies;
 pub use repair::RepairTable;
 pub use security::{Network, NodeFiles, Security, TlsFiles};
+pub use tokens::{OPERATOR, new_token, token_hash};
 
 pub const DEFAULT_CACHE_MIB: u64 = 1024;
 pub const MAX_CACHE_MIB: u64 = 1 << 24;
@@ -86,10 +88,11 @@ pub const NO_STORAGE_SECRET: &str = "there is no `storage_secret`. If this clust
     format 3, its mail has format 2 or older, which this program cannot read; run the Candor that \
     wrote it. Otherwise copy the secret from another node's config. Nothing was changed";
 
-/// The part that is the same on every node.
+/// The part that is the same on every node, but for the admin token.
 #[derive(Clone, PartialEq)]
 pub struct Cluster {
     pub keys: Keys,
+    pub token_hashes: BTreeSet<TokenHash>,
     pub databases: u32,
     pub log_mib: u64,
     pub first_racks: FirstRacks,
@@ -192,7 +195,7 @@ impl Keys {
             cluster_id: random_bytes(),
             storage_secret: random_bytes(),
             peer_secret: random_bytes(),
-            admin_token: hex::encode(random_bytes::<24>()),
+            admin_token: new_token(),
         }
     }
 }

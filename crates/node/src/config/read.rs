@@ -95,6 +95,8 @@ struct ClusterTable {
     storage_secret: Option<Spanned<String>>,
     peer_secret: Spanned<String>,
     admin_token: Spanned<String>,
+    #[serde(default)]
+    token_hashes: BTreeSet<TokenHash>,
 }
 
 #[derive(Deserialize)]
@@ -150,6 +152,7 @@ impl Document {
         let (tls, security) = self.protection(folder)?;
         let cluster = Cluster {
             keys: self.cluster.keys()?,
+            token_hashes: self.cluster.token_hashes.clone(),
             databases: *self.cluster.databases.get_ref(),
             log_mib: within(&self.cluster.log_mib, 1..=MAX_LOG_MIB)?,
             first_racks: self.cluster.first_racks.clone(),

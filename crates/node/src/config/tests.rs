@@ -64,6 +64,7 @@ fn example() -> Config {
         }),
         cluster: Cluster {
             keys: Keys::generate(),
+            token_hashes: Default::default(),
             databases: 6,
             log_mib: 64,
             first_racks: FirstRacks::new(vec![1, 2, 3]),
@@ -103,6 +104,34 @@ fn what_is_written_reads_back_the_same() {
     assert!(Config::parse(&config.to_toml(), Path::new(FILE)).unwrap() == config);
     config.cluster.coordinator = CoordinatorChoice::BuiltIn("127.0.0.1:9".into());
     assert!(Config::parse(&config.to_toml(), Path::new(FILE)).unwrap() == config);
+}
+
+#[test]
+fn a_token_counts_until_its_node_is_removed_or_the_configs_own_is_changed() {
+    let mut config = example();
+    let (operators, mut known) = (
+        config.cluster.clone(),
+        candor_cluster::Membership::default(),
+    );
+    known.token_hashes = [2, 4].map(|id| token_hash(NodeId(id), "added")).into();
+    known.removed.insert(NodeId(3));
+    let shared = |token| [token_hash(OPERATOR, token)].into();
+    assert_eq!(
+        operators.valid_tokens(&known),
+        shared(&operators.keys.admin_token)
+    );
+
+    config.cluster = operators.as_given_to(NodeId(1));
+    assert!(!config.to_toml().contains(&operators.keys.admin_token));
+    let mut read = Config::parse(&config.to_toml(), Path::new(FILE)).unwrap();
+    let holders = read
+        .cluster
+        .valid_tokens(&known)
+        .into_iter()
+        .map(|it| it.0.0);
+    assert_eq!(Vec::from_iter(holders), [0, 1, 2, 4]);
+    read.cluster.keys.admin_token = "changed".into();
+    assert_eq!(read.cluster.valid_tokens(&known), shared("changed"));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! From a [`Config`] to TOML, with comments for whoever edits it next.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
+use candor_cluster::TokenHash;
 use candor_tls::PairFiles;
 use toml::Value;
 
@@ -62,7 +64,7 @@ scrub_every_seconds = {scrub_every_seconds}
 # While a database has fewer than three sound copies, the others keep its log, in this share of the disk.
 kept_log_percent = {kept_log_percent}
 
-# All that follows is the same on every node.
+# All that follows is the same on every node, but for the admin token.
 
 [cluster]
 # These, and the ids of the first nodes, are fixed once the cluster has started.
@@ -73,7 +75,7 @@ log_mib = {log_mib}
 storage_secret = "{storage_secret}"
 peer_secret = "{peer_secret}"
 admin_token = {admin_token}
-
+{token_hashes}
 {fleet}
 [coordinator]
 {coordinator}{archive}"#,
@@ -115,6 +117,7 @@ admin_token = {admin_token}
             storage_secret = hex::encode(cluster.keys.storage_secret),
             peer_secret = hex::encode(cluster.keys.peer_secret),
             admin_token = quoted(&cluster.keys.admin_token),
+            token_hashes = token_lines(&cluster.token_hashes),
         );
         for (id, member) in &cluster.members {
             let (peer, admin) = (quoted(&member.peer), quoted(&member.admin));
@@ -129,6 +132,18 @@ admin_token = {admin_token}
         }
         text
     }
+}
+
+fn token_lines(hashes: &BTreeSet<TokenHash>) -> String {
+    if hashes.is_empty() {
+        return String::new();
+    }
+    let line = |TokenHash(holder, hash): &_| format!("    [{holder}, \"{hash}\"],\n");
+    format!(
+        "# Each node's token, and the operator's as 0. If `admin_token` is none of them, only it counts.\n\
+         token_hashes = [\n{}]\n",
+        String::from_iter(hashes.iter().map(line))
+    )
 }
 
 fn path_line(name: &str, path: &Path) -> String {

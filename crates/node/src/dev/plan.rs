@@ -60,6 +60,7 @@ impl Plan {
         let built_in = (options.etcd.is_empty()).then_some(SocketAddr::new(LOOPBACK, last_port));
         let cluster = Cluster {
             keys: identity.keys.clone(),
+            token_hashes: Default::default(),
             databases: identity.databases,
             first_racks,
             added: changes.added.into_keys().collect(),
@@ -98,7 +99,7 @@ impl Plan {
             proxies: Proxies::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
-            cluster: cluster.clone(),
+            cluster: cluster.as_given_to(node),
         });
         Ok(Self {
             dir: dir.to_owned(),

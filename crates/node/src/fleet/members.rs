@@ -1,19 +1,21 @@
 //! Follows the set of nodes. The coordinator, the data folder and the config each know part or all
 //! of it, and a node puts back into the first two whatever they lack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use candor_cluster::{CoordinatorError, Member, Membership, Orders, Roster};
+use candor_cluster::{CoordinatorError, Member, Membership, Orders, Roster, TokenHash};
 use candor_replica::NodeId;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Overseer;
+use crate::config::{OPERATOR, token_hash};
 use crate::server::DataFolder;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const READ_PATIENCE: Duration = Duration::from_secs(15);
 /// No watch shows a record that was deleted.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -27,6 +29,31 @@ impl Overseer {
         let mut members = self.membership().added;
         members.extend(self.0.cluster.members.clone());
         members
+    }
+
+    pub fn has_own_token(&self) -> bool {
+        self.0.cluster.lists_own_token()
+    }
+
+    pub fn valid_tokens(&self) -> BTreeSet<TokenHash> {
+        self.0.cluster.valid_tokens(&self.0.membership.borrow())
+    }
+
+    /// Only hashes are compared, so the time that it takes tells nothing of a token.
+    pub async fn takes_token(&self, token: &str) -> bool {
+        let TokenHash(_, hash) = token_hash(OPERATOR, token);
+        let holder = || Some(self.valid_tokens().into_iter().find(|it| it.1 == hash)?.0);
+        // The data folder may know that another node was added or removed. But its disk may hang.
+        if !holder().is_some_and(|it| it == OPERATOR || it == self.0.host.me()) {
+            let mut has_read = self.0.has_read_members.subscribe();
+            if timeout(READ_PATIENCE, has_read.wait_for(|it| *it))
+                .await
+                .is_err()
+            {
+                return false;
+            }
+        }
+        holder().is_some()
     }
 
     pub fn learn(&self, news: &Membership) {
@@ -91,6 +118,7 @@ impl Overseer {
         let mut saved = loaded.unwrap_or_default();
         self.learn(&saved);
         roster.note_removals_read();
+        self.0.has_read_members.send_replace(true);
         loop {
             let known = changes.borrow_and_update().clone();
             if known != saved {

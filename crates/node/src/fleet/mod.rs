@@ -30,6 +30,7 @@ struct Shared {
     coordinator: Coordinator,
     cluster: Cluster,
     membership: watch::Sender<Membership>,
+    has_read_members: watch::Sender<bool>,
     outages: Mutex<BTreeMap<NodeId, outages::Outages>>,
     bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
     stalls: Mutex<stalls::Stalls>,
@@ -43,11 +44,14 @@ impl Overseer {
             .iter()
             .map(|id| (*id, cluster.members[id].clone()));
         membership.added.extend(added);
+        let hashes = cluster.valid_tokens(&membership).into_iter();
+        membership.token_hashes = hashes.filter(|it| cluster.added.contains(&it.0)).collect();
         let overseer = Self(Arc::new(Shared {
             host,
             coordinator,
             cluster,
             membership: watch::Sender::new(membership),
+            has_read_members: watch::Sender::new(false),
             outages: Mutex::default(),
             bad_disk_since: Mutex::default(),
             stalls: Mutex::default(),

@@ -125,7 +125,6 @@ impl Doors {
             coordinator,
             injector: injector.map(Arc::new),
             passwords: passwords.clone(),
-            token_hash: blake3::hash(config.cluster.keys.admin_token.as_bytes()),
             certificates: tls.certificates,
             connections: vec![
                 ("imap", self.imap.connections.clone()),
