@@ -101,8 +101,9 @@ impl<T: Transport, S: MailService> Selection<'_, T, S> {
         }
         // A change can't be made on a guess and put right afterwards, as a read can.
         if target.set.has_star() || target.set.highest_named() > self.view.horizon() {
+            let last_told = self.view.last_told();
             self.refresh().await?;
-            return Ok(self.view.resolve_for_change(target));
+            return Ok(self.view.resolve_for_change(target, last_told));
         }
         Ok(self.view.resolve(target) | self.view.lookahead_for(&target.set))
     }

@@ -190,13 +190,19 @@ impl View {
         self.resolve_with_star(target, self.star(target.numbering))
     }
 
-    /// For a change, `*` is the last message that the client knows of, even if that has gone.
-    /// Otherwise `n:*` would reach one below `n`, which the client can't have meant.
-    pub fn resolve_for_change(&self, target: &Target) -> UidSet {
-        match target.numbering {
-            Numbering::Sequence => self.resolve(target),
-            Numbering::Uid => self.resolve_with_star(target, self.numbered.max().unwrap_or(0)),
-        }
+    pub fn last_told(&self) -> u32 {
+        self.numbered.max().unwrap_or(0)
+    }
+
+    /// For a change by UID, `*` is the last message that the client knew of, even if that has gone.
+    /// Otherwise `n:*` would reach one below `n`, or new mail, which the client can't have meant.
+    pub fn resolve_for_change(&self, target: &Target, last_told: u32) -> UidSet {
+        // It may have heard of new mail on another connection.
+        let star = match self.last_told() > last_told {
+            true => last_told.max(target.set.highest_spelled()),
+            false => last_told,
+        };
+        self.resolve_with_star(target, star)
     }
 
     fn resolve_with_star(&self, target: &Target, star: u32) -> UidSet {

@@ -60,10 +60,10 @@ async fn uid_commands_and_searches_see_mail_that_was_not_yet_announced() {
         ),
         (
             r"UID STORE * FLAGS \Seen",
-            &[r"* 9 FETCH (UID 9 FLAGS (\Seen))", "a OK"],
+            &[r"* 8 FETCH (UID 8 FLAGS (\Seen))", "a OK"],
         ),
         ("UID COPY 10:4294967295 Kept", &[&copied]),
-        ("SEARCH UNSEEN 8:*", &["* SEARCH 10 11", "a OK"]),
+        ("SEARCH UNSEEN 8:*", &["* SEARCH 9 10 11", "a OK"]),
         ("FETCH 12 UID", &["* 12 FETCH (UID 12)", "a OK"]),
     ];
     for (count, (command, responses)) in (2..).zip(steps) {
@@ -251,5 +251,24 @@ async fn a_star_in_a_change_reaches_no_message_that_the_client_did_not_name() {
         client
             .check("UID SEARCH UNSEEN", &["* SEARCH 1", "a OK"])
             .await;
+    }
+}
+
+#[tokio::test]
+async fn a_star_by_uid_spares_mail_that_the_client_has_not_heard_of() {
+    for (set, unseen) in [
+        ("1:*", "* SEARCH 3 4 5"),
+        ("*", "* SEARCH 1 3 4 5"),
+        // It has heard of that one on another connection.
+        ("4:*", "* SEARCH 1 2 3 5"),
+        ("9:*", "* SEARCH 1 2 3 4 5"),
+    ] {
+        let (world, mut client) = World::with_messages(2).await;
+        let mut other = world.logged_in().await;
+        for number in 3..=5 {
+            other.append("INBOX", &message(number)).await;
+        }
+        client.run(&format!(r"UID STORE {set} FLAGS \Seen")).await;
+        client.check("UID SEARCH UNSEEN", &[unseen, "a OK"]).await;
     }
 }
