@@ -60,6 +60,30 @@ class LateChanges(ClusterCase):
         time.sleep(3 * SETTLE_SECONDS)
         self.assertEqual(self.flags(), [["\\Flagged"], []])
 
+    def test_a_fetch_whose_connection_closed_while_its_node_was_paused(self):
+        fetcher, witness = self.sessions(self.sender, 2)
+        self.sender.pause()
+        fetcher.socket.sendall(b"a UID FETCH 1 BODY[]\r\n")
+        fetcher.close()
+        self.owner.ok("SELECT Work")
+        self.owner.ok("STORE 1 FLAGS (\\Seen)")
+        self.owner.ok("STORE 1 FLAGS ()")
+        self.sender.resume()
+        witness.ok("NOOP")
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertEqual(self.flags(), [[]])
+
+    def test_a_script_that_closes_its_sending_half_reads_its_mail_whole_and_marks_it(self):
+        messages = [mail.message(f"large {number}") + b"a line\r\n" * 150_000 for number in range(3)]
+        for message in messages:
+            self.owner.ok("APPEND Work", message)
+        (session,) = self.sessions(self.sender, 1)
+        session.socket.sendall(b"a FETCH 2:4 BODY[]\r\n")
+        session.socket.shutdown(socket.SHUT_WR)
+        answer = session.input.read()
+        self.assertTrue(all(message in answer for message in messages) and b"\r\na OK" in answer)
+        self.assertEqual(self.flags(), [[]] + [["\\Seen"]] * 3)
+
     def test_a_command_whose_client_left_a_proxy_while_its_node_was_paused(self):
         """The proxy passes on the end of the input, and takes what the node writes until that fails."""
         (upstream,) = self.sessions(self.sender, 1)

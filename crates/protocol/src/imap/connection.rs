@@ -302,6 +302,21 @@ impl<T: Transport> Connection<T> {
     }
 }
 
+/// The client of a FETCH. It may be slow to read for long, so it is probed only once it has hung up.
+pub struct Fetcher<'a, T>(pub &'a mut Connection<T>);
+
+impl<T: Transport> Caller for Fetcher<'_, T> {
+    async fn still_waits(&mut self, awake: Duration) -> bool {
+        let connection = &mut *self.0;
+        if !connection.stream.has_hung_up() {
+            return true;
+        }
+        // Or the probe would land inside a message.
+        connection.is_broken |= connection.send().await.is_err();
+        !connection.is_broken && connection.still_waits(awake).await
+    }
+}
+
 /// A script may send all its commands, close its sending half, and read on. On the wire that is the
 /// same as leaving, until the server writes something.
 impl<T: Transport> Caller for Connection<T> {

@@ -2,7 +2,7 @@ use std::sync::{Arc, OnceLock};
 
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Refusal, Reply, Request};
 
-use super::connection::Connection;
+use super::connection::{Connection, Fetcher};
 use super::outflow::{Outflow, Reader};
 use super::output::Output;
 use super::view::View;
@@ -75,6 +75,18 @@ impl<S: MailService> User<S> {
             false => connection.keep_alive(self.service.call(request)).await?,
         };
         Ok(take_news(reply, view, &mut connection.out))
+    }
+
+    /// Like [`Self::change`], in the middle of a FETCH.
+    pub async fn change_in_fetch(
+        &self,
+        change: Change,
+        view: &mut View,
+        connection: &mut Connection<impl Transport>,
+    ) -> Result<Answer, Refusal> {
+        let request = self.request(Operation::Change(change), Some(view));
+        let reply = (self.service.call_for(request, &mut Fetcher(connection))).await?;
+        Ok(take_news(reply, Some(view), &mut connection.out))
     }
 
     pub fn request(&self, operation: Operation, view: Option<&View>) -> Request {

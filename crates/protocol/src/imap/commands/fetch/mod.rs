@@ -4,9 +4,7 @@ mod binary;
 mod excerpt;
 mod structure;
 
-use candor_mail::{
-    Answer, Change, FlagEdit, Flags, Message, ModSeq, Operation, Query, Refusal, UidSet,
-};
+use candor_mail::{Answer, Change, FlagEdit, Flags, Message, ModSeq, Query, Refusal, UidSet};
 use candor_mime::Structure;
 
 use super::resync;
@@ -149,8 +147,9 @@ async fn mark_seen(
             },
             unchanged_since: None,
         };
-        // Not `change`: a client that has closed only its sending half may still read its mail.
-        let stored = match selection.ask(Operation::Change(change)).await {
+        let storing =
+            (selection.user).change_in_fetch(change, selection.view, selection.connection);
+        let stored = match Box::pin(storing).await {
             Err(Refusal::NoSuchFolder) => Err(Failure::FOLDER_GONE),
             // A FETCH that fails promises nothing about the flag, and repeating it does no harm.
             Err(Refusal::InDoubt) => Err(Refusal::Unavailable.into()),

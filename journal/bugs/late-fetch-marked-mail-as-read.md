@@ -1,0 +1,12 @@
+# A FETCH whose client had left marked mail as read
+
+A paused node ran `FETCH BODY[]` after its client had hung up, and set `\Seen` over a later "mark as unread". **Found by** the tester of clients and connectors, in session 3.
+
+**Cause.** That change was sent without asking whether its client still waits.
+
+**Fix** (`Fetcher`). It asks. A client that has hung up is probed, after all output has gone, so that the probe cannot land inside a message.
+
+**Tests.** `test_a_fetch_whose_connection_closed_while_its_node_was_paused`, `test_a_script_that_closes_its_sending_half_reads_its_mail_whole_and_marks_it`.
+
+**Cost.** A client that has closed its sending half, and takes nothing for 5 s of a download that marks mail, is cut off.
+Others are not probed, or every slow reader would be. So the FETCH of one that [has left unseen](../late-changes.md) can still set `\Seen`, also after more than 2 s.
