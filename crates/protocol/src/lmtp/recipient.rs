@@ -36,9 +36,12 @@ impl Recipient {
         address: &str,
         message_bytes: u64,
     ) -> Result<Self, Refusal> {
-        // This also keeps a detail from bringing into a header what an address can't.
-        let whole = address.parse().or(Err(Refusal::NoSuchAccount))?;
-        if let Some(Found { script }) = find_with_room(service, &whole, message_bytes).await? {
+        // This keeps a detail from bringing into a header what could break it.
+        let plain = address.replace(is_only_for_details, "_");
+        plain.parse::<Address>().or(Err(Refusal::NoSuchAccount))?;
+        if let Ok(whole) = address.parse()
+            && let Some(Found { script }) = find_with_room(service, &whole, message_bytes).await?
+        {
             return Ok(Self {
                 scripts: settings.filter.scripts(&whole, script).await?,
                 name: spell(&whole, address),
@@ -73,6 +76,23 @@ impl Recipient {
     pub fn name(&self) -> &str {
         &self.name
     }
+
+    /// In a header, a space needs the quotes that it came in.
+    pub fn traced_name(&self) -> String {
+        match self.name.rsplit_once('@') {
+            Some((local, domain)) if local.contains(' ') => {
+                let local = local.replace('\\', r"\\").replace('"', "\\\"");
+                format!("\"{local}\"@{domain}")
+            }
+            _ => self.name.clone(),
+        }
+    }
+}
+
+/// Spaces, and the signs for kelvin, angstrom and ohm. No account's name has them.
+fn is_only_for_details(it: char) -> bool {
+    let ends_line = it.is_control() || matches!(it, '\u{2028}' | '\u{2029}');
+    (it.is_whitespace() && !ends_line) || matches!(it, '\u{212a}' | '\u{212b}' | '\u{2126}')
 }
 
 /// Without asking: the address less any detail.

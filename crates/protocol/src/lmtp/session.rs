@@ -380,7 +380,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
             account: recipient.account.clone(),
             incarnation: None,
             folder: recipient.folder.clone(),
-            prefix: trace.fields(recipient.name()),
+            prefix: trace.fields(&recipient.traced_name()),
             flags: Flags::default(),
             date: InternalDate {
                 unix_seconds,

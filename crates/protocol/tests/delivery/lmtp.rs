@@ -340,6 +340,15 @@ async fn a_detail_is_kept_in_the_trace_and_a_real_name_comes_first() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_detail_may_have_a_space_though_a_name_may_not() {
+    let service = Service::with_users(1);
+    let input = to_each(&["\"u0+a b\"@example.test", "\"u0 +a\"@example.test"]);
+    let codes = codes(&service, Settings::default(), input).await;
+    assert_eq!(codes, "250, 250, 550 5.1.1, 354, 250");
+    assert_eq!(delivered_to(&service, 0), ["\"u0+a b\"@example.test"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn mail_waits_while_it_is_unknown_whether_the_whole_name_is_an_account() {
     let service = Service::with_users(1)
         .failing(|request| (request.account != user(0)).then_some(Refusal::Unavailable));

@@ -1,0 +1,9 @@
+# A detail with a space bounced
+
+Mail for `"ann+My Lists"@example.org` got `550`. **Found by** the tester of clients and connectors, in session 3.
+
+**Cause.** The whole address had to be fit for an account's name.
+
+**Fix.** A detail may have spaces, and the signs for kelvin, angstrom and ohm. The trace fields quote a name with a space. `<`, `>` and line ends are refused as before.
+
+**Test.** `a_detail_may_have_a_space_though_a_name_may_not`. **Cost.** None.
