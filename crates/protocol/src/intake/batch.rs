@@ -140,7 +140,12 @@ impl<S: MailService> Batch<S> {
 
     fn new_pieces(&self) -> Pieces<S> {
         let deliveries = Deliveries::new(self.service.clone(), vec![self.target.clone()]);
-        let mut pieces = Pieces::new(self.budget.clone().claimant(&self.target), deliveries);
+        let mut pieces = Pieces::new(
+            self.budget
+                .clone()
+                .claimant(std::slice::from_ref(&self.target)),
+            deliveries,
+        );
         pieces.other_mail_bytes = self.mail_bytes;
         pieces
     }

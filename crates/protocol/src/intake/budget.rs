@@ -18,6 +18,8 @@ enum Holder {
     SessionsOf(Address),
     /// Apart, or an account's sessions could hold up mail that is for others too.
     MailFor(Address),
+    /// By its first recipient. Apart, since mail for that one alone may wait far longer.
+    MailAlsoForOthers(Address),
 }
 
 /// Bounds the bytes of incoming messages that a node holds, and each account's share of them.
@@ -59,11 +61,14 @@ impl Budget {
         self.node.available_permits()
     }
 
-    pub(super) fn claimant(self, target: &Target) -> Claimant {
+    pub(super) fn claimant(self, targets: &[Target]) -> Claimant {
+        let target = &targets[0];
+        let is_shared = targets.iter().any(|it| it.account != target.account);
         Claimant {
             budget: self,
             holder: match target.incarnation {
                 Some(_) => Holder::SessionsOf(target.account.clone()),
+                None if is_shared => Holder::MailAlsoForOthers(target.account.clone()),
                 None => Holder::MailFor(target.account.clone()),
             },
         }

@@ -57,7 +57,7 @@ pub struct Intake<S: MailService> {
 impl<S: MailService> Intake<S> {
     /// There is at least one target. The memory counts against the first one's account.
     pub fn new(service: S, budget: Budget, targets: Vec<Target>) -> Self {
-        let claimant = budget.claimant(&targets[0]);
+        let claimant = budget.claimant(&targets);
         let mut intake = Self {
             scanner: Scanner::new(),
             targets: targets.len(),

@@ -158,6 +158,18 @@ async fn one_account_takes_only_its_share_and_another_does_not_wait() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_accounts_own_mail_holds_up_none_that_is_for_others_too() {
+    let service = Service::with_users(2);
+    let budget = Budget::new(64 * PIECE_BYTES, Duration::from_secs(30));
+    let mut holders = [(); 4].map(|()| intake(&service, &budget, 0..1));
+    for holder in &mut holders {
+        holder.write(&message(PIECE_BYTES)).await;
+    }
+    let results = save(intake(&service, &budget, 0..2), &message(200_000)).await;
+    assert!(results.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
 async fn many_part_filled_messages_all_get_through_a_small_budget() {
     let (service, budget) = (Service::with_users(30), smallest_budget());
     let mut senders = JoinSet::new();
