@@ -194,8 +194,37 @@ pub(crate) fn without_tags(html: &[u8]) -> Vec<u8> {
     let mut pieces = html.split(|&it| it == b'<');
     let mut text = Vec::with_capacity(html.len());
     text.extend(pieces.next().unwrap_or_default());
+    // The element whose content is not shown, until its end.
+    let mut hidden: Option<&[u8]> = None;
     for piece in pieces {
-        text.extend(memchr::memchr(b'>', piece).map_or(piece, |end| &piece[end + 1..]));
+        let end = memchr::memchr(b'>', piece);
+        let tag = &piece[..end.unwrap_or(0)];
+        let name = tag.split(u8::is_ascii_whitespace).next().unwrap_or(tag);
+        let is = |name: &[u8], wanted: &[u8]| name.eq_ignore_ascii_case(wanted);
+        hidden = match hidden {
+            Some(open) => {
+                hidden.filter(|_| !name.strip_prefix(b"/").is_some_and(|it| is(it, open)))
+            }
+            None if tag.ends_with(b"/") => None,
+            None => (is(name, b"style") || is(name, b"script")).then_some(name),
+        };
+        if hidden.is_none() {
+            text.extend(end.map_or(piece, |end| &piece[end + 1..]));
+        }
     }
     text
+}
+
+/// Unfolded. A tab that only marks a fold counts as a space.
+pub(crate) fn spaced_value<'a>(field: &Field<'a>) -> Cow<'a, [u8]> {
+    let mut folds = memchr::memmem::find_iter(field.raw, b"\n\t").peekable();
+    if folds.peek().is_none() {
+        return field.value();
+    }
+    let mut raw = field.raw.to_vec();
+    folds.for_each(|at| raw[at + 1] = b' ');
+    let value = candor_mime::fields(&raw)
+        .next()
+        .map(|it| it.value().into_owned());
+    value.unwrap_or_default().into()
 }

@@ -197,3 +197,25 @@ fn no_test_answers_for_a_part_of_the_message() {
         assert_eq!(keeps(test, &(before + last)), answer);
     }
 }
+
+#[test]
+fn a_folds_tab_is_a_space_and_the_text_of_html_is_what_is_shown() {
+    let (subject, body) = ("header :contains \"subject\"", "body :text :contains");
+    let html = |inside| format!("Content-Type: text/html\r\n\r\n{inside}");
+    for (test, content, is_met) in [
+        (subject, "Subject: a\r\n\tb\r\n\r\n".into(), true),
+        (subject, "Subject: a\tb\r\n\r\n".into(), false),
+        (body, html("<STYLE x>a b</STYLE>"), false),
+        (body, html("<script>1<2>a b</script>"), false),
+        (body, html("a<style>x</style> <styles>b"), true),
+        (
+            body,
+            "Content-Type: application/xhtml+xml\r\n\r\na <i>b</i>".into(),
+            true,
+        ),
+    ] {
+        let script = format!("require \"body\"; if {test} \"a b\" {{ discard; }}");
+        let outcome = run(&script, "", &content).unwrap();
+        assert_eq!(outcome.keep.is_none(), is_met, "{content}");
+    }
+}

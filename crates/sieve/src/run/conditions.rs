@@ -7,7 +7,7 @@ use memchr::memmem;
 
 use super::Run;
 use crate::matching::{MatchType, Matcher};
-use crate::message::{addresses, is_of_type, without_tags};
+use crate::message::{addresses, is_of_type, spaced_value, without_tags};
 use crate::program::{AddressPart, Source, Test};
 use crate::{Fuel, Problem};
 
@@ -156,7 +156,7 @@ impl<'a> Run<'a> {
             Source::Header => {
                 for field in fields {
                     fuel.spend(Fuel::STEP + UNITS_PER_PARSED_BYTE * field.raw.len())?;
-                    values.push(match field.value() {
+                    values.push(match spaced_value(field) {
                         Cow::Borrowed(plain) if plain.is_ascii() && !plain.contains(&b'=') => {
                             plain.trim_ascii().into()
                         }
@@ -213,15 +213,15 @@ impl<'a> Run<'a> {
         let type_bytes: usize = types.iter().map(|it| it.len()).sum();
         for part in structure.parts() {
             self.fuel.spend(Fuel::STEP * types.len() + type_bytes)?;
-            if types.iter().any(|it| is_of_type(part, it)) {
+            let is_html = source == Source::BodyText
+                && (is_of_type(part, "text/html") || is_of_type(part, "application/xhtml+xml"));
+            if is_html || types.iter().any(|it| is_of_type(part, it)) {
                 self.fuel.spend(UNITS_PER_DECODED_PART)?;
                 let decoded = self.message.decoded(part, &mut self.fuel)?;
-                values.push(
-                    match source == Source::BodyText && is_of_type(part, "text/html") {
-                        true => without_tags(&decoded).into(),
-                        false => decoded,
-                    },
-                );
+                values.push(match is_html {
+                    true => without_tags(&decoded).into(),
+                    false => decoded,
+                });
             }
         }
         Ok(())

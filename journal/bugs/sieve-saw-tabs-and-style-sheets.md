@@ -1,0 +1,9 @@
+# Sieve saw the tab of a fold, and style sheets
+
+`header :contains` missed words on both sides of a fold with a tab. `body :text` matched style sheets and scripts, and missed XHTML. Pigeonhole does neither. **Found by** the tester of clients and connectors, in session 3.
+
+**Cause.** Unfolding kept the tab, only tags were dropped, and only `text/*` counted as text.
+
+**Fix.** The tab is a space, what is in `style` and `script` is dropped, and XHTML counts as HTML, in UTF-8.
+
+**Test.** `a_folds_tab_is_a_space_and_the_text_of_html_is_what_is_shown`. **Cost.** A script that relied on the old answers files otherwise.
