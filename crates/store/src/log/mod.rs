@@ -46,7 +46,7 @@ pub(crate) struct Log {
     released: Option<Released>,
 }
 
-/// What the tail has given up since the start. Until that has recovered, no checkpoint can save it.
+/// What the tail has given up since the start, for as long as no checkpoint can save it.
 struct Released {
     start: LogPoint,
     before_start: Option<Vec<u8>>,

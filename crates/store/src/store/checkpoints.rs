@@ -116,11 +116,11 @@ impl Store {
             }
     }
 
-    /// A checkpoint saves what is applied, and the rest is written again. A copy that is recovering
-    /// can make no checkpoint, so it writes all again.
+    /// A checkpoint saves what is applied, and the rest is written again. A copy that can make
+    /// no checkpoint yet writes all again.
     pub fn save_truncated_log(&mut self) {
         let mut from = self.applied().position;
-        if self.is_recovering() {
+        if self.is_recovering() || self.holds_checkpoints() {
             self.log.take_back_released();
             from = self.checkpoint().position.max(self.log.tail_start());
         }

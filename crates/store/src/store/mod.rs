@@ -200,7 +200,9 @@ impl Store {
         if self.is_recovering() {
             return self.make_room_in_ring();
         }
-        self.log.forget_released();
+        if !self.holds_checkpoints() {
+            self.log.forget_released();
+        }
         for page in std::mem::take(&mut self.pager.healed) {
             self.waiting.page_healed(page, &mut self.out);
             self.flush_now = true;

@@ -200,6 +200,23 @@ fn records_that_recovery_could_not_read_are_kept_until_the_end_is_confirmed() {
 }
 
 #[test]
+fn a_copy_that_may_save_no_root_writes_a_truncated_log_again() {
+    let mut node = Node::leader();
+    (4..8).for_each(|page| _ = node.fill(page, 2));
+    let end = node.end();
+    fail_reads(&node, FileKind::Root, 0..u64::MAX);
+    node.reopen(OpenMode::Salvage).unwrap();
+    node.commit_all();
+    assert!(node.unread().is_some() && !node.is_recovering());
+    node.truncate(FileKind::Log, 0);
+    node.save_truncated_log();
+    node.settle();
+    node.faulty().clear_script();
+    node.restart();
+    assert_eq!(node.end(), end);
+}
+
+#[test]
 fn a_root_or_map_that_cannot_be_read_is_not_replaced_and_is_read_again() {
     for kind in [FileKind::Root, FileKind::MapA] {
         let mut node = with_small_records();

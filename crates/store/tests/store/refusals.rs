@@ -119,7 +119,7 @@ fn a_recovering_copy_writes_a_truncated_log_again() {
     node.edit(3, 1);
     node.request_checkpoint();
     node.settle();
-    (4..8).for_each(|page| _ = node.edit(page, 2));
+    (4..8).for_each(|page| _ = node.fill(page, 2));
     let end = node.end();
     node.reopen(OpenMode::Existing).unwrap();
     for _ in 0..2 {
