@@ -158,6 +158,27 @@ class InAFolder(Anywhere, ArchiveCase):
         pack.write_bytes(content)
         self.assertEqual(self.mailbox(address(0), self.restore("restored", "--accept-data-loss")), expected)
 
+    def test_no_archive_is_begun_in_a_bare_mount_point_until_the_operator_says_so(self):
+        self.start(databases=1, users=1).wait_healthy()
+        self.flush()
+        known = [node.data / "known-archive" for node in self.cluster.nodes]
+        wait_until(lambda: all(it.exists() for it in known), "every node to know the archive", 60)
+        self.cluster.stop()
+        self.archive.cut_off()
+        self.archive.path.mkdir()
+        self.cluster.start()
+        self.deliver(self.users())
+        result = self.cluster.command("archive flush")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("known-archive", result.stderr)
+        self.assertEqual(self.archive.objects(), [])
+        self.cluster.stop()
+        for path in known:
+            path.unlink()
+        self.cluster.start()
+        self.flush()
+        self.assertEqual(self.all_mail(self.restore("restored")), self.all_mail())
+
     def test_a_rehearsal_does_not_pass_for_a_quiet_cluster(self):
         self.start(databases=1, users=1)
         self.flush()

@@ -10,4 +10,4 @@
 **Tests.** `an_emptied_archive_proves_nothing_after_a_restart_either`, `test_no_message_is_given_up_after_all_nodes_have_started_without_the_archives_mount`.
 
 **Cost.** A new file, `known-archive`. Once an archive is gone for good, or has lost both descriptions, nothing is given up or cut until the operator deletes it and restarts, on each node.
-A new URL counts as that word. Uploads still go to the bare mount point, as to any emptied archive. A node that has never seen the real archive under this release cannot know of it.
+A new URL counts as that word. Uploads went to the bare mount point [until later](uploads-went-to-a-bare-mount-point.md). A node that has never seen the real archive under this release cannot know of it.

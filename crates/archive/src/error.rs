@@ -73,10 +73,17 @@ pub enum ArchiveError {
     )]
     OtherOwner(String),
     #[error(
-        "other nodes see an archive that this one does not find at {0}, so it writes nothing there. \
-         Is the folder mounted, and the same on every node?"
+        "other nodes know an archive that this one does not find at {0}, so it writes nothing there. \
+         Is the folder mounted, and the same on every node? If that archive is gone for good, delete \
+         `known-archive` in each node's data folder and restart the node"
     )]
     NotShared(String),
+    #[error(
+        "the archive that this node had is not at {0}, so it writes nothing there. Is the folder \
+         mounted? If that archive is gone for good, delete `known-archive` in each node's data \
+         folder and restart the node"
+    )]
+    NotAsKnown(String),
     #[error("there is no archive at {0}")]
     Empty(String),
     #[error("{problem}. Choose one with --history: {}", histories.join(", "))]

@@ -8,22 +8,19 @@ use std::sync::Arc;
 use candor_disk::DatabaseId;
 use candor_store::Epoch;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
 use crate::error::damage;
 use crate::format::Refusal;
 use crate::read::{Caches, Served, When};
-use crate::{ArchiveError, Bucket, Damaged, Description, Flaw, Key, Result, UnixMs};
+use crate::{ArchiveError, Beginning, Bucket, Damaged, Description, Flaw, Key, Result, UnixMs};
 
-const HISTORIES: &str = "histories";
+pub(crate) const HISTORIES: &str = "histories";
 /// Each reads a whole database at worst, so a node does few at a time.
 const MAX_PAGE_SETS: usize = 2;
 const MAX_SCRUBS: usize = 1;
 /// How many databases are asked when a history was first written to.
 const SAMPLED_DATABASES: u32 = 64;
-/// The nodes of a new cluster all write its description, each with its own time.
-const DESCRIBING_MS: u64 = 60_000;
 
 #[derive(Clone)]
 pub struct History(pub(crate) Arc<Shared>);
@@ -37,15 +34,7 @@ pub(crate) struct Shared {
     pub scrubs: Semaphore,
     /// The histories that this process has seen in the archive, once it has looked.
     seen: Mutex<Option<BTreeSet<String>>>,
-    beginning: watch::Sender<Option<Beginning>>,
-}
-
-/// When the history began, by the archive that this node found first.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Beginning {
-    time: UnixMs,
-    /// The description has been found missing since.
-    has_vanished: bool,
+    pub beginning: watch::Sender<Option<Beginning>>,
 }
 
 /// What the `histories` folder holds.
@@ -154,42 +143,13 @@ impl History {
         }
     }
 
-    /// False for a bare mount point, even once an uploader has begun a new archive in it.
-    pub(crate) async fn is_as_first_found(&self) -> Result<bool> {
-        Ok((self.began().await?).is_some_and(|it| self.note_beginning(it)))
-    }
-
-    /// Returns whether it is that of the archive that was found first.
-    fn note_beginning(&self, time: UnixMs) -> bool {
-        let mut is_same = false;
-        self.0.beginning.send_if_modified(|known| {
-            is_same = known.is_none_or(|it| {
-                time.0.saturating_sub(it.time.0) <= u64::from(!it.has_vanished) * DESCRIBING_MS
-            });
-            let has_vanished = false;
-            let found = Beginning { time, has_vanished };
-            is_same && known.replace(found) != Some(found)
-        });
-        is_same
-    }
-
-    /// It counts only if the beginning `was_known` before the description was looked for.
-    fn note_vanishing(&self, was_known: bool) {
-        self.0.beginning.send_if_modified(|known| {
-            let known = known.as_mut().filter(|_| was_known);
-            known.is_some_and(|it| !std::mem::replace(&mut it.has_vanished, true))
-        });
-    }
-
-    /// Call it before any request, with what the node has kept. It is to keep each later value.
-    pub fn recall(&self, kept: Option<Beginning>) -> watch::Receiver<Option<Beginning>> {
-        self.0.beginning.send_replace(kept);
-        self.0.beginning.subscribe()
-    }
-
     /// Notes each history that has begun while this process ran. A cluster that takes no mail leaves
     /// no other sign that it was alive, and so that the other may be a rehearsal.
     pub async fn note_new_histories(&self) -> Result<()> {
+        // A node that never uploads must get to know the archive too.
+        if self.0.beginning.borrow().is_none() {
+            _ = self.began().await;
+        }
         let listed = self.bucket().list(HISTORIES).await?.objects.into_iter();
         let names = listed.map(|(name, _)| name).filter(|it| is_id(it));
         let names = BTreeSet::from_iter(names.filter(|it| *it != self.description().name()));
@@ -231,8 +191,12 @@ impl History {
             found.push((object, read));
         }
         let began = match found.iter().find_map(|(_, read)| read.as_ref().ok()) {
-            Some((_, began)) if claims => *began,
-            Some((described, began)) => self.check_owner(described).map(|()| *began)?,
+            Some((described, began)) => {
+                if !claims {
+                    self.check_owner(described)?;
+                }
+                self.refuse_impostor(*began).map(|()| *began)?
+            }
             None => {
                 for (_, read) in &found {
                     _ = damage(read.clone())?;
@@ -240,7 +204,8 @@ impl History {
                 self.note_vanishing(was_known);
                 self.refuse_if_foreign().await?;
                 // It may be a replacement, and the history must keep its place among the others.
-                self.first_write().await?.unwrap_or_else(UnixMs::now)
+                let oldest = self.first_write().await?.unwrap_or_else(UnixMs::now);
+                self.begin_anew(oldest).await?
             }
         };
         let mut damaged = Vec::new();

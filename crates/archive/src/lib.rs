@@ -8,6 +8,7 @@
 //! | `upload` | Keeps the archive up with a running copy, prunes it and scrubs it |
 //! | `read` | Finds one page, or makes a whole copy |
 
+mod beginning;
 mod bucket;
 mod error;
 mod format;
@@ -19,12 +20,13 @@ mod tests;
 mod timeline;
 mod upload;
 
+pub use beginning::Beginning;
 pub use bucket::{Bucket, Traffic};
 pub use error::{ArchiveError, Damaged, Flaw, Obstacle};
 #[cfg(feature = "fuzzing")]
 pub use format::fuzzing;
 pub use format::{Description, Key, UnixMs};
-pub use history::{Beginning, History};
+pub use history::History;
 pub use read::{Audit, Restored, Snapshot};
 pub use rules::{Timings, agreed_time, uploader};
 pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};

@@ -1,6 +1,7 @@
 mod damage;
 mod histories;
 mod limits;
+mod mounts;
 mod rig;
 mod rules;
 mod times;

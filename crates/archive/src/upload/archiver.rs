@@ -248,7 +248,8 @@ impl<C: LiveCopy> Archiver<C> {
     /// A share can be unmounted under a session, and the bare mount point takes every write.
     pub(super) async fn check_mount(&self) -> Result<()> {
         let bucket = self.history.bucket();
-        match bucket.is_folder() && self.history.began().await?.is_none() {
+        let is_impostor = |began| self.history.is_impostor(began);
+        match bucket.is_folder() && self.history.began().await?.is_none_or(is_impostor) {
             true => Err(ArchiveError::Empty(bucket.url())),
             false => Ok(()),
         }

@@ -193,7 +193,7 @@ impl Host {
             Ask::Status => Ok(Told::Status(self.own_archive_status())),
             Ask::Standing => Ok(Told::Standing(self.standing(self.0.archive.get()?))),
             Ask::Began => {
-                let began = self.0.archive.get()?.history.began();
+                let began = self.0.archive.get()?.history.began_for_others();
                 let began = tokio::time::timeout(STATUS_TIMEOUT, began).await;
                 began.ok()?.map(Told::Began)
             }

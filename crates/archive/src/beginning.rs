@@ -1,0 +1,95 @@
+//! Telling the archive that a node had from another at the same URL, such as a bare mount point.
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::history::HISTORIES;
+use crate::{ArchiveError, History, Result, UnixMs};
+
+/// The nodes of a new cluster all write its description, each with its own time.
+const DESCRIBING_MS: u64 = 60_000;
+
+/// When the history began, by the archive that this node found first.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Beginning {
+    time: UnixMs,
+    /// The description has been found missing since.
+    has_vanished: bool,
+}
+
+impl History {
+    /// False for a bare mount point, even once an uploader has begun a new archive in it.
+    pub(crate) async fn is_as_first_found(&self) -> Result<bool> {
+        Ok((self.began().await?).is_some_and(|it| self.note_beginning(it)))
+    }
+
+    /// Returns whether it is that of the archive that was found first.
+    pub(crate) fn note_beginning(&self, time: UnixMs) -> bool {
+        let mut is_same = false;
+        self.0.beginning.send_if_modified(|known| {
+            is_same = known.is_none_or(|it| {
+                time.0.saturating_sub(it.time.0) <= u64::from(!it.has_vanished) * DESCRIBING_MS
+            });
+            let has_vanished = false;
+            let found = Beginning { time, has_vanished };
+            is_same && known.replace(found) != Some(found)
+        });
+        is_same
+    }
+
+    /// It counts only if the beginning `was_known` before the description was looked for.
+    pub(crate) fn note_vanishing(&self, was_known: bool) {
+        self.0.beginning.send_if_modified(|known| {
+            let known = known.as_mut().filter(|_| was_known);
+            known.is_some_and(|it| !std::mem::replace(&mut it.has_vanished, true))
+        });
+    }
+
+    /// Call it before any request, with what the node has kept. It is to keep each later value.
+    pub fn recall(&self, kept: Option<Beginning>) -> watch::Receiver<Option<Beginning>> {
+        self.0.beginning.send_replace(kept);
+        self.0.beginning.subscribe()
+    }
+
+    /// Of a folder only: a bucket that is empty hides no other.
+    fn known_in_folder(&self) -> Option<UnixMs> {
+        let known = self.0.beginning.borrow().map(|it| it.time);
+        known.filter(|_| self.bucket().is_folder())
+    }
+
+    /// Whether that is of an archive which somebody began in the mount point of the known one.
+    pub(crate) fn is_impostor(&self, began: UnixMs) -> bool {
+        (self.known_in_folder()).is_some_and(|it| began.0.saturating_sub(it.0) > DESCRIBING_MS)
+    }
+
+    /// Whether the known archive has gone without a trace. Lost descriptions leave their folder.
+    async fn is_unmounted(&self) -> Result<bool> {
+        Ok(self.known_in_folder().is_some()
+            && !(self.bucket().list("").await?.folders.iter()).any(|it| it == HISTORIES))
+    }
+
+    pub(crate) fn refuse_impostor(&self, began: UnixMs) -> Result<()> {
+        match self.is_impostor(began) {
+            true => Err(ArchiveError::NotAsKnown(self.bucket().url())),
+            false => Ok(()),
+        }
+    }
+
+    /// The beginning to state where there is no description, if nothing here is older than `oldest`.
+    pub(crate) async fn begin_anew(&self, oldest: UnixMs) -> Result<UnixMs> {
+        if self.is_unmounted().await? {
+            return Err(ArchiveError::NotAsKnown(self.bucket().url()));
+        }
+        // Near enough for all nodes to go on uploading, yet not the same: more may have been lost.
+        Ok((self.known_in_folder()).map_or(oldest, |it| oldest.min(UnixMs(it.0 + 1))))
+    }
+
+    /// [`Self::began`], for another node. If the known archive is not mounted here, a time that
+    /// contradicts none, and yet keeps a node that has forgotten it from beginning another.
+    pub async fn began_for_others(&self) -> Result<Option<UnixMs>> {
+        match self.began().await? {
+            None => Ok(self.is_unmounted().await?.then_some(UnixMs::LATEST)),
+            began => Ok(began),
+        }
+    }
+}

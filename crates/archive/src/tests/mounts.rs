@@ -1,0 +1,43 @@
+//! A folder that does not hold the archive which the node had.
+
+use std::path::Path;
+
+use super::rig::*;
+use crate::{ArchiveError, Bucket, History, UnixMs};
+
+const LONG_AGO: UnixMs = UnixMs(1_000_000);
+
+fn node(folder: &Path) -> History {
+    let bucket = Bucket::open(&format!("file://{}", folder.display())).unwrap();
+    History::new(bucket, KEY, description(1, 1))
+}
+
+fn old_node(folder: &Path) -> History {
+    let node = node(folder);
+    node.note_beginning(LONG_AGO);
+    node
+}
+
+#[tokio::test]
+async fn nothing_is_written_to_a_bare_mount_point_nor_to_an_archive_that_was_begun_there() {
+    let folder = tempfile::tempdir().unwrap();
+    let old = old_node(folder.path());
+    assert!(matches!(old.join().await, Err(ArchiveError::NotAsKnown(_))));
+    assert!(old.claim().await.is_err());
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    assert!(old.began_for_others().await.unwrap().is_some());
+
+    node(folder.path()).join().await.unwrap();
+    assert!(matches!(old.join().await, Err(ArchiveError::NotAsKnown(_))));
+}
+
+#[tokio::test]
+async fn lost_descriptions_are_written_again_and_pass_with_every_node() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::create_dir(folder.path().join("histories")).unwrap();
+    let [first, second] = [(); 2].map(|()| old_node(folder.path()));
+    assert_eq!(second.began_for_others().await.unwrap(), None);
+    first.join().await.unwrap();
+    second.join().await.unwrap();
+    assert!(!first.is_as_first_found().await.unwrap());
+}
