@@ -21,6 +21,7 @@ const MAX_MANIFESTS: usize = 32;
 const MAX_INDEXES: usize = 128;
 /// 64 MiB.
 const MAX_LOG_BLOCKS: usize = 256;
+const MAX_USELESS_SETS: usize = 1 << 15;
 const MAX_REPORTED_OBJECTS: usize = 1024;
 
 /// A listing's key has the period in which it was made, so it expires without being removed.
@@ -36,6 +37,8 @@ pub(crate) struct Caches {
     manifests: Cache<String, Arc<Manifest>>,
     indexes: Cache<(String, u32), Arc<Index>>,
     log_blocks: Cache<(String, u64), Bytes>,
+    /// Digests of a set and what it was asked for in vain.
+    pub(super) useless_sets: Cache<blake3::Hash, ()>,
     reported: Mutex<BTreeSet<String>>,
 }
 
@@ -50,6 +53,7 @@ impl Default for Caches {
             manifests: Cache::new(MAX_MANIFESTS),
             indexes: Cache::new(MAX_INDEXES),
             log_blocks: Cache::new(MAX_LOG_BLOCKS),
+            useless_sets: Cache::new(MAX_USELESS_SETS),
             reported: Mutex::default(),
         }
     }

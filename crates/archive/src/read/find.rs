@@ -12,12 +12,14 @@ use futures_util::future::{try_join, try_join_all};
 use futures_util::{StreamExt, stream};
 
 use crate::error::damage;
-use crate::format::{LOG_BLOCK_BYTES, Manifest, RANGE_PAGES, SegmentName, SetKind, shard_of};
+use crate::format::{
+    LOG_BLOCK_BYTES, Manifest, RANGE_PAGES, SegmentName, SetKind, SetName, shard_of,
+};
 use crate::timeline::{REQUESTS_IN_FLIGHT, Timeline};
 use crate::{Flaw, History, Result};
 
-/// Of older sets only the whole ones are tried, since a lost page causes another every ten minutes.
-/// None is once there were too many changes, since they need ever more log.
+/// Of older sets the whole ones are tried next. The rest are only if they have a better image, since a
+/// lost page causes another every ten minutes. None is after too many changes: they need ever more log.
 const NEWEST_SETS: usize = 3;
 /// For the changes of all the pages that are looked for together.
 const MAX_CHANGE_BYTES: usize = 64 << 20;
@@ -64,11 +66,22 @@ impl History {
             let timeline = Timeline::new(self, database, identity, epoch);
             let sets = timeline.recent_sets().await?;
             let tried = sets.iter().rev().map(|&set| Some(set));
-            let tried = Vec::from_iter(tried.chain(sets.is_empty().then_some(None)));
+            let mut tried = Vec::from_iter(tried.chain(sets.is_empty().then_some(None)));
+            let is_incomplete = |it: &SetName| it.kind != SetKind::Whole;
+            let older = tried.get_mut(NEWEST_SETS..).unwrap_or_default();
+            older.sort_by_key(|set| set.filter(is_incomplete).is_some());
+            // The newest image of each page that this timeline's sets have given.
+            let mut had = BTreeMap::new();
             for (number, set) in tried.into_iter().enumerate() {
-                let is_whole = set.is_some_and(|it| it.kind == SetKind::Whole);
-                if number >= NEWEST_SETS && (is_cut_short || !is_whole) {
-                    continue;
+                if number >= NEWEST_SETS {
+                    if is_cut_short {
+                        break;
+                    }
+                    if let Some(set) = set.filter(is_incomplete)
+                        && !timeline.has_better(set, &wanted, &had).await?
+                    {
+                        continue;
+                    }
                 }
                 let manifest = match set {
                     Some(set) => timeline.usable(timeline.cached_manifest(set).await)?,
@@ -79,6 +92,11 @@ impl History {
                 let (images, has_stopped) = search.await?;
                 is_cut_short |= has_stopped;
                 for (page, image) in images {
+                    let position = image.version().position;
+                    had.insert(
+                        page,
+                        had.get(&page).map_or(position, |&it| position.max(it)),
+                    );
                     let is_better = |old: &VerifiedPage| old.version() < image.version();
                     if image.version() <= wanted[&page] && best.get(&page).is_none_or(is_better) {
                         best.insert(page, image);
@@ -98,6 +116,49 @@ impl Timeline {
     /// `None`, and a line in the log, if an object is damaged.
     pub(crate) fn usable<T>(&self, read: Result<T>) -> Result<Option<T>> {
         Ok(damage(read)?.inspect_err(|it| self.history.report(it)).ok())
+    }
+
+    /// Whether the set's indexes name a version between that which was `had` and the wanted one.
+    /// A set never changes, so a no is remembered, unless damage was in the way.
+    async fn has_better(
+        &self,
+        set: SetName,
+        wanted: &BTreeMap<PageId, Lsn>,
+        had: &BTreeMap<PageId, Position>,
+    ) -> Result<bool> {
+        let mut question = blake3::Hasher::new();
+        question.update(self.set_object(set).as_bytes());
+        for (page, version) in wanted {
+            let had = had.get(page).map_or(0, |it| it.0);
+            let numbers = [page.0.into(), version.position.0, had];
+            question.update(numbers.map(u64::to_le_bytes).as_flattened());
+        }
+        let (question, useless) = (question.finalize(), &self.history.0.caches.useless_sets);
+        if useless.get(&question).is_some() {
+            return Ok(false);
+        }
+        let Some(manifest) = self.usable(self.cached_manifest(set).await)? else {
+            return Ok(false);
+        };
+        let (pages, mut is_sure) = (Vec::from_iter(wanted), true);
+        for pages in pages.chunk_by(|one, next| one.0.0 / RANGE_PAGES == next.0.0 / RANGE_PAGES) {
+            let index = self.cached_index(&manifest, pages[0].0.0 / RANGE_PAGES);
+            let Some(index) = self.usable(index.await)? else {
+                is_sure = false;
+                continue;
+            };
+            let is_better = |&(page, wanted): &(&PageId, &Lsn)| {
+                let stored = index.0.get(page).map(|it| it.version);
+                stored > had.get(page).copied() && stored <= Some(wanted.position)
+            };
+            if pages.iter().any(is_better) {
+                return Ok(true);
+            }
+        }
+        if is_sure {
+            useless.insert(question, ());
+        }
+        Ok(false)
     }
 
     /// Where the wanted version cannot be had, the result has the set's older one, if any.

@@ -40,12 +40,41 @@ async fn a_page_is_found_that_only_an_old_set_can_supply() {
     assert!(is_found_from_an_old_set(&[]).await);
 }
 
-// Known issue, expected to fail: there can be thousands of such sets, and a search every few seconds.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "that set was not tried")]
 async fn a_page_is_found_that_only_an_old_set_with_a_hole_can_supply() {
     let is_found = is_found_from_an_old_set(&[PageId(1)]).await;
     assert!(is_found, "that set was not tried");
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_sets_that_lack_a_lost_page_are_not_read_at_every_search() {
+    const SETS: u64 = 50;
+    let mut rig = Rig::new();
+    rig.stop();
+    rig.copy.withheld.lock().push(PageId(0));
+    rig.copy.fill(0..1200);
+    rig.start();
+    for _ in 0..SETS {
+        rig.copy.edit(1..2, 1);
+        rig.archiver.want_page_set();
+        tokio::time::sleep(Duration::from_secs(20)).await;
+    }
+    rig.stop();
+    let (reader, wanted) = (rig.reader(), &rig.copy.versions()[..1]);
+    for is_first in [true, false] {
+        let before = reader.bucket().traffic().requests;
+        let found = reader.find_pages(DATABASE, IDENTITY, wanted).await;
+        assert!(found.unwrap().is_empty());
+        let requests = reader.bucket().traffic().requests - before;
+        assert!(
+            if is_first {
+                requests > SETS
+            } else {
+                requests < 10
+            },
+            "{requests}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
