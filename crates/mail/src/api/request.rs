@@ -110,6 +110,8 @@ pub enum Query {
     Script { name: String },
     /// As that query, even of a closed folder, or of a long change that a quarantine has stopped half way.
     Salvage(Salvaging),
+    /// `Account`, with the incarnation of the timeline in which it was created.
+    FirstIncarnation,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -191,6 +193,7 @@ pub enum Change {
     NoteSending { id: SendingId, step: SendingStep },
     /// `Revival`. Makes a deleted account again, empty, with the access that it had last.
     ReviveAccount {
+        /// From [`Query::FirstIncarnation`].
         was: Incarnation,
         /// What it gets, suspended, if that is not known.
         locked: Account,

@@ -1,7 +1,6 @@
 //! What an address remembers of the account that was last deleted there.
 
 use std::mem::replace;
-use std::ops::RangeInclusive;
 
 use candor_store::{Epoch, ReadPages, WritePages};
 use serde::{Deserialize, Serialize};
@@ -13,7 +12,6 @@ use crate::{Access, Account, Address, FolderId, Incarnation, Revival};
 
 /// With this limit the record never spills.
 const MAX_LINE: usize = 16;
-const UNENDED: Epoch = Epoch(u32::MAX);
 
 #[derive(Serialize, Deserialize)]
 struct Former {
@@ -25,26 +23,36 @@ struct Former {
     spent: Spent,
 }
 
-/// An account that a new timeline has undone may have had the same id as another's.
+/// An account that a new timeline has undone may have had the same id as another's. But no two
+/// that were created in the same timeline have.
 #[derive(Serialize, Deserialize)]
 struct Life {
     inbox: FolderId,
-    timelines: RangeInclusive<Epoch>,
+    created_in: Epoch,
+    /// Only earlier builds read it: the last timeline in which the account lived.
+    until: Epoch,
 }
 
 impl Life {
-    fn of(listing: &Listing, until: Epoch) -> Self {
-        let (inbox, timelines) = (listing.inbox, listing.timeline..=until);
-        Self { inbox, timelines }
+    fn new(inbox: FolderId, created_in: Epoch) -> Self {
+        Self {
+            inbox,
+            created_in,
+            until: created_in,
+        }
     }
 
-    fn is(&self, account: Incarnation) -> bool {
-        self.inbox == account.inbox && self.timelines.contains(&account.timeline)
+    fn of(listing: &Listing) -> Self {
+        Self::new(listing.inbox, listing.timeline)
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        (self.inbox, self.created_in) == (other.inbox, other.created_in)
     }
 }
 
 impl Former {
-    fn has(&self, account: Incarnation) -> bool {
+    fn has(&self, account: &Life) -> bool {
         self.line.iter().any(|it| it.is(account))
     }
 }
@@ -76,10 +84,9 @@ pub(super) fn remember(
     let (mut line, mut spent) = find(pages, address)?
         .map(|it| (it.line, it.spent))
         .unwrap_or_default();
-    let (present, ended) = (listing.incarnation(timeline), Life::of(&listing, timeline));
-    match line.iter_mut().find(|it| it.is(present)) {
-        Some(life) => *life = ended,
-        None => line = vec![ended],
+    let ended = Life::of(&listing);
+    if !line.iter().any(|it| it.is(&ended)) {
+        line = vec![ended];
     }
     spent.inherit(pages, &listing, timeline)?;
     let former = Former {
@@ -99,12 +106,11 @@ pub(super) fn revive(
     now: Time,
 ) -> Result<Revival> {
     let (present, former) = (directory::find(pages, address)?, find(pages, address)?);
-    let is_in_line = |account| former.as_ref().is_some_and(|it| it.has(account));
-    match present {
-        Some(it) if Life::of(&it, UNENDED).is(was) => return Ok(Revival::NeverDeleted),
-        Some(it) if is_in_line(it.incarnation(now.timeline)) && is_in_line(was) => {
-            return Ok(Revival::MadeBefore);
-        }
+    let was = Life::new(was.inbox, was.timeline);
+    let is_in_line = |account: &Life| former.as_ref().is_some_and(|it| it.has(account));
+    match present.as_ref().map(Life::of) {
+        Some(it) if it.is(&was) => return Ok(Revival::NeverDeleted),
+        Some(it) if is_in_line(&it) && is_in_line(&was) => return Ok(Revival::MadeBefore),
         Some(_) => return Ok(Revival::Taken),
         None => {}
     }
@@ -113,12 +119,9 @@ pub(super) fn revive(
         ..Access::default()
     };
     let mut former = match former {
-        Some(former) if former.has(was) => former,
+        Some(former) if former.has(&was) => former,
         other => Former {
-            line: vec![Life {
-                inbox: was.inbox,
-                timelines: was.timeline..=was.timeline,
-            }],
+            line: vec![was],
             account: locked.clone(),
             access: suspended.clone(),
             spent: other.map(|it| it.spent).unwrap_or_default(),
@@ -143,6 +146,6 @@ pub(super) fn revive(
     if former.line.len() >= MAX_LINE {
         former.line.remove(1);
     }
-    former.line.push(Life::of(&listing, UNENDED));
+    former.line.push(Life::of(&listing));
     put(pages, address, &former).map(|()| revival)
 }

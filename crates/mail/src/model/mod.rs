@@ -106,6 +106,11 @@ pub(crate) fn query(
             let incarnation = listing.incarnation(timeline);
             Answer::Account(listing.account, incarnation)
         }
+        Query::FirstIncarnation => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation(listing.timeline);
+            Answer::Account(listing.account, incarnation)
+        }
         Query::Access => {
             let listing = directory::require(pages, address)?;
             let incarnation = listing.incarnation(timeline);

@@ -81,14 +81,28 @@ fn an_owner_whom_a_new_timeline_has_undone_gives_nothing_to_the_next() {
     assert_eq!(lone.revive(next), Revival::Taken);
 }
 
-// Known issue, expected to fail: an account does not know which timelines it has passed through.
 #[test]
-#[should_panic(expected = "two owners were taken for one")]
 fn an_owner_of_a_timeline_that_was_given_up_gives_nothing_to_an_earlier_one() {
     let ((_, mut lone), (undone, _)) = (added_after_loss(false), added_after_loss(true));
     lone.lead_in(Epoch(undone.timeline.0 + Epoch::TIMELINE_GAP));
     let is_told_apart = lone.revive(undone) == Revival::Taken;
     assert!(is_told_apart, "two owners were taken for one");
+    lone.must(ANN, Change::DeleteAccount);
+    assert_eq!(lone.revive(undone), Revival::MadeLocked);
+}
+
+#[test]
+fn an_account_is_known_again_in_any_timeline_that_it_has_lived_in() {
+    let [mut given_up, mut lone] = [(); 2].map(|()| added_after_loss(false).1);
+    given_up.lead_in(Epoch(2 * Epoch::TIMELINE_GAP));
+    lone.lead_in(Epoch(4 * Epoch::TIMELINE_GAP));
+    let Ok(Answer::Account(_, was)) = given_up.ask(ANN, Query::FirstIncarnation) else {
+        panic!("no account");
+    };
+    assert_eq!(lone.revive(was), Revival::NeverDeleted);
+    lone.must(ANN, Change::DeleteAccount);
+    assert_eq!(lone.revive(was), Revival::Made);
+    assert_eq!(lone.revive(was), Revival::MadeBefore);
 }
 
 #[test]

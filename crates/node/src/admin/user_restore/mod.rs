@@ -92,7 +92,7 @@ async fn restore(
     }
     let pages = Offline::new(snapshot.timeline());
     let mut then = Reader::Then(Box::new((snapshot, pages)), &user);
-    let (account, was) = match then.ask(Query::Account).await {
+    let (account, was) = match then.ask(Query::FirstIncarnation).await {
         Ok(Answer::Account(account, was)) => (account, was),
         Ok(_) | Err(ApiError::Refused(Refusal::NoSuchAccount)) => {
             return Err(ApiError::BadRequest(format!(
