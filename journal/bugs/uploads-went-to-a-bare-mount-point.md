@@ -2,14 +2,17 @@
 
 **Found by** the developer, by reading [the last fix](restart-forgot-the-archive.md), in session 2. All nodes started without the archive's mount, or lost it together. They began
 a new archive on their own disks, and `archive flush` said that all was safe. And a crash while they wrote `known-archive` could make them forget the real one.
+The tester of the operator's tools found two siblings, in session 3. A share that came back under running nodes was left with a hole in its log. And if a cluster first started without the share,
+the archive in the mount point passed for the real one ever after, so `--accept-data-loss` gave up mail that the share had.
 
-**Cause.** Only giving mail up asked whether the archive was the known one. The file was rewritten in place, by all nodes at the moment when the archive went.
+**Cause.** Only giving mail up asked whether the archive was the known one, and any older one replaced that. The file was rewritten in place, by all nodes at the moment when the archive went.
 
-**Fix** (`archive/src/beginning.rs`). A node that knows an archive writes nothing to a folder without `histories/`, nor to one whose history began over a minute after the known one.
-It tells nodes that have forgotten, which then begin none either. Every node looks for the archive until it knows it. The file is replaced by a rename, and a failed write is repeated.
+**Fix** (`archive/src/beginning.rs`). A node that knows an archive writes nothing to a folder without `histories/`, nor to one whose history began at another time than the known one.
+It tells nodes that have forgotten, which then begin none either. Nodes that begin at once agree on the time. Every node looks for the archive until it knows it. The file is replaced by a rename, and a failed write is repeated.
 
 **Tests.** `test_no_archive_is_begun_in_a_bare_mount_point_until_the_operator_says_so`, `nothing_is_written_to_a_bare_mount_point_nor_to_an_archive_that_was_begun_there`,
+`an_older_archive_in_the_mount_point_does_not_pass_for_the_known_one`, `nodes_that_begin_at_once_agree_on_the_time`,
 `lost_descriptions_are_written_again_and_pass_with_every_node`, `the_old_file_stays_whole_until_the_new_one_is`.
 
 **Cost.** A folder that was really emptied is not filled again until the operator [says so](../../docs/archive.md#beginning-anew). If the nodes of a new cluster describe it
-at the same moment, by clocks that are over a minute apart, some may need that word too. Nodes that have never seen the real archive under this release cannot know of it.
+at the same moment, on a share without hard links and with times that are over a second apart, some may need that word too. Nodes that have never seen the real archive under this release cannot know of it.

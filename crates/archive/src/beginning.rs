@@ -8,6 +8,8 @@ use crate::{ArchiveError, History, Result, UnixMs};
 
 /// The nodes of a new cluster all write its description, each with its own time.
 const DESCRIBING_MS: u64 = 60_000;
+/// In a folder they agree on one time, if it has hard links. Earlier builds' times were merely close.
+const SAME_FOLDER_MS: u64 = 1000;
 
 /// When the history began, by the archive that this node found first.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -15,6 +17,10 @@ pub struct Beginning {
     time: UnixMs,
     /// The description has been found missing since.
     has_vanished: bool,
+}
+
+fn is_near(one: UnixMs, other: UnixMs) -> bool {
+    one.0.abs_diff(other.0) <= SAME_FOLDER_MS
 }
 
 impl History {
@@ -29,6 +35,7 @@ impl History {
         self.0.beginning.send_if_modified(|known| {
             is_same = known.is_none_or(|it| {
                 time.0.saturating_sub(it.time.0) <= u64::from(!it.has_vanished) * DESCRIBING_MS
+                    && (!self.bucket().is_folder() || is_near(time, it.time))
             });
             let has_vanished = false;
             let found = Beginning { time, has_vanished };
@@ -57,9 +64,9 @@ impl History {
         known.filter(|_| self.bucket().is_folder())
     }
 
-    /// Whether that is of an archive which somebody began in the mount point of the known one.
+    /// Whether that is of an archive other than the known one. The older may be the one in the mount point.
     pub(crate) fn is_impostor(&self, began: UnixMs) -> bool {
-        (self.known_in_folder()).is_some_and(|it| began.0.saturating_sub(it.0) > DESCRIBING_MS)
+        (self.known_in_folder()).is_some_and(|it| !is_near(began, it))
     }
 
     /// Whether the known archive has gone without a trace. Lost descriptions leave their folder.
@@ -81,7 +88,7 @@ impl History {
             return Err(ArchiveError::NotAsKnown(self.bucket().url()));
         }
         // Near enough for all nodes to go on uploading, yet not the same: more may have been lost.
-        Ok((self.known_in_folder()).map_or(oldest, |it| oldest.min(UnixMs(it.0 + 1))))
+        Ok((self.known_in_folder()).map_or(oldest, |it| UnixMs(it.0 + 1)))
     }
 
     /// [`Self::began`], for another node. If the known archive is not mounted here, a time that
@@ -89,6 +96,7 @@ impl History {
     pub async fn began_for_others(&self) -> Result<Option<UnixMs>> {
         match self.began().await? {
             None => Ok(self.is_unmounted().await?.then_some(UnixMs::LATEST)),
+            Some(began) if self.is_impostor(began) => Ok(Some(UnixMs::LATEST)),
             began => Ok(began),
         }
     }

@@ -10,7 +10,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveError, Flaw, Result, UnixMs};
@@ -154,6 +154,13 @@ impl Bucket {
         (put.await?).ok_or_else(|| self.failure("there is no such bucket".to_owned()))?;
         (self.counters.bytes_written).fetch_add(length, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Writes it only if there is none of that name. Not every store can, so a failure is no error.
+    pub(crate) async fn offer(&self, name: &str, bytes: Bytes) {
+        let path = Path::from(name);
+        let put = (self.store).put_opts(&path, bytes.into(), PutMode::Create.into());
+        _ = self.request(async { Ok(put.await) }).await;
     }
 
     /// Returns once the object has been read back right. Another uploader may have written the same

@@ -80,8 +80,8 @@ pub enum ArchiveError {
     NotShared(String),
     #[error(
         "the archive that this node had is not at {0}, so it writes nothing there. Is the folder \
-         mounted? If that archive is gone for good, delete `known-archive` in each node's data \
-         folder and restart the node"
+         mounted? If it is, and is meant to take the old one's place, delete `known-archive` in \
+         each node's data folder and restart the node"
     )]
     NotAsKnown(String),
     #[error("there is no archive at {0}")]

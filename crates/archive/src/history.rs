@@ -205,7 +205,7 @@ impl History {
                 self.refuse_if_foreign().await?;
                 // It may be a replacement, and the history must keep its place among the others.
                 let oldest = self.first_write().await?.unwrap_or_else(UnixMs::now);
-                self.begin_anew(oldest).await?
+                self.agree_on(self.begin_anew(oldest).await?).await?
             }
         };
         let mut damaged = Vec::new();
@@ -221,6 +221,20 @@ impl History {
             Catalogue::copy(bucket, key, &name, &object).await?;
         }
         Ok(damaged)
+    }
+
+    /// Of nodes that begin in a folder at once, the first sets the time for all.
+    pub(crate) async fn agree_on(&self, began: UnixMs) -> Result<UnixMs> {
+        let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
+        if !bucket.is_folder() {
+            return Ok(began);
+        }
+        let [first, _] = description_objects(&ours.name());
+        (bucket.offer(&first, ours.encode(began, key).into())).await;
+        match damage(Catalogue::copy(bucket, key, &ours.name(), &first).await)? {
+            Ok((described, agreed)) => self.check_owner(&described).map(|()| agreed),
+            Err(_) => Ok(began),
+        }
     }
 
     async fn refuse_if_foreign(&self) -> Result<()> {

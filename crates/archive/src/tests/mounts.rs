@@ -41,3 +41,24 @@ async fn lost_descriptions_are_written_again_and_pass_with_every_node() {
     second.join().await.unwrap();
     assert!(!first.is_as_first_found().await.unwrap());
 }
+
+/// As if the cluster had first started before the share was mounted.
+#[tokio::test]
+async fn an_older_archive_in_the_mount_point_does_not_pass_for_the_known_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, node] = [(); 2].map(|()| node(folder.path()));
+    first.join().await.unwrap();
+    let began = first.began().await.unwrap().unwrap();
+    node.note_beginning(UnixMs(began.0 + 2000));
+    assert!(!node.is_as_first_found().await.unwrap());
+    assert!(node.join().await.is_err());
+    assert!(node.began_for_others().await.unwrap() > Some(began));
+}
+
+#[tokio::test]
+async fn nodes_that_begin_at_once_agree_on_the_time() {
+    let folder = tempfile::tempdir().unwrap();
+    for own in [LONG_AGO, UnixMs::now()] {
+        assert_eq!(node(folder.path()).agree_on(own).await.unwrap(), LONG_AGO);
+    }
+}
