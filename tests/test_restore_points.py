@@ -1,5 +1,6 @@
 """Where a restore ends, if a commit or an upload stalls."""
 
+import contextlib
 import os
 import threading
 import time
@@ -85,3 +86,27 @@ class StalledUpload(ArchiveCase):
         time.sleep(RESTORE_POINT_SECONDS)
         self.cluster.destroy()
         self.assertEqual(len(self.mailbox(USER, self.restore("restored"))["INBOX"]), 1)
+
+
+class UploaderWithoutLog(ArchiveCase):
+    uses_etcd = True
+
+    def test_another_copy_uploads_for_one_whose_disk_hangs_while_etcd_is_down(self):
+        self.start(databases=1, users=1, faulty_disks=True)
+        self.flush()
+        self.cluster.wait_healthy()
+        self.etcd.kill()
+        active = self.cluster.node(self.cluster.databases()[0]["active"])
+        uploader = self.cluster.node(active.id % 3 + 1)
+        stall = ("slow", "--stall-ms", 59_900, "--stall-every-ms", 60_000)
+        result = self.cluster.command("fault", "--node", uploader.id, *stall)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        [third] = [it for it in self.cluster.others(active) if it is not uploader]
+        gauge = b'archive_restorable{database="0"} 1'
+
+        def stands_in():
+            with contextlib.closing(active.lmtp()) as session:
+                session.deliver(USER, mail.message("more"))
+            return gauge in third.http("GET", "/metrics")[1]
+
+        wait_until(stands_in, "another uploader", 50, pause=0.5)

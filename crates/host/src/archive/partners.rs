@@ -1,13 +1,13 @@
 //! What the nodes that share databases with this one tell it: their time, so that one wrong clock
 //! does not get into the log, and what they cannot upload, so that another copy does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use candor_archive::{UnixMs, agreed_time, uploader};
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
-use candor_store::{Epoch, Position};
+use candor_store::{Epoch, Position, Store};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,13 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
 const READING_LIFETIME: Duration = Duration::from_secs(8);
 const MAX_CLOCKS: usize = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A copy that lacks log which this node had so long ago is passed over.
+const BEHIND_AFTER: Duration = Duration::from_millis(1900);
 /// A change is saved a little after its record is made, and a restore must not have it too early.
 const COMMIT_ALLOWANCE_MS: u64 = 100;
+
+/// The timeline and the end of each open copy's applied log.
+type Applied = BTreeMap<DatabaseId, (Epoch, Position)>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
@@ -37,6 +42,7 @@ pub(crate) struct Standing {
     hangs: bool,
     /// Where the archive's log ends, of those that it uploads.
     archived: BTreeMap<DatabaseId, (Epoch, Position)>,
+    applied: Applied,
 }
 
 #[derive(Default)]
@@ -46,9 +52,29 @@ pub(super) struct Partners {
     readings: BTreeMap<NodeId, (Instant, UnixMs)>,
     /// Some partner is stuck, and this node can read the archive.
     may_stand_in: bool,
+    /// This node's, when it asked. The first is the newest that is old enough to count, if any is.
+    applied: VecDeque<(Instant, Applied)>,
 }
 
 impl Partners {
+    /// With what this node had before it asked for the present standings.
+    fn note_applied(&mut self, now: Instant, applied: Applied) {
+        self.applied.push_back((now, applied));
+        while (self.applied.get(1)).is_some_and(|it| now - it.0 >= BEHIND_AFTER) {
+            self.applied.pop_front();
+        }
+    }
+
+    /// A copy that gets no log has no trouble uploading. Without the coordinator it stays an acker.
+    fn is_behind(&self, node: NodeId, database: DatabaseId) -> bool {
+        let check = || {
+            let ((then, own), (now, _)) = (self.applied.front()?, self.applied.back()?);
+            let theirs = self.standings.get(&node)?.applied.get(&database)?;
+            Some(*now - *then >= BEHIND_AFTER && theirs < own.get(&database)?)
+        };
+        check() == Some(true)
+    }
+
     /// A reading stays until it is too old, since answers are all slow while this node is busy.
     fn note_clock(&mut self, node: NodeId, asked_at: Instant, took: Duration, clock: UnixMs) {
         (self.readings).retain(|_, (read_at, _)| read_at.elapsed() < READING_LIFETIME);
@@ -88,19 +114,36 @@ impl Host {
             return false;
         };
         let partners = archive.partners.read();
+        // If all are behind, they are only slow to apply what one of them has.
+        let is_behind = |node| partners.is_behind(node, database);
+        let is_any_ahead = record.ackers.iter().any(|&it| !is_behind(it));
         let is_first = |passes_stuck: bool| {
             let is_out = |it: &Standing| {
                 it.absent.contains(&database) || (passes_stuck && it.stuck.contains(&database))
             };
-            let can = |node| self.is_up(node) && !partners.standings.get(&node).is_some_and(is_out);
+            let can = |node| {
+                self.is_up(node)
+                    && !partners.standings.get(&node).is_some_and(is_out)
+                    && !(is_any_ahead && is_behind(node))
+            };
             uploader(record.active, &record.ackers, can) == Some(self.me())
         };
         is_first(false) || (partners.may_stand_in && is_first(true))
     }
 
+    fn applied_log(&self) -> Applied {
+        let end = |it: &Store| (it.applied_timeline(), it.applied().position);
+        let look = |id| {
+            let applied = (self.0.copies.get(&id)?).inspect(|it| end(it.replica().store()));
+            Some((id, applied.ok()?))
+        };
+        self.hosted().filter_map(look).collect()
+    }
+
     pub(super) fn standing(&self, archive: &Archive) -> Standing {
-        let is_open = |id| (self.0.copies.get(&id)).is_some_and(|it| it.inspect(|_| ()).is_ok());
-        let is_absent = |&id: &DatabaseId| self.assignment(id).is_none() || !is_open(id);
+        let applied = self.applied_log();
+        let is_absent =
+            |id: &DatabaseId| self.assignment(*id).is_none() || !applied.contains_key(id);
         let archivers = archive.archivers.lock().clone();
         let hangs = archivers.values().any(|it| it.hangs());
         let archived = (archivers.iter()).filter_map(|(&id, it)| Some((id, it.archived()?)));
@@ -112,6 +155,7 @@ impl Host {
             absent: self.hosted().filter(is_absent).collect(),
             stuck: (archivers.filter_map(|(id, it)| it.is_stuck().then_some(id))).collect(),
             clock: UnixMs::now(),
+            applied,
         }
     }
 
@@ -137,6 +181,7 @@ pub(super) async fn follow_partners(host: Host) {
             let told = host.ask_archiver(node, Ask::Standing, STATUS_TIMEOUT).await;
             (node, told, asked_at, asked_at.elapsed())
         };
+        let (applied, began) = (host.applied_log(), Instant::now());
         let answers = join_all(asked.iter().copied().map(ask)).await;
         let archivers = archive.archivers.lock().clone();
         for (_, told, ..) in &answers {
@@ -149,6 +194,7 @@ pub(super) async fn follow_partners(host: Host) {
         let (is_any_stuck, does_any_hang, is_early) = {
             let partners = &mut *archive.partners.write();
             partners.standings.clear();
+            partners.note_applied(began, applied);
             for (node, told, asked_at, took) in answers {
                 if let Some(Told::Standing(standing)) = told {
                     partners.note_clock(node, asked_at, took, standing.clock);
