@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::fs::{self, DirBuilder, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -17,6 +18,8 @@ use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
 use crate::pump::{listed_bytes, off_thread};
 use crate::{Error, Listing, Mail, Outcome, Progress, Result, Sink, Source, SourceFolder, pump};
+
+const MAX_FILE_NAME_BYTES: usize = 255;
 
 /// `target` must be missing or empty. The Maildir takes that name only once it is whole and synced.
 pub async fn export(
@@ -87,7 +90,7 @@ async fn write_folder(
     outcome.left_out.extend(listing.left_out.iter().cloned());
     let mut path = root.to_owned();
     if folder.name != INBOX {
-        path.push(format!(".{}", format::stored_name(&folder.name, ".")));
+        path.push(directory_name(&folder.name, outcome));
         fs::create_dir(&path).map_err(Error::file(&path))?;
         put(&path, "maildirfolder", "")?;
     }
@@ -108,6 +111,24 @@ async fn write_folder(
     outcome.copied_bytes += listed_bytes(&listing.messages) - listed_bytes(&missing);
     put(&path, KEYWORDS, &sink.keywords.spell())?;
     put(&path, UID_LIST, &sink.uid_list)
+}
+
+/// A name that is too long for one keeps its start, and gets a digest of the whole.
+fn directory_name(name: &str, outcome: &mut Outcome) -> String {
+    let stored = |name: &str| format!(".{}", format::stored_name(name, "."));
+    let fits = |name: &str| stored(name).len() <= MAX_FILE_NAME_BYTES;
+    if fits(name) {
+        return stored(name);
+    }
+    let mut digest = DefaultHasher::new();
+    name.hash(&mut digest);
+    let starts = name.char_indices().rev().map(|(end, _)| &name[..end]);
+    let mut shorter = starts.map(|start| format!("{start}-{:016x}", digest.finish()));
+    let short = shorter.find(|it| fits(it)).expect("the digest alone fits");
+    outcome.left_out.insert(format!(
+        "the end of the name {name:?}, which is too long for a Maildir. Its mail is in {short:?}"
+    ));
+    stored(&short)
 }
 
 fn commonest_keywords(listing: &Listing, folder: &SourceFolder, outcome: &mut Outcome) -> Keywords {

@@ -201,3 +201,18 @@ async fn an_export_spells_names_as_dovecots_plugin_does() {
         assert!(root.join(name).is_dir(), "{name}");
     }
 }
+
+#[tokio::test]
+async fn an_export_shortens_names_that_no_directory_can_have_and_says_so() {
+    let (source, directory) = (Store::new(), tempfile::tempdir().unwrap());
+    for end in ["a", "b"] {
+        let (name, uses) = ("я".repeat(100) + end, Uses::NONE);
+        source.change(Change::CreateFolder { name, uses });
+    }
+    let (root, progress) = (directory.path().join("m"), Progress::default());
+    let outcome = export(&mut source.account(), &root, &progress).await;
+    assert_eq!(outcome.unwrap().left_out.len(), 2);
+    let survey = MaildirSource::new(root).survey().await.unwrap();
+    let shortened = survey.folders.iter().filter(|it| it.name.starts_with('я'));
+    assert_eq!(shortened.count(), 2);
+}
