@@ -8,8 +8,10 @@ use crate::{ArchiveError, History, Result, UnixMs};
 
 /// The nodes of a new cluster all write its description, each with its own time.
 const DESCRIBING_MS: u64 = 60_000;
-/// In a folder they agree on one time, if it has hard links. Earlier builds' times were merely close.
-const SAME_FOLDER_MS: u64 = 1000;
+/// In a folder they agree on one time, unless it has no hard links. Then it may move by this much.
+const SETTLING_MS: u64 = 1000;
+/// After a restart. Earlier builds' times were merely close.
+const SETTLED_MS: u64 = 100;
 
 /// When the history began, by the archive that this node found first.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -17,10 +19,15 @@ pub struct Beginning {
     time: UnixMs,
     /// The description has been found missing since.
     has_vanished: bool,
+    /// This process was the first of the node's to find it.
+    #[serde(skip)]
+    is_new: bool,
 }
 
-fn is_near(one: UnixMs, other: UnixMs) -> bool {
-    one.0.abs_diff(other.0) <= SAME_FOLDER_MS
+impl Beginning {
+    fn is_near(&self, time: UnixMs) -> bool {
+        self.time.0.abs_diff(time.0) <= if self.is_new { SETTLING_MS } else { SETTLED_MS }
+    }
 }
 
 impl History {
@@ -35,10 +42,13 @@ impl History {
         self.0.beginning.send_if_modified(|known| {
             is_same = known.is_none_or(|it| {
                 time.0.saturating_sub(it.time.0) <= u64::from(!it.has_vanished) * DESCRIBING_MS
-                    && (!self.bucket().is_folder() || is_near(time, it.time))
+                    && (!self.bucket().is_folder() || it.is_near(time))
             });
-            let has_vanished = false;
-            let found = Beginning { time, has_vanished };
+            let found = Beginning {
+                time,
+                has_vanished: false,
+                is_new: known.is_none_or(|it| it.is_new),
+            };
             is_same && known.replace(found) != Some(found)
         });
         is_same
@@ -59,14 +69,16 @@ impl History {
     }
 
     /// Of a folder only: a bucket that is empty hides no other.
-    fn known_in_folder(&self) -> Option<UnixMs> {
-        let known = self.0.beginning.borrow().map(|it| it.time);
-        known.filter(|_| self.bucket().is_folder())
+    fn known_in_folder(&self) -> Option<Beginning> {
+        self.0
+            .beginning
+            .borrow()
+            .filter(|_| self.bucket().is_folder())
     }
 
     /// Whether that is of an archive other than the known one. The older may be the one in the mount point.
     pub(crate) fn is_impostor(&self, began: UnixMs) -> bool {
-        (self.known_in_folder()).is_some_and(|it| !is_near(began, it))
+        (self.known_in_folder()).is_some_and(|it| !it.is_near(began))
     }
 
     /// Whether the known archive has gone without a trace. Lost descriptions leave their folder.
@@ -88,7 +100,7 @@ impl History {
             return Err(ArchiveError::NotAsKnown(self.bucket().url()));
         }
         // Near enough for all nodes to go on uploading, yet not the same: more may have been lost.
-        Ok((self.known_in_folder()).map_or(oldest, |it| UnixMs(it.0 + 1)))
+        Ok((self.known_in_folder()).map_or(oldest, |it| UnixMs(it.time.0 + 1)))
     }
 
     /// [`Self::began`], for another node. If the known archive is not mounted here, a time that

@@ -49,7 +49,9 @@ async fn an_older_archive_in_the_mount_point_does_not_pass_for_the_known_one() {
     let [first, node] = [(); 2].map(|()| node(folder.path()));
     first.join().await.unwrap();
     let began = first.began().await.unwrap().unwrap();
-    node.note_beginning(UnixMs(began.0 + 2000));
+    node.note_beginning(UnixMs(began.0 + 500));
+    let kept = postcard::to_allocvec(&*node.0.beginning.borrow()).unwrap();
+    node.recall(postcard::from_bytes(&kept).unwrap());
     assert!(!node.is_as_first_found().await.unwrap());
     assert!(node.join().await.is_err());
     assert!(node.began_for_others().await.unwrap() > Some(began));
