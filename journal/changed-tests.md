@@ -168,3 +168,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `no_uid_validity_comes_back_after_the_graveyard_is_lost` knows that the backed-up id was used by the value 3,489,660,928, where it wanted one within 10 of the source's | An account that far ahead now starts [beyond the clocks](bugs/uidvalidity-beyond-the-clock-came-back.md). The same steps, and the value must still be above the source's. Not yet checked by another |
 | `test_a_removed_nodes_admin_token_opens_nothing` takes the token from the removed node's config, and is no longer expected to fail | It used that of `cluster.json`, which is now the operator's alone and must stay valid. Its old steps, on configs with one token, are `test_a_token_that_a_removed_node_shared_opens_nothing`, still expected to fail. Not yet checked by another |
 | In `uid_commands_and_searches_see_mail_that_was_not_yet_announced`, `UID STORE *` must reach the last message that the client was told of, and leave the new one unseen | It demanded [the bug](bugs/star-reached-mail-that-was-not-told.md), against imap.md. The same steps, and as exact. Not yet checked by another |
+| `a_search_that_meets_too_many_changes_proves_no_loss` gives its page 200 changes, not 2 | With 2 the page is now found: [bugs/busy-page-was-not-found-in-the-archive.md](bugs/busy-page-was-not-found-in-the-archive.md). With 200 it meets the new bound, and the same assertions hold. Not yet checked by another |

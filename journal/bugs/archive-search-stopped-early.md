@@ -10,7 +10,7 @@ That word is what `--accept-data-loss` waits for.
 **Tests.** `a_page_is_found_that_only_an_old_set_can_supply`, `a_search_that_meets_too_many_changes_proves_no_loss`.
 
 **Cost.** While a page is lost for good, each round of its repair looks at every whole set: 30 or more by default. That was not measured.
-A page that needs over 64 MiB of changes is still not repaired from the archive, and now neither it nor those that are asked for with it can be given up.
+A page that needs [too many changes](busy-page-was-not-found-in-the-archive.md) is not repaired from the archive, and neither it nor those that are asked for with it can be given up.
 
 **Fixed in session 3.** Older sets that lack a page, or are partial, were still not tried: one lost page causes 144 of them a day, and a search every few seconds.
 Now they come last, and are tried if an index names a better version than the search has. The node remembers each set that had none, unless it was damaged

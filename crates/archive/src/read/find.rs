@@ -21,10 +21,19 @@ use crate::{Flaw, History, Result};
 /// Of older sets the whole ones are tried next. The rest are only if they have a better image, since a
 /// lost page causes another every ten minutes. None is after too many changes: they need ever more log.
 const NEWEST_SETS: usize = 3;
-/// For the changes of all the pages that are looked for together.
+/// For the changes of all the pages that are looked for together. Further ones are read twice.
 const MAX_CHANGE_BYTES: usize = 64 << 20;
+/// Of those, each takes 8 bytes.
+const MAX_READ_TWICE: usize = if cfg!(test) { 100 } else { 2 << 20 };
 
 pub(super) type Images = BTreeMap<PageId, VerifiedPage>;
+
+/// A page's changes, newest first: those that are held, then where the rest are.
+#[derive(Default)]
+struct Trail {
+    held: Vec<PageChange>,
+    earlier: Vec<Position>,
+}
 
 impl History {
     /// [`Self::find_pages`] for a running cluster, which must not take those of its copy.
@@ -176,14 +185,17 @@ impl Timeline {
             (images.get(&page)).is_some_and(|it| it.version().position == position)
         };
         // For each record that is needed next, the pages that need it, with their later changes.
-        let mut walks = BTreeMap::<Position, BTreeMap<PageId, Vec<PageChange>>>::new();
+        let mut walks = BTreeMap::<Position, BTreeMap<PageId, Trail>>::new();
         for (page, position) in wanted {
             if !has(&images, page, position) && position != Lsn::NEVER.position {
-                walks.entry(position).or_default().insert(page, Vec::new());
+                walks
+                    .entry(position)
+                    .or_default()
+                    .insert(page, Trail::default());
             }
         }
-        let mut change_bytes = 0;
-        while !walks.is_empty() && change_bytes < MAX_CHANGE_BYTES {
+        let (mut change_bytes, mut read_twice, mut ended) = (0, 0, Vec::new());
+        while !walks.is_empty() && read_twice < MAX_READ_TWICE {
             let read = async |(position, pages)| (self.record(position).await, pages);
             let reads = Vec::from_iter(std::mem::take(&mut walks).into_iter().map(read));
             let mut reads = stream::iter(reads).buffer_unordered(REQUESTS_IN_FLIGHT);
@@ -191,36 +203,52 @@ impl Timeline {
                 let Some(record) = record? else { continue };
                 for change in record.page_changes() {
                     let (page, base) = (change.page(), change.base());
-                    let Some(mut changes) = pages.remove(&page) else {
+                    let Some(mut trail) = pages.remove(&page) else {
                         continue;
                     };
                     change_bytes += change.memory_bytes();
-                    changes.push(change);
                     match base.filter(|&base| !has(&images, page, base)) {
                         Some(earlier) if earlier < record.position() => {
-                            walks.entry(earlier).or_default().insert(page, changes);
+                            if change_bytes < MAX_CHANGE_BYTES {
+                                trail.held.push(change);
+                            } else {
+                                trail.earlier.push(record.position());
+                                read_twice += 1;
+                            }
+                            walks.entry(earlier).or_default().insert(page, trail);
                         }
                         Some(_) => {}
-                        None => images.extend(self.redo(images.get(&page), changes)),
+                        None => {
+                            let first = change.redo(images.get(&page), self.identity);
+                            ended.extend(first.map(|image| (page, image, trail)));
+                        }
                     }
                 }
+            }
+            // Not while reads are under way, since this may need a block that one has claimed.
+            for (page, image, trail) in ended.drain(..) {
+                images.extend(self.redo(page, image, trail).await?.map(|it| (page, it)));
             }
         }
         Ok((images, !walks.is_empty()))
     }
 
-    fn redo(
+    async fn redo(
         &self,
-        base: Option<&VerifiedPage>,
-        mut newest_first: Vec<PageChange>,
-    ) -> Option<(PageId, VerifiedPage)> {
-        let first = newest_first.pop()?;
-        let image = first.redo(base, self.identity)?;
+        page: PageId,
+        mut image: VerifiedPage,
+        trail: Trail,
+    ) -> Result<Option<VerifiedPage>> {
         let redo = |image, change: &PageChange| change.redo(Some(&image), self.identity);
-        Some((
-            first.page(),
-            newest_first.iter().rev().try_fold(image, redo)?,
-        ))
+        for &position in trail.earlier.iter().rev() {
+            let record = self.record(position).await?;
+            let change = record.and_then(|it| it.page_changes().find(|it| it.page() == page));
+            match change.and_then(|it| redo(image, &it)) {
+                Some(next) => image = next,
+                None => return Ok(None),
+            }
+        }
+        Ok(trail.held.iter().rev().try_fold(image, redo))
     }
 
     /// The set's images, unless they are newer than what is wanted.

@@ -77,16 +77,31 @@ async fn old_sets_that_lack_a_lost_page_are_not_read_at_every_search() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_search_that_meets_too_many_changes_proves_no_loss() {
+/// The first page has that many changes, and those of the others fill the memory of a search.
+async fn beside_64_mib_of_changes(changes: usize) -> Rig {
     let rig = Rig::new();
     rig.copy.fill(0..1);
     rig.flush().await;
-    rig.copy.edit(0..1, 2);
+    rig.copy.edit(0..1, changes);
     for first in (1..4200).step_by(200) {
         rig.copy.fill(first..first + 200);
         rig.flush().await;
     }
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_is_found_whose_changes_do_not_fit_in_memory() {
+    let rig = beside_64_mib_of_changes(20).await;
+    let (reader, wanted) = (rig.reader(), rig.copy.versions());
+    let found = reader.find_pages(DATABASE, IDENTITY, &wanted).await;
+    let (page, version) = wanted[0];
+    assert_eq!(found.unwrap()[&page].version(), version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_meets_too_many_changes_proves_no_loss() {
+    let rig = beside_64_mib_of_changes(200).await;
     let (reader, wanted) = (rig.reader(), rig.copy.versions());
     let (page, version) = wanted[0];
     for (wanted, is_found) in [(&wanted[..], false), (&wanted[..1], true)] {
