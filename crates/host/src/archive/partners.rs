@@ -29,8 +29,16 @@ const BEHIND_AFTER: Duration = Duration::from_millis(1900);
 /// A change is saved a little after its record is made, and a restore must not have it too early.
 const COMMIT_ALLOWANCE_MS: u64 = 100;
 
-/// The timeline and the end of each open copy's applied log.
-type Applied = BTreeMap<DatabaseId, (Epoch, Position)>;
+/// Of each open copy.
+type Views = BTreeMap<DatabaseId, View>;
+
+#[derive(Serialize, Deserialize)]
+struct View {
+    /// The timeline and the end of the applied log.
+    applied: (Epoch, Position),
+    /// The active and the ackers, by the last record that the node has.
+    roles: Option<(NodeId, Vec<NodeId>)>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
@@ -42,7 +50,7 @@ pub(crate) struct Standing {
     hangs: bool,
     /// Where the archive's log ends, of those that it uploads.
     archived: BTreeMap<DatabaseId, (Epoch, Position)>,
-    applied: Applied,
+    views: Views,
 }
 
 #[derive(Default)]
@@ -53,26 +61,34 @@ pub(super) struct Partners {
     /// Some partner is stuck, and this node can read the archive.
     may_stand_in: bool,
     /// This node's, when it asked. The first is the newest that is old enough to count, if any is.
-    applied: VecDeque<(Instant, Applied)>,
+    views: VecDeque<(Instant, Views)>,
 }
 
 impl Partners {
     /// With what this node had before it asked for the present standings.
-    fn note_applied(&mut self, now: Instant, applied: Applied) {
-        self.applied.push_back((now, applied));
-        while (self.applied.get(1)).is_some_and(|it| now - it.0 >= BEHIND_AFTER) {
-            self.applied.pop_front();
+    fn note_views(&mut self, now: Instant, views: Views) {
+        self.views.push_back((now, views));
+        while (self.views.get(1)).is_some_and(|it| now - it.0 >= BEHIND_AFTER) {
+            self.views.pop_front();
         }
+    }
+
+    /// This node's view a while ago and of late, and then the other's.
+    fn compare(&self, node: NodeId, database: DatabaseId) -> Option<[&View; 3]> {
+        let ((then, old), (now, new)) = (self.views.front()?, self.views.back()?);
+        let theirs = self.standings.get(&node)?.views.get(&database)?;
+        (*now - *then >= BEHIND_AFTER).then_some([old.get(&database)?, new.get(&database)?, theirs])
     }
 
     /// A copy that gets no log has no trouble uploading. Without the coordinator it stays an acker.
     fn is_behind(&self, node: NodeId, database: DatabaseId) -> bool {
-        let check = || {
-            let ((then, own), (now, _)) = (self.applied.front()?, self.applied.back()?);
-            let theirs = self.standings.get(&node)?.applied.get(&database)?;
-            Some(*now - *then >= BEHIND_AFTER && theirs < own.get(&database)?)
-        };
-        check() == Some(true)
+        (self.compare(node, database)).is_some_and(|[old, _, theirs]| theirs.applied < old.applied)
+    }
+
+    /// By two records, each of two nodes may leave the uploading to the other.
+    fn disagrees(&self, node: NodeId, database: DatabaseId) -> bool {
+        (self.compare(node, database))
+            .is_some_and(|[old, new, theirs]| old.roles == new.roles && theirs.roles != new.roles)
     }
 
     /// A reading stays until it is too old, since answers are all slow while this node is busy.
@@ -117,6 +133,8 @@ impl Host {
         // If all are behind, they are only slow to apply what one of them has.
         let is_behind = |node| partners.is_behind(node, database);
         let is_any_ahead = record.ackers.iter().any(|&it| !is_behind(it));
+        let is_passed_over =
+            |node| partners.disagrees(node, database) || (is_any_ahead && is_behind(node));
         let is_first = |passes_stuck: bool| {
             let is_out = |it: &Standing| {
                 it.absent.contains(&database) || (passes_stuck && it.stuck.contains(&database))
@@ -124,26 +142,28 @@ impl Host {
             let can = |node| {
                 self.is_up(node)
                     && !partners.standings.get(&node).is_some_and(is_out)
-                    && !(is_any_ahead && is_behind(node))
+                    && !is_passed_over(node)
             };
             uploader(record.active, &record.ackers, can) == Some(self.me())
         };
         is_first(false) || (partners.may_stand_in && is_first(true))
     }
 
-    fn applied_log(&self) -> Applied {
+    fn views(&self) -> Views {
         let end = |it: &Store| (it.applied_timeline(), it.applied().position);
         let look = |id| {
-            let applied = (self.0.copies.get(&id)?).inspect(|it| end(it.replica().store()));
-            Some((id, applied.ok()?))
+            let applied = (self.0.copies.get(&id)?)
+                .inspect(|it| end(it.replica().store()))
+                .ok()?;
+            let roles = self.assignment(id).map(|it| (it.active, it.ackers.clone()));
+            Some((id, View { applied, roles }))
         };
         self.hosted().filter_map(look).collect()
     }
 
     pub(super) fn standing(&self, archive: &Archive) -> Standing {
-        let applied = self.applied_log();
-        let is_absent =
-            |id: &DatabaseId| self.assignment(*id).is_none() || !applied.contains_key(id);
+        let views = self.views();
+        let is_absent = |id: &DatabaseId| self.assignment(*id).is_none() || !views.contains_key(id);
         let archivers = archive.archivers.lock().clone();
         let hangs = archivers.values().any(|it| it.hangs());
         let archived = (archivers.iter()).filter_map(|(&id, it)| Some((id, it.archived()?)));
@@ -155,7 +175,7 @@ impl Host {
             absent: self.hosted().filter(is_absent).collect(),
             stuck: (archivers.filter_map(|(id, it)| it.is_stuck().then_some(id))).collect(),
             clock: UnixMs::now(),
-            applied,
+            views,
         }
     }
 
@@ -181,7 +201,7 @@ pub(super) async fn follow_partners(host: Host) {
             let told = host.ask_archiver(node, Ask::Standing, STATUS_TIMEOUT).await;
             (node, told, asked_at, asked_at.elapsed())
         };
-        let (applied, began) = (host.applied_log(), Instant::now());
+        let (views, began) = (host.views(), Instant::now());
         let answers = join_all(asked.iter().copied().map(ask)).await;
         let archivers = archive.archivers.lock().clone();
         for (_, told, ..) in &answers {
@@ -194,7 +214,7 @@ pub(super) async fn follow_partners(host: Host) {
         let (is_any_stuck, does_any_hang, is_early) = {
             let partners = &mut *archive.partners.write();
             partners.standings.clear();
-            partners.note_applied(began, applied);
+            partners.note_views(began, views);
             for (node, told, asked_at, took) in answers {
                 if let Some(Told::Standing(standing)) = told {
                     partners.note_clock(node, asked_at, took, standing.clock);
@@ -237,6 +257,31 @@ pub(super) async fn follow_partners(host: Host) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_partner_with_another_record_is_passed_over_once_it_has_had_time_to_learn() {
+        let (mut partners, start) = (Partners::default(), Instant::now());
+        let (node, database) = (NodeId(3), DatabaseId(0));
+        let views = |active| {
+            let (applied, roles) = ((Epoch(0), Position(0)), Some((NodeId(active), vec![node])));
+            Views::from([(database, View { applied, roles })])
+        };
+        let standing = Standing {
+            clock: UnixMs(0),
+            absent: BTreeSet::new(),
+            stuck: BTreeSet::new(),
+            hangs: false,
+            archived: BTreeMap::new(),
+            views: views(1),
+        };
+        partners.standings.insert(node, standing);
+        for (round, active, disagrees) in
+            [(0, 1, false), (1, 1, false), (2, 2, false), (3, 2, true)]
+        {
+            partners.note_views(start + round * ASK_EVERY, views(active));
+            assert_eq!(partners.disagrees(node, database), disagrees);
+        }
+    }
 
     #[test]
     fn slow_answers_leave_a_wrong_clock_outvoted() {
