@@ -24,6 +24,8 @@ use crate::{Assignment, Message, Move, MoveOrder, NodeId, Notice, Placement, Pro
 const ABSENT_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time enough for another acker to draw level, and short in case the move does not finish.
 const SUSPEND_LEAVING_ACKER_FOR: Duration = Duration::from_secs(1);
+/// Less than it takes to fail over, cancel the move, remove the new copy and restore the coordinator.
+const FINISH_PROBE_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Mover {
@@ -32,6 +34,8 @@ pub(super) struct Mover {
     closing_since: Option<(Duration, u64)>,
     /// The probe that was sent after it decided to reopen the move, and the record's version then.
     reopening: Option<(Proof, u64)>,
+    /// The probe that the joining copy must echo before the move finishes, and when it was sent.
+    finishing: Option<(Proof, Duration)>,
     /// This active has proposed the swap that finishes the closing move.
     pub has_tried_to_finish: bool,
     /// A number beyond a placement that a restore has undone, and the probe that was sent since.
@@ -130,10 +134,22 @@ impl Active {
         {
             return self.reopen(cx, is_overdue);
         }
-        match self.may_finish(cx, closing, is_overdue, version) {
+        let may_finish = self.may_finish(cx, closing, is_overdue, version);
+        match may_finish && self.has_just_heard(cx, closing.joining) {
             true => self.finish(cx, closing),
             false => None,
         }
+    }
+
+    /// What this copy heard before a pause may be about a copy that has been removed since.
+    fn has_just_heard(&mut self, cx: &mut Context, node: NodeId) -> bool {
+        (self.mover.finishing).take_if(|(_, sent)| cx.since(*sent) >= FINISH_PROBE_LIFETIME);
+        let Some((proof, _)) = self.mover.finishing else {
+            self.mover.finishing = Some((self.request_proof(), cx.now));
+            self.ship(cx);
+            return false;
+        };
+        (self.feeds[&node].ack).is_some_and(|ack| ack.probe >= proof.0)
     }
 
     /// A node without a copy in the record has saved this placement. That can have no active of its

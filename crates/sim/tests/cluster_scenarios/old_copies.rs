@@ -59,3 +59,41 @@ fn a_page_that_an_old_copy_cannot_read_just_now_is_not_without_a_source() {
         assert!(cluster.read_inbox(active, COLD).is_some());
     });
 }
+
+/// It may have heard, or have yet to read, that the new copy was verified.
+#[test]
+fn a_paused_active_finishes_no_move_whose_new_copy_has_gone_since() {
+    let close = || {
+        let mut cluster = Cluster::calm_with_spare_nodes(0);
+        let active = cluster.active().unwrap();
+        cluster.begin_move(NODES.into_iter().find(|&it| it != active).unwrap(), NEW);
+        assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_some()));
+        (cluster.now(), cluster, active)
+    };
+    let (closed_at, mut undisturbed, _) = close();
+    assert!(undisturbed.run_until(30 * SECOND, |it| it.assignment().closing.is_none()));
+    let mut paused_in_time = 0;
+    for early in (0..20).map(|millis| SECOND / 1000 * millis) {
+        let (_, mut cluster, active) = close();
+        cluster.run_for((undisturbed.now() - closed_at).saturating_sub(early));
+        cluster.back_up_coordinator();
+        cluster.pause(active);
+        cluster.run_for(SECOND / 10);
+        // Its swap was under way already.
+        if cluster.assignment().closing.is_none() {
+            continue;
+        }
+        paused_in_time += 1;
+        let epoch = cluster.assignment().epoch;
+        assert!(cluster.run_until(5 * SECOND, |it| it.assignment().published_epoch > epoch));
+        while cluster.assignment().moving.is_some() {
+            cluster.order_move(None);
+            cluster.run_for(SECOND / 1000);
+        }
+        assert!(cluster.run_until(10 * SECOND, |it| !it.has_files(NEW)));
+        cluster.restore_coordinator();
+        cluster.resume(active);
+        assert!(!cluster.run_until(SECOND, |it| it.assignment().copies.contains(&NEW)));
+    }
+    assert!(paused_in_time > 0);
+}
