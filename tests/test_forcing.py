@@ -187,9 +187,12 @@ class DeadNodes(ForcingCase):
             log = File(node, 0, "log")
             found = (log.path.read_bytes().find(message.split(b"\r\n")[30]) for message in self.kept)
             log.write({at: bytes(8) for at in found if at >= 0})
+            for segment in log.path.parent.glob("segment-*"):
+                segment.unlink()
             node.start()
         self.cluster.wait_healthy()
         self.assert_inbox(self.c, self.kept)
+        wait_until(lambda: "a copy that was set aside" in str(self.cluster.incidents()), "the repair's record")
         self.assertTrue(before == {file.name: file.read_bytes() for file in folder.iterdir()})
 
     def test_two_new_folders_can_be_forced_on_and_the_old_ones_mounted_later(self):

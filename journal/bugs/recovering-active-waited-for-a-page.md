@@ -2,11 +2,13 @@
 
 **Found by** reading, in session 2. The active started with a pending page and an undecided tail, and its only running peer had diverged. The database waited for the third node.
 
-**Cause.** The diverged copy was kept, to supply the page. But a recovering copy takes no page, and recovers only by publishing, which needs that node.
+The tester of the core found a sibling in session 3: the second copy died between publishing and the first commit, and the active waited to read its pages.
+
+**Cause.** The diverged copy was kept, to supply the page. But a recovering copy reads and takes no page, and recovers only by a commit, which needs that node.
 
 **Fix** (`replica::active::diverged`). After a second the diverged copy makes way. The page then comes [from its files](repair-did-not-read-what-was-set-aside.md).
 
-**Test.** `an_active_that_lacks_a_page_comes_online_with_the_node_of_a_diverged_copy`.
+**Test.** `an_active_that_lacks_a_page_comes_online_with_the_node_of_a_diverged_copy`, `a_diverged_copy_makes_way_if_the_passive_dies_before_the_first_commit`.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_store::{Epoch, MapPart, PageId, Position};
+use candor_store::{Epoch, EpochId, MapPart, PageId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::standing::Standing;
@@ -113,10 +113,12 @@ pub enum Message {
     },
 
     /// `through` is how far the source must have applied the log to have the wanted versions.
+    /// `epochs` are theirs. A source that has one under another id is of a fork, and gives nothing.
     FetchPages {
         id: u64,
         pages: Vec<PageId>,
         through: Position,
+        epochs: Vec<EpochId>,
     },
     /// In the order asked for. The source has checked them, and the receiver checks again.
     Pages {
@@ -130,6 +132,7 @@ pub enum Message {
     /// Like `FetchLog` and `Log`, but to fill a hole in log that is applied already.
     FetchOldLog {
         from: Position,
+        epochs: Vec<EpochId>,
     },
     OldLog {
         from: Position,
@@ -140,6 +143,7 @@ pub enum Message {
     /// For a record that a rebuild lacks. It may lie in a segment. Silence means no.
     FetchKeptRecord {
         at: Position,
+        epochs: Vec<EpochId>,
     },
     KeptRecord(Bytes),
 

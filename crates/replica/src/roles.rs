@@ -238,7 +238,9 @@ impl Role {
                 self.obey(cx, from, epoch, claimant).map(Passive::offer);
             }
             Message::FetchLog { from: position } => drop(cx.read_log(Reader::Peer(from), position)),
-            Message::FetchOldLog { from: at } => drop(cx.read_log(Reader::MendingPeer(from), at)),
+            Message::FetchOldLog { from: at, .. } => {
+                cx.read_log(Reader::MendingPeer(from), at);
+            }
             Message::CoordinatorBehind => {
                 cx.coordinator.refresh();
                 cx.send(from, Message::WillCheckCoordinator);

@@ -24,8 +24,8 @@ use crate::{Message, NodeId, Notice, Proof};
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 /// The other copy gets this long to get over a read error, or to rebuild a page from its log.
 const SUPPLY_TIME: Duration = Duration::from_secs(60);
-/// Publishing takes a second copy, and no page is read before. So if it has not happened by then,
-/// the diverged copy has to make way.
+/// Publishing and the first commit take a second copy, and no page is read before. So if they have
+/// not happened by then, the diverged copy has to make way.
 const PUBLISH_TIME: Duration = Duration::from_secs(1);
 
 pub(super) struct Divergence {
@@ -105,12 +105,13 @@ impl Active {
             }
             // A failover still looks for commits on a listed acker.
             let is_outvoted = |proof: Proof| proof.0 <= proven && !ackers.contains(&node);
-            let awaits_reading = match is_published {
+            let is_late = cx.since(divergence.noted_at) >= PUBLISH_TIME;
+            // A recovering copy reads and takes no page, and recovers only by a commit.
+            let must_make_way = is_late && cx.store.is_recovering();
+            let awaits_reading = match is_published && !must_make_way {
                 true => !matches!(divergence.reading, Reading::EndedAt(_)) || awaits_read_back(cx),
-                false => cx.since(divergence.noted_at) < PUBLISH_TIME,
+                false => !is_late,
             };
-            // A recovering copy takes no page, and recovers only by publishing.
-            let must_make_way = !is_published && !awaits_reading && cx.store.is_recovering();
             let remedy = match must_make_way || cx.store.pending().is_subset(&divergence.lacks) {
                 _ if Sabotage::SetAsideAtOnce.is_on() => Remedy::SetAside,
                 false => Remedy::SupplyPages,

@@ -25,7 +25,8 @@ impl Lending {
         peers.retain(|peer| are_peers_tried && cx.up.contains(peer));
         for peer in peers {
             for &at in holes.iter().rev().take(MAX_READS) {
-                cx.send(peer, Message::FetchKeptRecord { at });
+                let epochs = super::epochs_at(cx, [at]);
+                cx.send(peer, Message::FetchKeptRecord { at, epochs });
             }
         }
     }

@@ -115,7 +115,8 @@ impl LogPatrol {
                 match untried.pop() {
                     Some(peer) => {
                         *asked = Some((peer, cx.now));
-                        cx.send(peer, Message::FetchOldLog { from: self.at });
+                        let (from, epochs) = (self.at, cx.store.epoch_ids_from(self.at).to_vec());
+                        cx.send(peer, Message::FetchOldLog { from, epochs });
                     }
                     None => {
                         self.at = *resume;

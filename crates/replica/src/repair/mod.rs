@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_disk::Buffer;
-use candor_store::{CheckReport, Finding, PageFault, PageId, Position, ReadId};
+use candor_store::{CheckReport, EpochId, Finding, PageFault, PageId, Position, ReadId};
 
 pub(crate) use cases::Cases;
 pub use cases::{Incident, RepairCounts, RepairSource, SourceFailure};
@@ -52,8 +52,16 @@ fn fetch_pages(cx: &Context, id: u64, pages: &[PageId]) -> Message {
     Message::FetchPages {
         id,
         pages: pages.to_vec(),
+        epochs: epochs_at(cx, positions.clone()),
         through: positions.max().unwrap_or_default() + 1,
     }
+}
+
+fn epochs_at(cx: &Context, positions: impl IntoIterator<Item = Position>) -> Vec<EpochId> {
+    let id_at = |at| cx.store.epoch_ids_from(at).first().copied();
+    let mut ids: Vec<_> = positions.into_iter().filter_map(id_at).collect();
+    ids.dedup();
+    ids
 }
 
 #[derive(Default)]

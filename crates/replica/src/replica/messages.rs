@@ -9,7 +9,11 @@ use crate::{History, Message, NodeId};
 
 impl Replica {
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
-        let is_misleading = self.is_misleading();
+        let is_misleading = self.is_misleading()
+            || matches!(&message,
+                Message::FetchPages { epochs, .. }
+                | Message::FetchOldLog { epochs, .. }
+                | Message::FetchKeptRecord { epochs, .. } if self.cx.store.disputes(epochs));
         let (cx, repair) = (&mut self.cx, &mut self.repair);
         match message {
             Message::Dismissed {
@@ -62,11 +66,11 @@ impl Replica {
                 cx.send(from, answer);
             }
             Message::FetchOldLog { .. } | Message::FetchKeptRecord { .. } if is_misleading => {}
-            Message::FetchKeptRecord { at } => repair.lending.asked(cx, from, at),
+            Message::FetchKeptRecord { at, .. } => repair.lending.asked(cx, from, at),
             Message::KeptRecord(record) => Lending::answered(cx, record),
-            Message::FetchPages { id, pages, through } => {
-                repair.source.asked(cx, from, id, pages, through)
-            }
+            Message::FetchPages {
+                id, pages, through, ..
+            } => repair.source.asked(cx, from, id, pages, through),
             Message::OldLog {
                 from: at,
                 records,

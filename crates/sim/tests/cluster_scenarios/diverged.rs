@@ -40,6 +40,20 @@ fn assert_has_page(cluster: &mut Cluster, node: NodeId, page: PageId) {
     assert!(pending.is_empty(), "lost page: {page} was set aside");
 }
 
+/// The page comes back only afterwards, from the log that was set aside.
+pub fn assert_set_aside_without(
+    it: &mut Cluster,
+    [dead, stale]: [NodeId; 2],
+    page: PageId,
+    secs: u32,
+) {
+    let lacks_page = |it: &Cluster| it.replica(stale).store().pending().contains(page.0);
+    let is_replaced = it.run_until(secs * SECOND, |it| is_set_aside(it, dead));
+    assert!(is_replaced, "the diverged copy stays");
+    assert!(lacks_page(it));
+    assert!(it.run_until(10 * SECOND, |it| !lacks_page(it)));
+}
+
 #[test]
 fn a_diverged_copy_supplies_a_page_that_nobody_had_missed() {
     for seed in 0..2 {
@@ -139,6 +153,28 @@ fn a_diverged_copy_supplies_a_page_before_it_makes_way() {
         assert!(cluster.run_until(60 * SECOND, |it| is_set_aside(it, dead)));
         cluster.run_for(5 * SECOND);
         assert_has_page(&mut cluster, active, page);
+    }
+}
+
+#[test]
+fn a_diverged_copy_makes_way_if_the_passive_dies_before_the_first_commit() {
+    for seed in 0..2 {
+        let (mut cluster, nodes @ [dead, empty, stale]) = start(seed);
+        let loss = lose_newest_mail(&mut cluster, nodes);
+        force(&mut cluster, &loss);
+        cluster.run_for(5 * SECOND);
+        cluster.set_load(false);
+        cluster.deliver(stale).unwrap();
+        let epoch = cluster.assignment().epoch;
+        [empty, stale].into_iter().for_each(|it| cluster.kill(it));
+        [empty, stale].into_iter().for_each(|it| cluster.start(it));
+        assert!(cluster.run_until(5 * SECOND, |it| it.assignment().published_epoch > epoch));
+        let active = cluster.assignment().active;
+        cluster.kill(if active == stale { empty } else { stale });
+        cluster.run_for(SECOND);
+        assert!(cluster.replica(active).store().is_recovering());
+        cluster.start(dead);
+        assert_delivers_within(&mut cluster, active, 8 * SECOND);
     }
 }
 

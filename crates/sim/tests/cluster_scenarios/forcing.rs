@@ -8,6 +8,7 @@ use candor_sim::cluster::{Cluster, NODES, Path};
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, PageId, Position};
 
+use crate::diverged::assert_set_aside_without;
 use crate::{PROMPT, SECOND, SEEDS, assert_delivers_within};
 
 /// Longer than the nodes take to note a commit.
@@ -291,15 +292,6 @@ fn return_with_the_last_good_page(cluster: &mut Cluster, nodes @ [dead, _, stale
 #[test]
 fn a_diverged_copy_supplies_pages_before_it_is_set_aside() {
     scenario(return_with_the_last_good_page);
-}
-
-/// The page comes back only afterwards, from the log that was set aside.
-fn assert_set_aside_without(it: &mut Cluster, [dead, stale]: [NodeId; 2], page: PageId, secs: u32) {
-    let lacks_page = |it: &Cluster| it.replica(stale).store().pending().contains(page.0);
-    let is_replaced = it.run_until(secs * SECOND, |it| is_set_aside(it, dead));
-    assert!(is_replaced, "the diverged copy stays");
-    assert!(lacks_page(it));
-    assert!(it.run_until(10 * SECOND, |it| !lacks_page(it)));
 }
 
 #[test]

@@ -6,7 +6,9 @@ use candor_replica::{Move, RoleName, WaitReason};
 use candor_sim::cluster::MACHINES;
 use candor_store::sabotage::Sabotage;
 
-use super::damage::{COLD, stop_clients};
+use super::damage::{
+    COLD, deliver_long, lap_the_ring, new_body_page, replicas_only, rot_page, stop_clients,
+};
 use super::moves::{NEW, OTHER_NEW, move_copy, moving, moving_in};
 use super::*;
 
@@ -290,18 +292,20 @@ fn the_last_copy_records_the_moves_that_the_coordinator_forgot() {
     });
 }
 
+fn restart(cluster: &mut Cluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.kill(node));
+    nodes.iter().for_each(|&node| cluster.start(node));
+    cluster.run_for(5 * SECOND);
+}
+
 /// Two machines and the coordinator are reverted, and start as they did the first time.
-fn fork_one_epoch(seed: u64, both_save_mail: bool) -> (Cluster, NodeId) {
+/// Returns the third, which is down and has the `first` mail.
+fn fork_one_epoch(seed: u64, first: impl FnOnce(&mut Cluster, NodeId)) -> (Cluster, NodeId) {
     let mut cluster = Cluster::calm_with_operator(seed);
     cluster.judge_by_clients_alone();
     let mut nodes = NODES;
     nodes.rotate_left(cluster.active().unwrap().0 as usize);
     let (reverted, third) = ([nodes[0], nodes[1]], nodes[2]);
-    let restart = |cluster: &mut Cluster, nodes: &[NodeId]| {
-        nodes.iter().for_each(|&node| cluster.kill(node));
-        nodes.iter().for_each(|&node| cluster.start(node));
-        cluster.run_for(5 * SECOND);
-    };
     stop_clients(&mut cluster);
     cluster.kill(third);
     cluster.run_for(10 * SECOND);
@@ -312,29 +316,65 @@ fn fork_one_epoch(seed: u64, both_save_mail: bool) -> (Cluster, NodeId) {
     }
     restart(&mut cluster, &reverted);
     restart(&mut cluster, &[third]);
-    cluster.deliver(third).unwrap();
-    if both_save_mail {
-        cluster.deliver_to(third, COLD, 50_000).unwrap();
-    }
+    first(&mut cluster, third);
     cluster.run_for(3 * SECOND);
     nodes.into_iter().for_each(|node| cluster.kill(node));
     (reverted.into_iter()).for_each(|node| cluster.roll_back_disk(node));
     cluster.restore_coordinator();
     restart(&mut cluster, &reverted);
     assert!(cluster.active().is_some());
-    if both_save_mail {
-        cluster.deliver_to(nodes[0], COLD, 100).unwrap();
-        cluster.run_for(3 * SECOND);
-    }
-
-    restart(&mut cluster, &nodes);
     (cluster, third)
+}
+
+fn restart_all(cluster: &mut Cluster, third: NodeId) {
+    let mut nodes = NODES;
+    nodes.rotate_left((third.0 as usize + 1) % 3);
+    restart(cluster, &nodes);
+}
+
+#[test]
+fn a_fork_supplies_no_page_that_merely_has_the_same_version() {
+    let mut theirs = None;
+    let (mut cluster, third) = fork_one_epoch(0, |it, third| {
+        let page = new_body_page(it, COLD);
+        theirs = Some((page, it.replica(third).store().version(page)));
+        deliver_long(it, COLD..COLD + 2);
+    });
+    cluster.set_repair(replicas_only());
+    let pair = Vec::from_iter(NODES.into_iter().filter(|&it| it != third));
+    // This logs a mark, as the third's return did.
+    let passive = pair[usize::from(cluster.active() == Some(pair[0]))];
+    restart(&mut cluster, &[passive]);
+    let page = new_body_page(&mut cluster, COLD);
+    let version = cluster.replica(pair[0]).store().version(page);
+    assert_eq!(theirs, Some((page, version)));
+    restart(&mut cluster, &pair);
+    // So that no new copy gets the page from the log.
+    (0..2).for_each(|_| lap_the_ring(&mut cluster));
+    cluster.save(&pair);
+    for &node in &pair {
+        rot_page(&cluster, node, page);
+        cluster.drop_page_cache(node);
+    }
+    cluster.start(third);
+    assert!(cluster.run_until(120 * SECOND, |it| it.set_aside(third).count() == 1));
+    cluster.run_for(5 * SECOND);
+    let pending = cluster.replica(cluster.active().unwrap()).store().pending();
+    assert!(pending.contains(page.0), "it took another message's page");
 }
 
 #[test]
 fn a_database_that_waits_on_two_forks_keeps_its_epoch() {
     for seed in 0..4 {
-        let (mut cluster, _) = fork_one_epoch(seed, true);
+        let (mut cluster, third) = fork_one_epoch(seed, |it, third| {
+            it.deliver(third).unwrap();
+            it.deliver_to(third, COLD, 50_000).unwrap();
+        });
+        cluster
+            .deliver_to(cluster.active().unwrap(), COLD, 100)
+            .unwrap();
+        cluster.run_for(3 * SECOND);
+        restart_all(&mut cluster, third);
         cluster.run_for(5 * SECOND);
         let epoch = cluster.assignment().epoch;
         cluster.run_for(30 * SECOND);
@@ -347,7 +387,8 @@ fn a_database_that_waits_on_two_forks_keeps_its_epoch() {
 
 #[test]
 fn forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced() {
-    let (mut cluster, third) = fork_one_epoch(0, false);
+    let (mut cluster, third) = fork_one_epoch(0, |it, third| _ = it.deliver(third).unwrap());
+    restart_all(&mut cluster, third);
     let waiting = cluster.status(third).unwrap().waiting;
     assert_eq!(waiting.map(|it| it.reason), Some(WaitReason::Forked));
     cluster.force(&cluster.loss().unwrap());

@@ -82,6 +82,20 @@ impl Epochs {
         }
     }
 
+    /// Those of the epoch that `position` lies in, and of all later ones.
+    pub fn ids_from(&self, position: Position) -> &[EpochId] {
+        let epoch = self.lsn(position).epoch;
+        &self.ids[self.ids.partition_point(|id| id.record.epoch < epoch)..]
+    }
+
+    /// Whether it has one of those epochs under another id, wherever that began.
+    pub fn disputes(&self, ids: &[EpochId]) -> bool {
+        ids.iter().any(|id| {
+            let found = (self.ids).binary_search_by_key(&id.record.epoch, |it| it.record.epoch);
+            found.is_ok_and(|at| self.ids[at] != *id)
+        })
+    }
+
     pub fn ids_since(&self, position: Position) -> &[EpochId] {
         &self.ids[self.ids.partition_point(|id| id.record.position < position)..]
     }
