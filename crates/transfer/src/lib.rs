@@ -7,6 +7,7 @@
 mod account;
 mod compare;
 mod error;
+mod guesses;
 pub mod imap;
 pub mod maildir;
 mod pass;

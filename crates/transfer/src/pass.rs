@@ -9,6 +9,7 @@ use candor_mail::{FolderId, Packed, Uid, UidValidity, Update};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
+use crate::guesses::Guesses;
 use crate::plan::{Planned, is_discarded, plan, source_validity};
 use crate::pump::{listed_bytes, take_batch};
 use crate::purge::check_not_purged;
@@ -197,6 +198,7 @@ impl Pass<'_> {
             ));
         }
         let has_modseq = listing.highest_modseq.is_some();
+        let guesses = Guesses::new(listing, inventory);
         for message in &listing.messages {
             let Summary { uid, date, .. } = *message;
             let modseq = if has_modseq {
@@ -215,7 +217,8 @@ impl Pass<'_> {
                 Some(here) => {
                     let is_redated = here.date.unix_seconds != date.unix_seconds;
                     // Sizes may be estimates, and then every pass would read all the mail.
-                    if is_redated || (self.may_replace && here.bytes != message.bytes) {
+                    let is_resized = self.may_replace && here.bytes != message.bytes;
+                    if is_redated || is_resized || guesses.may_be_mistaken(here, message) {
                         delta.doubtful.push(message.clone());
                     }
                     let is_newer = has_modseq && modseq > here.modseq;
@@ -263,8 +266,11 @@ async fn examine<S: MailService>(
     if source_validity(here) == folder.source.uid_validity {
         let (listing, inventory) = (list(source, folder).await?, account.inventory(id).await?);
         let outline = |it: &Summary| (it.date.unix_seconds, it.bytes);
+        let guesses = Guesses::new(&listing, &inventory);
         let is_doubtful = |it: &&Summary| {
-            find(&inventory, it.uid).is_some_and(|here| outline(here) != outline(it))
+            find(&inventory, it.uid).is_some_and(|here| {
+                outline(here) != outline(it) || guesses.may_be_mistaken(here, it)
+            })
         };
         let doubtful = Vec::from_iter(listing.messages.iter().filter(is_doubtful).cloned());
         let is_same = match check_same_content(source, account, id, &doubtful, &inventory).await {

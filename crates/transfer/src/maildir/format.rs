@@ -140,6 +140,17 @@ pub(super) fn base_name(file_name: &str) -> &str {
     file_name.split(':').next().unwrap_or_default()
 }
 
+/// The seconds and microseconds in a name such as `1700000000.V801I2aM300.host`. Dovecot numbers
+/// new files by these, and then by their names.
+pub(super) fn delivery_time(base: &str) -> (u64, u64) {
+    let number = |text: &str| {
+        let digits = text.split(|it: char| !it.is_ascii_digit()).next();
+        digits.and_then(|it| it.parse().ok()).unwrap_or(0)
+    };
+    let micros = base.split('.').nth(1).and_then(|it| it.split_once('M'));
+    (number(base), micros.map_or(0, |it| number(it.1)))
+}
+
 /// `S=` is the file's size, and `W=` its size with CRLF.
 pub(super) fn size_in(file_name: &str, field: &str) -> Option<u64> {
     let mut fields = base_name(file_name).split(',').skip(1);

@@ -197,8 +197,10 @@ impl Folder {
         let text = self.top.read_text(KEYWORDS)?;
         let keywords = Keywords::parse(text.as_deref().unwrap_or_default());
         let (mut messages, mut files) = (Vec::new(), BTreeMap::new());
+        let mut found = Vec::from_iter(found);
+        found.sort_by_cached_key(|(base, _)| format::delivery_time(base));
         for (base, (name, stat)) in found {
-            // Dovecot has not seen it yet. It too numbers such files in the order of their names.
+            // If Dovecot has not seen it yet, this is a guess, which a later pass checks.
             let uid = list.uids.get(&base).copied().unwrap_or(list.uid_next);
             let after = uid.0.checked_add(1).ok_or("it has used up its UIDs");
             list.uid_next = (list.uid_next).max(Uid(after.map_err(Error::file(&self.top.path))?));

@@ -97,6 +97,48 @@ async fn a_maildir_may_have_files_that_dovecot_has_not_seen_but_none_that_are_pa
 }
 
 #[tokio::test]
+async fn new_files_get_their_uids_in_dovecots_order() {
+    let (maildir, target) = (Maildir::new(), Store::new());
+    maildir.put("new/9.I3M5.mx", b"a");
+    maildir.put("new/10.I2M90.mx", b"bb");
+    maildir.put("new/10.I1M700.mx", b"ccc");
+    pass(&mut maildir.source(), &target).await.unwrap();
+    let inbox = target.listings().await.remove(0).1.messages;
+    assert!(inbox.iter().map(|it| it.bytes).eq([5, 1, 2, 3]));
+}
+
+/// The two look the same. `b` comes before the first pass or after it, and the user deletes `a`.
+#[tokio::test]
+async fn a_uid_that_was_guessed_wrong_is_noticed_though_date_and_size_agree() {
+    for is_late in [false, true] {
+        let (maildir, target) = (Maildir::new(), Store::new());
+        let deliver = |name: &str| {
+            maildir.put(name, name.as_bytes());
+            let file = fs::File::open(maildir.path(name)).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        };
+        maildir.put("dovecot-uidlist", b"3 V7 N2\n1 :1.a\n");
+        deliver("new/5.a");
+        if !is_late {
+            deliver("new/5.b");
+        }
+        pass(&mut maildir.source(), &target).await.unwrap();
+        deliver("new/5.b");
+        fs::remove_file(maildir.path("new/5.a")).unwrap();
+        maildir.put("dovecot-uidlist", b"3 V7 N4\n1 :1.a\n2 :5.b\n");
+        let outcome = pass(&mut maildir.source(), &target).await.unwrap();
+        let found = compare(
+            &mut maildir.source(),
+            &mut target.account(),
+            &outcome,
+            EXACT,
+        )
+        .await;
+        assert_eq!((outcome.copied, found.unwrap().differences.len()), (2, 0));
+    }
+}
+
+#[tokio::test]
 async fn no_link_leads_out_of_a_maildir() {
     let other = Maildir::new();
     for (link, target) in [

@@ -1,0 +1,15 @@
+# A migration guessed UIDs wrong, and said `identical`
+
+**What broke.** Two files in `new/` had one second and one size, and Dovecot had not numbered them. A pass over the Maildir gave them each other's UIDs.
+The user deleted one, and the final pass over IMAP expunged the other. **Found** by the tester of the operator's tools, in session 3.
+
+**Cause.** We took Dovecot to number such files by name. It goes by the seconds and the `M` microseconds, and Postfix puts the inode before those.
+And a later pass doubted a UID only if its date differed.
+
+**Fix.** Files are sorted as Dovecot does. That is still a guess, so a later pass compares by content what may have come from a Maildir and can't be told
+apart otherwise: messages that share date and size, and those of the folder's last second if the source has numbered more. If one differs, the folder is
+not changed, and the account fails until `--replace`.
+
+**Cost.** Each later pass reads those messages from both sides, also from a server without CONDSTORE. If a copy of the files gave all one date, that can be most of them.
+
+**Tests.** `new_files_get_their_uids_in_dovecots_order`, `a_uid_that_was_guessed_wrong_is_noticed_though_date_and_size_agree`.
