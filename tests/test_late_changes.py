@@ -109,6 +109,24 @@ class LateChanges(ClusterCase):
             self.assertEqual([line[:4] for line in tagged], [b"a OK"] * len(commands), tagged)
             self.assertEqual(self.flags(), [[]])
 
+    def test_a_command_behind_a_download_that_stalls_is_run(self):
+        def narrow(address, timeout):
+            connection, (host, port) = socket.socket(), address.rsplit(":", 1)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+            connection.settimeout(timeout)
+            connection.connect((host, int(port)))
+            return connection
+
+        self.owner.ok("APPEND Work", mail.message("large", 60_000))
+        session = self.sender.imap(USER, connect=narrow)
+        session.ok("SELECT Work")
+        session.socket.sendall(b"a FETCH 2 BODY.PEEK[]\r\na STORE 2 FLAGS (\\Flagged)\r\n")
+        # So it is probed, and it reads nothing for longer than a probe may take.
+        session.socket.shutdown(socket.SHUT_WR)
+        time.sleep(6)
+        self.assertEqual(session.input.read().count(b"\r\na OK"), 2)
+        self.assertEqual(self.flags(), [[], ["\\Flagged"]])
+
     def test_deleting_an_account_by_a_request_whose_connection_closed_while_its_node_was_paused(self):
         (session,) = self.sessions(self.sender, 1)
         request = f"DELETE /v1/users/{USER} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {self.sender.token}\r\n\r\n"

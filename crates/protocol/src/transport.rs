@@ -31,6 +31,11 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
         Duration::ZERO
     }
 
+    /// Ends once nothing that was written waits to be sent. The caller bounds the wait.
+    fn drain(&mut self) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
+
     /// Sends a line of a few bytes, and succeeds once the other end has taken some of it. An end
     /// that is closed for reading too resets the connection instead. The caller bounds the wait.
     fn probe(&mut self, line: &[u8]) -> impl Future<Output = io::Result<()>> + Send {

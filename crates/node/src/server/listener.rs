@@ -17,8 +17,7 @@ use crate::files::PREDECESSOR_PATIENCE;
 /// After a node's death, all its clients arrive at once. The kernel lowers this to its own cap.
 const BACKLOG: u32 = 16_384;
 /// Or the kernel would keep megabytes for each client that does not read.
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES: u32 = 128 * 1024;
+pub const UNSENT_BYTES: u32 = 128 * 1024;
 /// Sooner than firewalls and load balancers commonly forget a silent connection. A client that has
 /// vanished loses its seat after five minutes.
 pub const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()

@@ -12,10 +12,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::listener::KEEPALIVE;
+use super::listener::{KEEPALIVE, UNSENT_BYTES};
 use super::parting::Parting;
 
 const PROBE_POLL_EVERY: Duration = Duration::from_millis(5);
+const SLOWEST_POLL: Duration = Duration::from_millis(250);
 const KERNEL_TICK: Duration = Duration::from_millis(10);
 /// The shortest times that the kernel takes.
 const PROBING: TcpKeepalive = TcpKeepalive::new()
@@ -49,10 +50,14 @@ fn events(socket: &TcpStream, wanted: PollFlags) -> io::Result<PollFlags> {
 }
 
 async fn all_sent(socket: &TcpStream) -> io::Result<()> {
+    let (options, began) = (SockRef::from(socket), Instant::now());
+    // At 1, the socket is writable only when all has been sent.
+    options.set_tcp_notsent_lowat(1)?;
     loop {
+        let pause = (began.elapsed() / 16).clamp(PROBE_POLL_EVERY, SLOWEST_POLL);
         match events(socket, PollFlags::OUT)? {
-            PollFlags::OUT => return Ok(()),
-            none if none.is_empty() => tokio::time::sleep(PROBE_POLL_EVERY).await,
+            PollFlags::OUT => return options.set_tcp_notsent_lowat(UNSENT_BYTES),
+            none if none.is_empty() => tokio::time::sleep(pause).await,
             _ => return Err(io::ErrorKind::ConnectionReset.into()),
         }
     }
@@ -78,22 +83,21 @@ impl Transport for ClientStream {
         silence.unwrap_or_default()
     }
 
+    async fn drain(&mut self) -> io::Result<()> {
+        self.flush().await?;
+        all_sent(self.socket()?).await
+    }
+
     /// Nagle's algorithm keeps the line's end back until its start has been acknowledged. So that
     /// shows the acknowledgement, which otherwise only an unsafe call could read.
     async fn probe(&mut self, line: &[u8]) -> io::Result<()> {
-        let set = |socket: &TcpStream, is_probing: bool| {
-            socket.set_nodelay(!is_probing)?;
-            // At 1, the socket is writable only when all has been sent. 0 is the system's default.
-            SockRef::from(socket).set_tcp_notsent_lowat(is_probing.into())
-        };
-        set(self.socket()?, true)?;
+        self.socket()?.set_nodelay(false)?;
         let (start, end) = line.split_at(line.len() / 2);
         for part in [start, end] {
             self.write_all(part).await?;
-            self.flush().await?;
-            all_sent(self.socket()?).await?;
+            self.drain().await?;
         }
-        set(self.socket()?, false)
+        self.socket()?.set_nodelay(true)
     }
 
     /// A client that is still silent when the caller gives up loses its connection.
@@ -171,5 +175,22 @@ impl AsyncWrite for ClientStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         pass_on!(self.poll_shutdown(context))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_probe_leaves_the_bound_on_what_the_kernel_keeps() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let mut stream = ClientStream::Clear(listener.accept().await.unwrap().0, None);
+        stream.probe(b"line").await.unwrap();
+        let bound = SockRef::from(stream.socket().unwrap()).tcp_notsent_lowat();
+        assert_eq!(bound.unwrap(), UNSENT_BYTES);
     }
 }

@@ -285,6 +285,13 @@ impl<T: Transport> Connection<T> {
         }
     }
 
+    /// Before a call that may probe. Neither has the time to wait behind a download on a slow line.
+    pub async fn drain(&mut self) -> Result<(), Refusal> {
+        let drained = Box::pin(within(self.settings.transfer_timeout, self.stream.drain())).await;
+        self.is_broken |= drained.is_err();
+        drained.map_err(|_| Refusal::Unavailable)
+    }
+
     /// Fails unless a client that has stopped sending still reads.
     async fn probe(&mut self) -> io::Result<()> {
         self.stream.probe(PROBE).await?;

@@ -71,7 +71,10 @@ impl<S: MailService> User<S> {
         let is_destructive = change.is_destructive();
         let request = self.request(Operation::Change(change), view.as_deref());
         let reply = match is_destructive {
-            true => self.service.call_for(request, connection).await?,
+            true => {
+                connection.drain().await?;
+                self.service.call_for(request, connection).await?
+            }
             false => connection.keep_alive(self.service.call(request)).await?,
         };
         Ok(take_news(reply, view, &mut connection.out))
