@@ -35,6 +35,11 @@ pub enum Obstacle {
     #[error("a clock was wrong: the log's times go from {0} back to {1}")]
     Clock(UnixMs, UnixMs),
     #[error(
+        "some changes are only known to be from before {0}, since they were made by an earlier \
+         release or without [archive]"
+    )]
+    Undated(UnixMs),
+    #[error(
         "the database was forced on, and the archive has neither a page set from then nor all the log"
     )]
     Forced,

@@ -282,6 +282,9 @@ impl Point {
             for record in segment.records.iter().filter(|it| it.position() >= from) {
                 let time = segment.time_of(record, name).unwrap_or_default();
                 if time > self.at && record.position() >= self.set.through {
+                    if record.time().is_none() && !segment.is_dated_by_marks {
+                        return Ok(Stop::Blocked(Obstacle::Undated(time)));
+                    }
                     // If the uploader knew that time to be too late, the true one may be early enough.
                     let stated = record.time().map_or(time, UnixMs);
                     return Ok(match is_clearly_after(stated, time) {

@@ -120,6 +120,14 @@ impl Lone {
         written.unwrap();
     }
 
+    /// As an earlier release would, or a node without an archive.
+    pub fn edit_without_time(&self, page: PageId) {
+        self.run(|store| {
+            store.set_time(None);
+            store.write(JOB, |job| job.overwrite(page).map(|it| it.fill(0xdd)))
+        });
+    }
+
     pub fn lead(&self, epoch: Epoch) {
         self.run(|store| {
             store.follow();

@@ -63,6 +63,20 @@ async fn log_that_no_uploader_saw_being_written_keeps_its_times() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_time_before_which_undated_changes_may_have_been_made_is_refused() {
+    let mut rig = begun().await;
+    rig.stop();
+    rig.copy.edit_without_time(PageId(0));
+    let downtime = moment().await;
+    rig.start();
+    rig.flush().await;
+    let cause = obstacle(&rig, downtime).await;
+    assert!(matches!(cause, Obstacle::Undated(_)));
+    rig.assert_restores(moment().await, &rig.copy.contents())
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_times_that_a_wrong_clock_makes_doubtful_are_refused() {
     let rig = begun().await;
     edit_in(&rig, 1);

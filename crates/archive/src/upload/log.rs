@@ -178,6 +178,7 @@ impl<C: LiveCopy> Archiver<C> {
             records,
             marks: self.state.lock().marks.within(start, name.end),
             delays,
+            is_dated_by_marks: false,
         };
         self.check_mount().await?;
         timeline.put_segment(name, segment).await?;

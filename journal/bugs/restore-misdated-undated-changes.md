@@ -1,0 +1,15 @@
+# A restore to an upgrade's downtime lacked mail, and did not say so
+
+**What broke.** 509fc70 took 20 messages and was stopped before it had uploaded them. After the upgrade, `restore --at` a time in between had none of them, with
+exit code 0. So it was if `[archive]` was taken out for a while. **Found** by the tester of the operator's tools, in session 3.
+
+**Cause.** Such records carry no time. They were dated by when the new process first saw them, which is only a bound.
+
+**Fix.** Their true time is nowhere, so a restore that would stop before such a record refuses, and names the times on both sides that it can give.
+Segments that 509fc70 uploaded are dated by their marks as before. Their trailer tells them apart, so no format has changed.
+
+**Cost.** Those times need `--accept-data-loss`, unless the archive was flushed before the upgrade. So do those at which an active ran without `[archive]`, though another copy uploaded.
+
+**Left.** A segment that 509fc70 uploaded after a restart of its own has the same fault, and nothing shows which those are.
+
+**Test.** `a_time_before_which_undated_changes_may_have_been_made_is_refused`.
