@@ -6,6 +6,7 @@ from pathlib import Path
 
 from harness import small_disks
 from harness.case import ClusterCase
+from harness.cluster import candor
 from harness.fleet import Fleet
 from harness.network_cluster import NetworkCluster
 from harness.system import wait_until
@@ -67,6 +68,19 @@ class Stopping(CutFleet):
         third.pause()
         self.assert_unsafe(first, "node 3 would be needed, and does not answer")
         third.resume()
+
+    def test_the_active_must_have_put_its_record_back_into_a_restored_etcd(self):
+        nodes = self.start_network(databases=1)
+        (active,) = (node for node in nodes if self.cluster.active_on(node))
+        other = self.cluster.others(active)[0]
+        self.await_safe(active)
+        self.cluster.network.partition([active], [self.cluster.etcd])
+        done = candor("coordinator", "restored", "--config", other.entry["config"])
+        self.assertEqual(done.returncode, 0, done.stderr)
+        verdict = other.admin("GET", f"/v1/nodes/{active.id}/safe-to-stop")
+        self.assertFalse(verdict["safe"])
+        self.cluster.network.heal()
+        self.await_safe(active)
 
     def test_the_other_two_must_have_room(self):
         cluster = self.new_cluster(databases=1, users=1, cache_mib=4)

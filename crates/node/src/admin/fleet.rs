@@ -177,9 +177,18 @@ async fn safe_to_stop(State(admin): Shared, Path(id): Path<u32>) -> Answer<StopV
     let risks = stop_risks(&fleet, node);
     let mut reasons: Vec<_> = risks.iter().map(ToString::to_string).collect();
     let obstacles = admin.overseer.obstacles_without(node, &fleet);
-    let (obstacles, orders) = tokio::join!(obstacles, admin.coordinator.orders());
+    let (obstacles, generation) = tokio::join!(obstacles, admin.coordinator.generation());
     reasons.extend(obstacles);
-    let problem = match orders {
+    for (id, database) in (0..).map(DatabaseId).zip(&fleet.databases) {
+        let record = admin.host().assignment(id);
+        let is_doubted = |&generation| record.is_some_and(|it| it.as_of(generation).doubted);
+        if database.copies.contains(&node) && generation.as_ref().is_ok_and(is_doubted) {
+            reasons.push(format!(
+                "database {id} could not fail over until its active has written its record to the coordinator"
+            ));
+        }
+    }
+    let problem = match generation {
         Ok(_) => admin.coordinator.write_problem(),
         Err(error) => Some(error.to_string()),
     };
