@@ -48,7 +48,7 @@ struct Debt {
 pub(super) struct Shares {
     node: NodeShares,
     debts: BTreeMap<AccountKey, Debt>,
-    /// None is empty. Some of the jobs may have ended meanwhile.
+    /// None is empty.
     queues: BTreeMap<AccountKey, VecDeque<JobId>>,
     /// The accounts that wait on the whole node divide the parts by this, from this database's view.
     rivals: u32,
@@ -131,6 +131,18 @@ impl Shares {
             self.queues.remove(&account);
         }
         job
+    }
+
+    /// A job that has ended must not make its account look like a crowd.
+    pub fn forget(&mut self, job: JobId, account: AccountKey) {
+        let Some(queue) = self.queues.get_mut(&account) else {
+            return;
+        };
+        queue.retain(|&it| it != job);
+        if queue.is_empty() {
+            self.queues.remove(&account);
+        }
+        self.alarm.take_if(|_| self.queues.is_empty());
     }
 
     /// After a step of a long change, whose next ones would otherwise all follow at once.

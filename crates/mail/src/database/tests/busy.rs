@@ -161,3 +161,22 @@ fn calls_behind_a_long_change_hear_that_it_advances_and_leave_nothing() {
         );
     }
 }
+
+#[test]
+fn calls_that_have_left_from_behind_a_long_change_count_as_no_crowd() {
+    let (mut trio, _) = with_a_long_change();
+    let delivery = Operation::Change(append(message(10)));
+    let waiters = Vec::from_iter((0..9).map(|_| trio.new_call(ANN, delivery.clone())));
+    trio.submit_together(&Vec::from_iter(&waiters));
+    trio.run_for(2 * TICK);
+    // Bob keeps asking, so Ann keeps waiting.
+    for _ in 0..2 {
+        trio.now += Duration::from_secs(1);
+        let modest = trio.new_call(BOB, Operation::Query(Query::Account));
+        trio.submit_together(&[&modest]);
+    }
+    trio.tick_active();
+    assert_eq!(trio.take_answer(&waiters[0]), Some(Err(Refusal::Behind)));
+    let active = trio.active();
+    assert!((active.shares.waiting()).all(|id| active.jobs.contains_key(&id)));
+}
