@@ -215,6 +215,27 @@ class Authorities(LoginCase):
         slapd.kill()
         self.assertEqual(login(node, ANN, phone), LATER)
 
+    def test_a_password_login_tells_a_node_that_the_ldap_entry_is_gone(self):
+        node, slapd = self.start(users=1, databases=1).nodes[0], Slapd(self, {ANN: "right"})
+        set_auth(node, {"ldap": slapd.table()})
+        self.user("add", ANN, "--external")
+        phone = self.user("app-password add", ANN, "phone").strip()
+        slapd.delete(ANN)
+        self.assertEqual(login(node, ANN, "right"), WRONG)
+        slapd.kill()
+        self.assertEqual(login(node, ANN, phone), LATER)
+
+    def test_a_password_login_tells_a_node_that_the_ldap_entry_is_back(self):
+        node, slapd = self.start(users=1, databases=1).nodes[0], Slapd(self, {})
+        set_auth(node, {"ldap": slapd.table()})
+        self.user("add", ANN, "--external")
+        phone = self.user("app-password add", ANN, "phone").strip()
+        self.assertEqual(login(node, ANN, phone), WRONG)
+        slapd.add(ANN, "right")
+        self.assertEqual(login(node, ANN, "right"), "OK")
+        slapd.kill()
+        self.assertEqual(login(node, ANN, phone), "OK")
+
     def test_an_ldap_entry_opens_one_account_however_it_is_spelled(self):
         (first, second, _), abroad = self.start(users=1, databases=1).nodes, "ann@xn--bcher-kva.test"
         slapd = Slapd(self, {ANN: "right", abroad: "right"})

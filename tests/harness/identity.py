@@ -43,6 +43,10 @@ def self_signed(folder, name):
     return certificate, key
 
 
+def ldif(user, password):
+    return f"dn: cn={user},{BASE}\nobjectClass: inetOrgPerson\nsn: x\nmail: {user}\nuserPassword: {password}\n"
+
+
 class Slapd:
     """It answers only over TLS: by STARTTLS at `url`, or from the first byte at `secure_url`."""
 
@@ -56,10 +60,7 @@ class Slapd:
         self.settings.write_text(SLAPD_SETTINGS.format(
             certificate=self.ca, key=key, base=BASE, manager=MANAGER, password=MANAGER_PASSWORD, folder=self.folder))
         entries = [f"dn: {BASE}\nobjectClass: domain\n"]
-        entries += [
-            f"dn: cn={user},{BASE}\nobjectClass: inetOrgPerson\nsn: x\nmail: {user}\nuserPassword: {password}\n"
-            for user, password in passwords.items()
-        ]
+        entries += [ldif(user, password) for user, password in passwords.items()]
         subprocess.run(["/usr/sbin/slapadd", "-f", self.settings], input="\n".join(entries), text=True, check=True)
         self.start()
         case.addCleanup(self.kill)
@@ -83,6 +84,10 @@ class Slapd:
     def kill(self):
         self.process.kill()
         self.process.wait()
+
+    def add(self, user, password):
+        command = ["ldapadd", "-x", "-H", self.secure_url, "-D", MANAGER, "-w", MANAGER_PASSWORD]
+        subprocess.run(command, input=ldif(user, password), text=True, env={"LDAPTLS_CACERT": str(self.ca)}, check=True)
 
     def delete(self, user):
         command = ["ldapdelete", "-x", "-H", self.secure_url, "-D", MANAGER, "-w", MANAGER_PASSWORD, f"cn={user},{BASE}"]

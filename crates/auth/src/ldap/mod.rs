@@ -97,6 +97,8 @@ struct Question<'a> {
     was_tried: bool,
     /// A server was ready for the search, whatever became of that.
     was_heard: bool,
+    /// Known once a search has been answered, whatever becomes of the bind.
+    has_entry: Option<bool>,
 }
 
 pub struct Directory {
@@ -108,7 +110,7 @@ pub struct Directory {
     turns: Semaphore,
     /// No server was ready for the last search. One that then fails may do so for its name alone.
     is_down: AtomicBool,
-    /// Users with an app password who were last seen to have no entry.
+    /// Accounts that were last seen to have no entry.
     gone: Mutex<HashSet<String>>,
     warnings: Warnings,
 }
@@ -192,11 +194,12 @@ impl Directory {
         })
     }
 
-    pub async fn check(&self, address: &str, password: &[u8]) -> Outcome {
+    /// Only of an account is it remembered that the entry is gone, since anybody can try names.
+    pub async fn check(&self, address: &str, password: &[u8], is_account: bool) -> Outcome {
         // A bind without a password succeeds, as nobody. Some servers end a password at a NUL.
         match password.is_empty() || password.contains(&0) {
             true => Outcome::Wrong,
-            false => self.ask_any(address, Some(password)).await.0,
+            false => self.ask_any(address, Some(password), is_account).await.0,
         }
     }
 
@@ -204,19 +207,20 @@ impl Directory {
     /// its last word holds, or else yes. Neither a queue nor a failed search is an outage, since
     /// anybody can cause those.
     pub async fn check_entry(&self, address: &str) -> Outcome {
-        let (outcome, is_down) = self.ask_any(address, None).await;
-        let mut gone = self.gone.lock();
-        match outcome {
-            Outcome::Right => _ = gone.remove(address),
-            Outcome::Wrong => _ = gone.insert(address.into()),
-            _ if is_down && !gone.contains(address) => return Outcome::Right,
-            _ => {}
+        let (outcome, is_down) = self.ask_any(address, None, true).await;
+        match is_down && !self.gone.lock().contains(address) {
+            true => Outcome::Right,
+            false => outcome,
         }
-        outcome
     }
 
     /// Also says whether the directory is down.
-    async fn ask_any(&self, address: &str, password: Option<&[u8]>) -> (Outcome, bool) {
+    async fn ask_any(
+        &self,
+        address: &str,
+        password: Option<&[u8]>,
+        is_account: bool,
+    ) -> (Outcome, bool) {
         let spellings = spelling::spellings(address);
         let filters = spellings.iter().map(|it| self.settings.filter_for(it));
         let Some(filters) = filters.collect::<Option<Vec<_>>>() else {
@@ -234,6 +238,7 @@ impl Directory {
             password,
             was_tried,
             was_heard: false,
+            has_entry: None,
         };
         let (first, mut failures) = (self.preferred.load(Ordering::Relaxed), Vec::new());
         for number in (first..self.servers.len()).chain(0..first) {
@@ -241,7 +246,13 @@ impl Directory {
                 SERVER_TIMEOUT,
                 self.ask(&self.servers[number], &mut question),
             );
-            match asking.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            let answer = asking.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            match question.has_entry.take() {
+                Some(true) => _ = self.gone.lock().remove(address),
+                Some(false) if is_account => _ = self.gone.lock().insert(address.into()),
+                _ => {}
+            }
+            match answer {
                 Ok(outcome) => {
                     self.preferred.store(number, Ordering::Relaxed);
                     return (outcome, false);
@@ -329,13 +340,15 @@ async fn decide(
             .await?,
     )?;
     let entry = match &found.entries[..] {
-        [] => return Ok(Outcome::Wrong),
-        [entry] if !entry.name.is_empty() => entry,
+        [] => None,
+        [entry] if !entry.name.is_empty() => Some(entry),
         _ => return Err(io::Error::other("the filter does not find one entry alone")),
     };
-    if !spelling::is_spelled_alike(question.address, &entry.values) {
+    let entry = entry.filter(|it| spelling::is_spelled_alike(question.address, &it.values));
+    question.has_entry = Some(entry.is_some());
+    let Some(entry) = entry else {
         return Ok(Outcome::Wrong);
-    }
+    };
     let Some(password) = question.password else {
         return Ok(Outcome::Right);
     };
@@ -368,6 +381,7 @@ pub async fn replay(replies: &[u8]) -> Option<Outcome> {
         password: Some(b"secret"),
         was_tried: false,
         was_heard: true,
+        has_entry: None,
     };
     decide(&mut connection, "", &mut question).await.ok()
 }

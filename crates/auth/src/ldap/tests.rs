@@ -114,7 +114,7 @@ async fn an_entry_is_taken_on_trust_only_while_no_server_can_be_reached() {
             true => tokio::spawn(fail_searches(listener)),
             false => tokio::spawn(async move { while listener.accept().await.is_ok() {} }),
         };
-        assert_eq!(directory.check("twice@b", b"guess").await, undecided);
+        assert_eq!(directory.check("twice@b", b"guess", true).await, undecided);
 
         let full_queue = directory.turns.acquire_many(MAX_CONNECTIONS as u32).await;
         tokio::time::pause();

@@ -197,10 +197,11 @@ impl<Service: MailService> Gate<Service> {
         }
         let (passwords, rank) = (&self.passwords, attempt.rank);
         let guess = passwords.fingerprint(hash.unwrap_or(account.as_str()), password);
-        let may_enter = found.is_some() || self.authorities.creates_accounts;
+        let (name, exists) = (account.as_str(), found.is_some());
+        let may_enter = exists || self.authorities.creates_accounts;
         let verdict = match (hash, &self.authorities.directory) {
             // Also for a name that cannot enter, or an outage would tell who has an account.
-            (None, Some(directory)) => match directory.check(account.as_str(), password).await {
+            (None, Some(directory)) => match directory.check(name, password, exists).await {
                 Outcome::Right if may_enter => Ok(Verdict::Right),
                 Outcome::Right | Outcome::Wrong => Ok(Verdict::Wrong),
                 Outcome::Undecided { was_tried } => Err(Undecided {
