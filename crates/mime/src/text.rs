@@ -2,10 +2,10 @@
 
 use mail_parser::DateTime;
 use mail_parser::parsers::MessageStream;
-use memchr::memmem;
+use memchr::{memchr_iter, memmem};
 
-/// Far more than RFC 2047's 75. It keeps a value full of unfinished words from taking square time.
-const MAX_ENCODED_WORD_BYTES: usize = 1024;
+/// For a word with stray question marks. It keeps a value full of unfinished words from taking square time.
+const MAX_ODD_WORD_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Date {
@@ -22,9 +22,7 @@ pub fn decode_header(value: &[u8]) -> String {
         if start < done {
             continue;
         }
-        let end = value.len().min(start + MAX_ENCODED_WORD_BYTES);
-        let mut stream = MessageStream::new(&value[start + 1..end]);
-        let Some(word) = stream.decode_rfc2047() else {
+        let Some((word, bytes)) = decode_word(&value[start + 1..]) else {
             continue;
         };
         let between = &value[done..start];
@@ -32,9 +30,22 @@ pub fn decode_header(value: &[u8]) -> String {
             text.push_str(&String::from_utf8_lossy(between));
         }
         text.push_str(&word);
-        done = start + 1 + stream.offset();
+        done = start + 1 + bytes;
     }
     text + &String::from_utf8_lossy(&value[done..])
+}
+
+/// `rest` begins with `?charset?encoding?text?=`, or else is no word. Also gives the word's length.
+fn decode_word(rest: &[u8]) -> Option<(String, usize)> {
+    let mut marks = memchr_iter(b'?', rest);
+    let (encoding, end) = (marks.nth(1)? + 1, marks.nth(1)?);
+    if rest[encoding].eq_ignore_ascii_case(&b'b') && rest[end..].starts_with(b"?=") {
+        // The decoder drops the last bytes if padding is missing, and ignores any that is spare.
+        let padded = [&rest[..end], b"=?="].concat();
+        return Some((MessageStream::new(&padded).decode_rfc2047()?, end + 2));
+    }
+    let mut stream = MessageStream::new(&rest[..rest.len().min(MAX_ODD_WORD_BYTES.max(end + 2))]);
+    Some((stream.decode_rfc2047()?, stream.offset()))
 }
 
 /// Reads the value of a `Date` field.

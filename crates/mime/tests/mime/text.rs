@@ -42,6 +42,19 @@ fn encoded_words_are_decoded_and_joined() {
 }
 
 #[test]
+fn encoded_words_may_be_long_and_lack_padding() {
+    let (b, q) = ("w6Rh".repeat(500), "=C3=A4a".repeat(500));
+    for (value, text) in [
+        ("=?utf-8?b?YcOkYg?= =?utf-8?B?YcOkYmM?=!", "aäbaäbc!"),
+        ("=?utf-8?b??= =?utf-8?q?why??=", "why?"),
+        (&format!("=?utf-8?b?{b}?="), &"äa".repeat(500)),
+        (&format!("=?utf-8?q?{q}?="), &"äa".repeat(500)),
+    ] {
+        assert_eq!(decode_header(value.as_bytes()), text);
+    }
+}
+
+#[test]
 fn bodies_are_decoded_even_around_flaws_and_cuts() {
     for (charset, encoding, body, text) in [
         ("latin1", "Quoted-Printable", "gr=FC=\r\nn", "grün"),
