@@ -243,6 +243,23 @@ class InAFolder(Anywhere, ArchiveCase):
         self.assertEqual(self.mailbox(user), old)
         result = self.cluster.command("user restore", user, "--at", "2001-01-01T00:00:00Z")
         self.assertIn("It goes back to", result.stderr)
+        self.assertIn("this cluster's own history", result.stderr)
+
+    def test_a_user_gets_back_a_folder_that_has_no_mail_to_put_back(self):
+        self.start(databases=1, users=1)
+        user = address(0)
+        self.deliver([user])
+        self.flush()
+        with contextlib.closing(self.cluster.living().imap(user)) as session:
+            for command in ("CREATE Empty", "CREATE Emptied", "CREATE Old", "SELECT INBOX", "MOVE 1 Emptied"):
+                session.ok(command)
+            then = moment()
+            for command in ("SELECT Emptied", "MOVE 1 INBOX", "UNSELECT", "DELETE Emptied", "DELETE Empty", "RENAME Old New"):
+                session.ok(command)
+        result = self.cluster.command("user restore", user, "--at", then)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        counts = {name: len(messages) for name, messages in self.mailbox(user).items()}
+        self.assertEqual(counts, {"INBOX": 1, "Empty": 0, "Emptied": 0, "New": 0})
 
 
 class OneUploaderFails(ArchiveCase):

@@ -180,6 +180,9 @@ pub async fn user(
     for folder in &done.folders_created {
         say(format_args!("made the folder {folder:?} again"));
     }
+    for (folder, why) in &done.folders_left_out {
+        say(format_args!("left out: the empty folder {folder:?}: {why}"));
+    }
     for name in &done.scripts_put_back {
         say(format_args!(
             "put back the Sieve script {name:?}, but did not make it active"

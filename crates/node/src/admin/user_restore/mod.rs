@@ -14,7 +14,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use candor_archive::UnixMs;
+use candor_archive::{ArchiveError, UnixMs};
 use candor_mail::{Account, Address, Answer, Change, Folder, Offline, Query, Refusal};
 use candor_mail::{Revival, ScriptEdit};
 use candor_protocol::intake::{Budget, Intake, Target};
@@ -49,6 +49,8 @@ pub struct UserRestored {
     pub scripts_put_back: Vec<String>,
     pub scripts_left_out: Vec<String>,
     pub folders_created: Vec<String>,
+    /// Each has no mail to put back, and comes with why it was refused.
+    pub folders_left_out: Vec<(String, String)>,
     pub messages: u64,
     pub bytes: u64,
 }
@@ -84,9 +86,18 @@ async fn restore(
     );
     // The last seconds are not there yet. An older time needs no flush, so its failure can be borne.
     let flushed = super::archive::flush_one(host, database).await;
-    let snapshot = history
+    let snapshot = match history
         .snapshot(database, host.identity(database), at)
-        .await?;
+        .await
+    {
+        Err(error @ ArchiveError::NoRestorePoint { .. }) => {
+            return Err(ApiError::Archive(format!(
+                "{error}. Only this cluster's own history was read. If `candor restore` made the \
+                 cluster, earlier times are in the history that it came from: see docs/archive.md"
+            )));
+        }
+        snapshot => snapshot?,
+    };
     if !snapshot.has_later_changes() {
         flushed?;
     }
@@ -137,14 +148,17 @@ async fn restore(
     let budget = Budget::default();
     for folder in &old.folders {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
-        if messages.is_empty() && !is_made_anew {
-            continue;
-        }
         let name = match present.folders.iter().find(|it| it.id == folder.id) {
             Some(renamed) if !is_made_anew => &renamed.name,
             _ => {
                 let is_new = create_folder(&service, &user, folder, &old, done.account_created);
-                (done.folders_created).extend(is_new.await?.then(|| folder.name.clone()));
+                match is_new.await {
+                    // It must not keep other folders' mail from coming back.
+                    Err(ApiError::Refused(why)) if messages.is_empty() && !why.is_temporary() => {
+                        (done.folders_left_out).push((folder.name.clone(), why.to_string()));
+                    }
+                    is_new => (done.folders_created).extend(is_new?.then(|| folder.name.clone())),
+                }
                 &folder.name
             }
         };
