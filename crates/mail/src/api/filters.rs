@@ -85,7 +85,7 @@ pub enum SendingStep {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sending {
     New,
-    /// It was begun for the same message before, and may have been sent.
+    /// It was begun for the same message before, or long ago for another, and may have been sent.
     InDoubt,
     /// It has been sent, or is another message's to send.
     Needless,

@@ -14,6 +14,8 @@ const SAMPLED_NOTES: usize = 8;
 /// In each of 4,096 ranges of ids. No quota counts notes, so this bounds them: to 8 MiB an account.
 const MAX_NEAR_NOTES: usize = 32;
 const NOTE_BYTES: u64 = 64;
+/// By then a sending is no longer under way: the relay has 70 s, and the note of its end 4 minutes.
+const UNDER_WAY_SECONDS: u64 = 10 * 60;
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -35,14 +37,27 @@ impl Mailbox<'_> {
                 SendingStep::Begin {
                     cause,
                     unix_seconds,
-                    ..
+                    kept_seconds,
                 },
                 Some(note),
             ) if note.until_unix_seconds > unix_seconds => {
-                return Ok(Answer::Sending(match note.cause == Some(cause) {
-                    true => Sending::InDoubt,
-                    false => Sending::Needless,
-                }));
+                // The message that left it in doubt may have been saved, and never come again.
+                let until_unix_seconds = unix_seconds.saturating_add(kept_seconds);
+                let age_seconds = until_unix_seconds.saturating_sub(note.until_unix_seconds);
+                let is_taken_over = note.cause.is_some() && age_seconds >= UNDER_WAY_SECONDS;
+                if is_taken_over {
+                    let note = Note {
+                        until_unix_seconds,
+                        cause: Some(cause),
+                    };
+                    records::put(pages, tree, &key, &note)?;
+                }
+                return Ok(Answer::Sending(
+                    match is_taken_over || note.cause == Some(cause) {
+                        true => Sending::InDoubt,
+                        false => Sending::Needless,
+                    },
+                ));
             }
             (
                 SendingStep::Begin {

@@ -62,3 +62,28 @@ fn notes_of_sendings_are_bounded_and_those_in_doubt_go_last() {
     let expected = [Sending::InDoubt, Sending::Needless, Sending::New];
     assert_eq!([0, 9, 8].map(begin), expected.map(Answer::Sending));
 }
+
+#[test]
+fn a_sending_that_was_left_in_doubt_passes_to_one_later_message() {
+    let ask = with_ann();
+    let note = |step| {
+        let id = SendingId([0; 16]);
+        ask(Operation::Change(Change::NoteSending { id, step }))
+    };
+    let begin = |minute: u8| {
+        note(SendingStep::Begin {
+            cause: [minute; 16],
+            unix_seconds: 60 * u64::from(minute),
+            kept_seconds: 86_400,
+        })
+    };
+    let expected = [
+        Sending::New,
+        Sending::Needless,
+        Sending::InDoubt,
+        Sending::Needless,
+    ];
+    assert_eq!([0, 9, 10, 11].map(begin), expected.map(Answer::Sending));
+    note(SendingStep::Finish);
+    assert_eq!(begin(99), Answer::Sending(Sending::Needless));
+}
