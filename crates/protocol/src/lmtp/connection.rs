@@ -35,6 +35,8 @@ pub(crate) enum Ending {
 pub(crate) struct Connection<T> {
     stream: T,
     pub input: BytesMut,
+    /// The last read filled `input`.
+    was_full: bool,
     output: Vec<u8>,
     write_timeout: Duration,
     alarm: Alarm,
@@ -46,6 +48,7 @@ impl<T: Transport> Connection<T> {
         Self {
             stream,
             input: BytesMut::new(),
+            was_full: false,
             output: Vec::new(),
             write_timeout,
             alarm: Alarm::default(),
@@ -102,6 +105,11 @@ impl<T: Transport> Connection<T> {
         accept(&self.input[..end]).inspect(|_| self.input.advance(end + 1))
     }
 
+    /// Whether the client has probably sent more lines than have been read.
+    pub fn is_cut_short(&self) -> bool {
+        memchr::memchr(b'\n', &self.input).is_none() && (self.was_full || !self.input.is_empty())
+    }
+
     /// Reads some more input, having made room for `bytes`.
     pub async fn fill(&mut self, bytes: usize, deadline: Instant) -> Result<(), Ending> {
         self.flush().await?;
@@ -113,7 +121,9 @@ impl<T: Transport> Connection<T> {
         let read = self
             .alarm
             .until(deadline, self.stream.read_buf(&mut self.input));
-        match read.await.ok_or(Ending::TimedOut)?? {
+        let read_bytes = read.await.ok_or(Ending::TimedOut)??;
+        self.was_full = self.input.len() == self.input.capacity();
+        match read_bytes {
             0 => Err(Ending::Closed),
             _ => Ok(()),
         }

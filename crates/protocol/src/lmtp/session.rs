@@ -55,6 +55,8 @@ struct Transaction {
     _delivery: Delivery,
     /// It is asked for at RCPT, so that a busy server is not sent the message.
     pass: Option<Pass>,
+    /// For all further look-ups, once a pipeline was too long to see who else it names.
+    long_list_patience: Option<Patience>,
 }
 
 impl Transaction {
@@ -66,6 +68,30 @@ impl Transaction {
             true => PATIENCE,
             false => PATIENCE_WITH_OTHERS,
         })
+    }
+
+    /// Asks for a pass for one account after another. Gives those that were refused, with why.
+    async fn admit(
+        &mut self,
+        service: &impl MailService,
+        accounts: &[Address],
+    ) -> Vec<(Address, Refusal)> {
+        let (mut refused, mut patience) = (Vec::<(Address, Refusal)>::new(), None::<Patience>);
+        for account in accounts {
+            if self.pass.is_some() || refused.iter().any(|(it, _)| it == account) {
+                continue;
+            }
+            let pass = match patience.as_ref().is_none_or(Patience::lasts) {
+                true => service.admit(account, true).await,
+                false => Err(Refusal::Busy),
+            };
+            match pass {
+                Ok(pass) => self.pass = Some(pass),
+                Err(refusal) => refused.push((account.clone(), refusal)),
+            }
+            patience.get_or_insert_with(|| Patience::of(PATIENCE_WITH_OTHERS));
+        }
+        refused
     }
 
     fn accept(&mut self, recipient: Recipient) -> Reply {
@@ -220,6 +246,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
             accepted: Vec::new(),
             _delivery: delivery,
             pass: None,
+            long_list_patience: None,
         });
         Reply::SENDER_OK
     }
@@ -233,15 +260,6 @@ impl<T: Transport, S: MailService> Session<T, S> {
         if room == 0 {
             return self.reply(Reply::TOO_MANY_RECIPIENTS);
         }
-        let mut admitted = Ok(());
-        if transaction.pass.is_none()
-            && let Some(account) = first
-                .as_deref()
-                .and_then(|it| likely_account(&self.settings, it))
-        {
-            let pass = self.service.admit(&account, true).await;
-            admitted = pass.map(|pass| transaction.pass = Some(pass));
-        }
         let next = || {
             self.connection
                 .take_waiting_line(|line| match command::parse(line) {
@@ -254,11 +272,20 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let (settings, bytes) = (&*self.settings, transaction.message_bytes);
         let given = addresses.iter().flatten();
         let coming = Vec::from_iter(given.filter_map(|it| likely_account(settings, it)));
-        let service = &self.service.with_patience(transaction.patience(&coming));
-        let admitted = &admitted;
+        let refused = &transaction.admit(&self.service, &coming).await;
+        if addresses.len() == MAX_LOOKUPS_AT_ONCE || self.connection.is_cut_short() {
+            (transaction.long_list_patience)
+                .get_or_insert_with(|| Patience::of(PATIENCE_WITH_OTHERS));
+        }
+        let patience = transaction.long_list_patience.clone();
+        let patience = patience.unwrap_or_else(|| transaction.patience(&coming));
+        let service = &self.service.with_patience(patience);
         let find = |address: Option<String>| async move {
-            admitted.clone()?;
             let address = address.ok_or(Refusal::NoSuchAccount)?;
+            let is_its = |account| likely_account(settings, &address).as_ref() == Some(account);
+            if let Some((_, refusal)) = refused.iter().find(|(account, _)| is_its(account)) {
+                return Err(refusal.clone());
+            }
             Recipient::find(service, settings, &address, bytes).await
         };
         let found = join_all(addresses.into_iter().map(find)).await;

@@ -429,3 +429,27 @@ async fn a_busy_recipient_holds_up_no_other_account_for_long() {
         assert_eq!(began.elapsed() < Duration::from_secs(11), is_brief);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_details_of_a_busy_recipient_hold_up_no_other_account_for_long() {
+    let mut service = Service::with_users(2);
+    service.busy = Some(user(1));
+    let details =
+        String::from_iter((0..70).map(|it| format!("RCPT TO:<u1+{it}@example.test>\r\n")));
+    let input = format!("MAIL FROM:<a@b>\r\n{details}RCPT TO:<u0@example.test>\r\n");
+    let began = Instant::now();
+    let codes = codes(&service, Settings::default(), input).await;
+    assert!(codes.ends_with(", 250") && codes.contains("451"), "{codes}");
+    assert!(began.elapsed() < Duration::from_secs(11));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recipient_that_is_not_admitted_takes_no_other_account_with_it() {
+    let mut service = Service::with_users(2);
+    service.greedy = Some(user(1));
+    let recipients = ["u1", "u0", "u1+x"].map(|it| format!("RCPT TO:<{it}@example.test>\r\n"));
+    let input = format!("MAIL FROM:<a@b>\r\n{}", recipients.concat());
+    let codes = codes(&service, Settings::default(), input).await;
+    let classes = String::from_iter(codes.split(", ").map(|it| &it[..1]));
+    assert_eq!(classes, "2424", "{codes}");
+}

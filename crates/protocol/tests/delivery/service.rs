@@ -2,7 +2,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use candor_mail::*;
-use candor_protocol::{MailService, Patience};
+use candor_protocol::{MailService, Pass, Patience};
 use tokio::time::Instant;
 use twox_hash::XxHash3_64;
 
@@ -16,6 +16,8 @@ pub struct Service {
     pub record: Arc<Mutex<Record>>,
     /// This account has a long change that never ends.
     pub busy: Option<Address>,
+    /// This account gets no pass.
+    pub greedy: Option<Address>,
     patience: Option<Patience>,
 }
 
@@ -37,6 +39,7 @@ impl Service {
             fault: Arc::new(|_| None),
             record: Arc::default(),
             busy: None,
+            greedy: None,
             patience: None,
         };
         let account = Account {
@@ -118,6 +121,13 @@ impl Service {
 }
 
 impl MailService for Service {
+    async fn admit(&self, account: &Address, _: bool) -> Result<Pass, Refusal> {
+        match self.greedy.as_ref() == Some(account) {
+            true => Err(Refusal::Busy),
+            false => Ok(Box::new(())),
+        }
+    }
+
     async fn call(&self, request: Request) -> Result<Reply, Refusal> {
         if self.busy.as_ref() == Some(&request.account) {
             let end = Instant::now() + Duration::from_secs(240);
