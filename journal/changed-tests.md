@@ -169,3 +169,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_removed_nodes_admin_token_opens_nothing` takes the token from the removed node's config, and is no longer expected to fail | It used that of `cluster.json`, which is now the operator's alone and must stay valid. Its old steps, on configs with one token, are `test_a_token_that_a_removed_node_shared_opens_nothing`, still expected to fail. Not yet checked by another |
 | In `uid_commands_and_searches_see_mail_that_was_not_yet_announced`, `UID STORE *` must reach the last message that the client was told of, and leave the new one unseen | It demanded [the bug](bugs/star-reached-mail-that-was-not-told.md), against imap.md. The same steps, and as exact. Not yet checked by another |
 | `a_search_that_meets_too_many_changes_proves_no_loss` gives its page 200 changes, not 2 | With 2 the page is now found: [bugs/busy-page-was-not-found-in-the-archive.md](bugs/busy-page-was-not-found-in-the-archive.md). With 200 it meets the new bound, and the same assertions hold. Not yet checked by another |
+| `test_a_lost_message_is_given_up_with_consent_and_the_archive_goes_on` also demands that `status` and `incidents` [say what was given up](bugs/given-up-pages-were-called-repaired.md). `test_a_user_gets_back_what_is_gone_and_nothing_else` demands more of its last refusal. The published shape has `pages_given_up` | Only added assertions, after all the steps. Not yet checked by another |

@@ -95,6 +95,8 @@ class GivingUp(ArchiveCase):
         self.cluster.wait_healthy()
         self.flush()
         self.assertEqual(len(self.mailbox(USER)["INBOX"]), 2)
+        self.assertIn("1 GIVEN UP", self.cluster.command("status").stdout)
+        wait_until(lambda: "nowhere: GIVEN UP" in self.cluster.command("incidents").stdout, "the record")
 
     def test_no_message_is_given_up_while_the_archive_is_away(self):
         self.start(databases=1, users=1, faulty_disks=True).wait_healthy()

@@ -23,7 +23,7 @@ pub struct IncidentRecord {
     pub expected: Option<String>,
     /// Known only if an intact page lay there.
     pub found: Option<String>,
-    /// `None` if no source had the page. A second record follows once one has.
+    /// `None` if no source had the page. A second record follows once one has, or it is given up.
     pub source: Option<String>,
     pub refused: Vec<RefusedSource>,
     pub took_ms: u64,
@@ -54,7 +54,10 @@ impl Origin {
         IncidentRecord {
             page: Some(fault.page),
             expected: Some(fault.expected.to_string()),
-            source: incident.source.map(|source| source.to_string()),
+            source: match incident.is_given_up {
+                true => Some("nowhere: GIVEN UP".into()),
+                false => incident.source.map(|source| source.to_string()),
+            },
             refused: refused.collect(),
             took_ms: incident.took.as_millis() as u64,
             ..self.damage(time, fault.file, fault.page.offset(), &fault.damage)

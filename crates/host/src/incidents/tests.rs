@@ -32,6 +32,7 @@ fn incident(page: u32) -> Box<Incident> {
             },
         },
         source: Some(RepairSource::Patch(NodeId(3))),
+        is_given_up: false,
         refused: [(NodeId(2), SourceFailure::Damaged)].into(),
         took: Duration::from_millis(12),
     })

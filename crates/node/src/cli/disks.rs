@@ -40,9 +40,13 @@ fn sentences(copies: &[&CopySummary]) -> Vec<String> {
             count(detected, "bad page"),
             sum(|it| it.counts.pages_repaired),
         );
-        let repaired = match repaired < detected {
-            true => format!("{repaired} repaired so far"),
-            false => "all repaired".to_owned(),
+        let repaired = match sum(|it| it.counts.pages_given_up) {
+            0 if repaired < detected => format!("{repaired} repaired so far"),
+            0 => "all repaired".to_owned(),
+            lost => format!(
+                "{} repaired, {lost} GIVEN UP for want of a source",
+                repaired - lost
+            ),
         };
         sentences.push(format!("{bad} caught, {repaired}. See `candor incidents`."));
     }

@@ -83,7 +83,8 @@ fn suspicion(node: &NodeStatus) -> Option<String> {
 fn row(database: &DatabaseStatus) -> [String; 7] {
     let copies = database.copies.iter();
     let detected: u64 = copies.clone().map(|copy| copy.counts.pages_detected).sum();
-    let repaired: u64 = copies.clone().map(|copy| copy.counts.pages_repaired).sum();
+    let restored = |copy: &CopySummary| copy.counts.pages_repaired - copy.counts.pages_given_up;
+    let repaired: u64 = copies.clone().map(restored).sum();
     [
         database.id.to_string(),
         database.state.to_string(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use candor_store::{Damage, PageFault, PageId};
+use candor_store::{Damage, Lsn, PageFault, PageId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, NodeId};
@@ -40,6 +40,8 @@ pub enum SourceFailure {
 pub struct Incident {
     pub fault: PageFault,
     pub source: Option<RepairSource>,
+    /// No source had it, and it was overwritten. The page is sound again, but its contents are lost.
+    pub is_given_up: bool,
     pub refused: BTreeMap<NodeId, SourceFailure>,
     pub took: Duration,
 }
@@ -49,6 +51,9 @@ pub struct Incident {
 pub struct RepairCounts {
     pub pages_detected: u64,
     pub pages_repaired: u64,
+    /// Those among `pages_repaired` that were only overwritten, after no source had them.
+    #[serde(default)]
+    pub pages_given_up: u64,
     pub from_patches: u64,
     pub from_newer_patches: u64,
     /// Rolled forward along the log, from a peer's image or this disk's.
@@ -69,6 +74,7 @@ pub struct RepairCounts {
 struct Case {
     incident: Incident,
     opened: Duration,
+    had_no_source: bool,
 }
 
 #[derive(Default)]
@@ -88,12 +94,16 @@ impl Cases {
         let incident = Incident {
             fault,
             source: None,
+            is_given_up: false,
             refused: BTreeMap::new(),
             took: Duration::ZERO,
         };
-        let opened = now;
-        self.open
-            .insert(incident.fault.page, Case { incident, opened });
+        let case = Case {
+            incident,
+            opened: now,
+            had_no_source: false,
+        };
+        self.open.insert(case.incident.fault.page, case);
     }
 
     pub fn credit(&mut self, page: PageId, source: RepairSource) {
@@ -109,8 +119,21 @@ impl Cases {
         }
     }
 
-    pub fn unsolved(&self, page: PageId, now: Duration) -> Option<Action> {
-        let case = self.open.get(&page)?;
+    /// For a page that is sound again. Without a source, a later version can only be an overwrite.
+    pub fn note_version(&mut self, page: PageId, version: Lsn) {
+        if let Some(Case {
+            incident,
+            had_no_source: true,
+            ..
+        }) = self.open.get_mut(&page)
+        {
+            incident.is_given_up = incident.source.is_none() && version != incident.fault.expected;
+        }
+    }
+
+    pub fn unsolved(&mut self, page: PageId, now: Duration) -> Option<Action> {
+        let case = self.open.get_mut(&page)?;
+        case.had_no_source = true;
         Some(Action::Incident(Box::new(Incident {
             source: None,
             took: now.saturating_sub(case.opened),
@@ -122,9 +145,11 @@ impl Cases {
         let Case {
             mut incident,
             opened,
+            ..
         } = self.open.remove(&page)?;
         incident.took = now.saturating_sub(opened);
         self.counts.pages_repaired += 1;
+        self.counts.pages_given_up += u64::from(incident.is_given_up);
         match incident.source.get_or_insert(RepairSource::Local) {
             RepairSource::Local => {}
             RepairSource::Patch(_) | RepairSource::SetAside => self.counts.from_patches += 1,

@@ -183,6 +183,7 @@ impl Repair {
         if cx.store.pending().is_empty() {
             cx.store.forget_borrowed_records();
         }
+        cx.cases.note_version(page, cx.store.version(page));
         cx.actions.extend(cx.cases.close(page, cx.now));
     }
 

@@ -99,6 +99,7 @@ fn a_sound_database_has_the_published_shape() {
         "short_of_room": null,
         "copies": {"node": 2, "state": "healthy", "lag_bytes": 100, "lag_ms": 2, "problem": null,
                    "pages_detected": 0, "pages_repaired": 0, "pages_pending": 0,
+                   "pages_given_up": 0,
                    "pages_unrepairable": 0, "from_patches": 0, "from_newer_patches": 0,
                    "from_log": 0, "from_archive": 0, "sources_refused": 0, "log_holes_found": 0,
                    "log_holes_filled": 0, "hedged_reads": 0, "hedged_pages": 0,
