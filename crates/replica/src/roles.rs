@@ -116,6 +116,11 @@ impl Role {
             Self::Active(active) => {
                 if !active.advance(cx) {
                     self.give_up(cx, "it could not open and publish the epoch");
+                } else if active.awaits_only_diverged(cx) {
+                    self.resign(
+                        cx,
+                        "it is in doubt, and only a failover can hear every copy",
+                    );
                 }
             }
         }

@@ -74,6 +74,19 @@ impl Active {
         self.divergences.insert(node, divergence);
     }
 
+    /// After a restore of the coordinator this copy may need an echo from every other. One that forcing
+    /// gave up sends none, and is set aside only once the record is back.
+    pub fn awaits_only_diverged(&self, cx: &Context) -> bool {
+        let is_given_up = |node: &NodeId| {
+            (self.divergences.get(node))
+                .is_some_and(|it| it.proof.is_none() && cx.since(it.noted_at) >= PUBLISH_TIME)
+        };
+        !self.divergences.is_empty()
+            && self.is_in_doubt(cx)
+            && (self.waiting(cx))
+                .is_some_and(|it| !it.nodes.is_empty() && it.nodes.iter().all(is_given_up))
+    }
+
     /// Finds out which pages this copy lacks, and which of those nobody can supply.
     pub fn patrol_divergences(&mut self, cx: &Context, repair: &mut Repair) {
         for divergence in self.divergences.values_mut() {

@@ -56,3 +56,20 @@ fn a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover() {
     cluster.force(&cluster.loss().unwrap());
     assert!(cluster.run_until(30 * SECOND, |it| it.active() == Some(other)));
 }
+
+/// The restarted acker no longer counts, and the diverged copy echoes no probe.
+#[test]
+fn a_forced_database_goes_on_after_a_restore_once_all_three_copies_answer() {
+    let (mut cluster, nodes @ [dead, ..]) = super::forcing::start(0);
+    cluster.back_up_coordinator();
+    let loss = super::forcing::lose_newest_mail(&mut cluster, nodes);
+    super::forcing::force(&mut cluster, &loss);
+    let (active, acker) = (cluster.assignment().active, cluster.assignment().ackers[0]);
+    cluster.kill(acker);
+    cluster.restore_coordinator_visibly();
+    cluster.start(acker);
+    cluster.start(dead);
+    cluster.run_for(10 * SECOND);
+    assert_delivers_within(&mut cluster, active, 3 * SECOND);
+    cluster.finish();
+}
