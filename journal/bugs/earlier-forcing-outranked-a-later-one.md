@@ -9,6 +9,9 @@ When one of the first two returned it won, and that mail was set aside. In a sec
 **Fix.** Forcing and restores share `Epoch::next_timeline`: the time plus whole gaps. A failover waits if a copy has mail on a timeline that the best log never knew,
 unless the record names the best one's, or two copies have that and the record does not name the other (`rule::unordered_timeline`).
 
+**A miss,** found by the tester of this fix. If the earlier copies had moved since, the later ones had no voice, and lost without a wait. Now the record's own timeline counts as a rival.
+Only the earlier mail can be kept then, and forcing sets the later aside.
+
 **Tests.** `two_forcings_that_know_nothing_of_each_other_get_different_timelines`, `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later`,
 the simulator's `a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover`, and `test_forcing.TwoTimelines`. The model has no forcing.
 

@@ -60,8 +60,8 @@ pub enum WaitReason {
     #[error(
         "it was forced on twice, with different copies, and nothing tells which came later. \
          Forcing keeps the mail of the nodes named here, and sets the other copies aside. To keep \
-         the others' mail instead, stop the named nodes, move this database's folder out of their \
-         data folders, and start them"
+         the others' mail instead, if no copy has moved since, stop the named nodes, move this \
+         database's folder out of their data folders, and start them"
     )]
     TwoTimelines,
 }
@@ -185,7 +185,10 @@ fn unordered_timeline(chain: &[Run], published: Epoch, heard: &Heard) -> Option<
             && !own().all(chain::is_only_opened)
             && (holders.len() < 2 || its.timeline <= published)
     };
-    (published < timeline && heard.values().any(is_rival)).then_some(holders)
+    // The other's copies have no voice if this timeline's have moved, but the record speaks for them.
+    let is_passed_by = |run: &Run| run.parent < published && published < run.epoch;
+    let is_record_rival = published.starts_timeline(Epoch(0)) && chain.iter().any(is_passed_by);
+    (published < timeline && (is_record_rival || heard.values().any(is_rival))).then_some(holders)
 }
 
 /// Whether its last commit is not on `chain`, though no forced activation has given it up.
@@ -307,6 +310,7 @@ mod tests {
         assert_eq!(awaited(low, [&lower, &lower, &higher]), Some(1));
         assert_eq!(awaited(0, [&lower, &lower, &higher]), Some(1));
         assert_eq!(awaited(low, [&lower, &higher, &higher]), Some(2));
+        assert_eq!(awaited(low, [&higher, &higher, &higher]), Some(3));
         assert_eq!(awaited(0, [&lower, &higher, &higher]), None);
         assert_eq!(awaited(high, [&lower, &lower, &higher]), None);
         assert_eq!(awaited(low, [&lower, &lower, &heir]), None);
