@@ -4,6 +4,8 @@
 
 **Cause.** The session read the folder's news first, and then took `*` for the last message. [The earlier fix](star-reached-mail-that-was-not-named.md) covered only expunges.
 
-**Fix.** `*` is taken before the news. If mail has come and the command spells out a higher UID, `*` is that one, so `n:*` reaches nothing below `n`.
+**Fix.** `*` is taken before the news. If mail has come and `n:*` spells out a higher UID, `*` is that one, so it reaches nothing below `n`.
 
-**Test.** `a_star_by_uid_spares_mail_that_the_client_has_not_heard_of`. **Cost.** None.
+**A gap in the first fix,** found by the tester who attacked it, in session 3. Any spelled number raised `*`: so `1:*` still destroyed the first message of a folder that had seemed empty, and `1:*,900` all new mail up to 900. Now only the `n` of `n:*` does, if it is above 1.
+
+**Test.** `a_star_by_uid_spares_mail_that_the_client_has_not_heard_of`, `a_star_by_uid_spares_the_first_message_of_a_folder_that_seemed_empty`. **Cost.** None.

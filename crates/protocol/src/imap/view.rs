@@ -4,6 +4,7 @@
 
 use std::cmp::Ordering;
 use std::mem::take;
+use std::ops::RangeInclusive;
 
 use candor_mail::{Expunged, Flags, FolderId, Message, ModSeq, News, Opened, Uid, UidSet, Watch};
 
@@ -187,7 +188,8 @@ impl View {
 
     /// The known messages that `target` names. Only sequence numbers can name expunged ones.
     pub fn resolve(&self, target: &Target) -> UidSet {
-        self.resolve_with_star(target, self.star(target.numbering))
+        let star = self.star(target.numbering);
+        self.resolve_ranges(target, target.set.within(1, star))
     }
 
     pub fn last_told(&self) -> u32 {
@@ -197,17 +199,22 @@ impl View {
     /// For a change by UID, `*` is the last message that the client knew of, even if that has gone.
     /// Otherwise `n:*` would reach one below `n`, or new mail, which the client can't have meant.
     pub fn resolve_for_change(&self, target: &Target, last_told: u32) -> UidSet {
-        // It may have heard of new mail on another connection.
-        let star = match self.last_told() > last_told {
-            true => last_told.max(target.set.highest_spelled()),
+        // It may have heard of new mail on another connection. But `1:*` only says "all".
+        let (last, from) = (self.last_told(), target.set.highest_open());
+        let star = match last > last_told && from > 1 {
+            true => last_told.max(from),
             false => last_told,
         };
-        self.resolve_with_star(target, star)
+        self.resolve_ranges(target, target.set.within_with_star(1, last, star))
     }
 
-    fn resolve_with_star(&self, target: &Target, star: u32) -> UidSet {
+    fn resolve_ranges(
+        &self,
+        target: &Target,
+        ranges: impl Iterator<Item = RangeInclusive<u32>>,
+    ) -> UidSet {
         let mut uids = UidSet::new();
-        for range in target.set.within(1, star) {
+        for range in ranges {
             let (first, last) = range.into_inner();
             let uid_of = |number: u32| match target.numbering {
                 Numbering::Sequence => self.uid_of(number),

@@ -262,6 +262,7 @@ async fn a_star_by_uid_spares_mail_that_the_client_has_not_heard_of() {
         // It has heard of that one on another connection.
         ("4:*", "* SEARCH 1 2 3 5"),
         ("9:*", "* SEARCH 1 2 3 4 5"),
+        ("1:*,4,900", "* SEARCH 3 5"),
     ] {
         let (world, mut client) = World::with_messages(2).await;
         let mut other = world.logged_in().await;
@@ -271,4 +272,13 @@ async fn a_star_by_uid_spares_mail_that_the_client_has_not_heard_of() {
         client.run(&format!(r"UID STORE {set} FLAGS \Seen")).await;
         client.check("UID SEARCH UNSEEN", &[unseen, "a OK"]).await;
     }
+}
+
+#[tokio::test]
+async fn a_star_by_uid_spares_the_first_message_of_a_folder_that_seemed_empty() {
+    let (world, mut client) = World::with_messages(0).await;
+    world.logged_in().await.append("INBOX", &message(1)).await;
+    client.run(r"UID STORE 1:* FLAGS \Seen").await;
+    let unseen = ["* SEARCH 1", "a OK"];
+    client.check("UID SEARCH UNSEEN", &unseen).await;
 }

@@ -102,6 +102,11 @@ impl SequenceSet {
         self.closed.last().map_or(0, |range| *range.end())
     }
 
+    /// The greatest `n` of all `n:*`, or zero.
+    pub fn highest_open(&self) -> u32 {
+        self.highest_open
+    }
+
     /// The highest number that is spelled out, or zero.
     pub fn highest_spelled(&self) -> u32 {
         self.highest_named().max(self.highest_open)
@@ -109,7 +114,16 @@ impl SequenceSet {
 
     /// The set's ranges, as far as they lie within `first..=last`, with `last` for the star.
     pub fn within(&self, first: u32, last: u32) -> impl Iterator<Item = RangeInclusive<u32>> {
-        let open = self.open_from.map(|from| from.min(last)..=last);
+        self.within_with_star(first, last, last)
+    }
+
+    pub fn within_with_star(
+        &self,
+        first: u32,
+        last: u32,
+        star: u32,
+    ) -> impl Iterator<Item = RangeInclusive<u32>> {
+        let open = self.open_from.map(|from| from.min(star)..=star);
         (self.closed.iter().cloned().chain(open))
             .map(move |range| first.max(*range.start())..=last.min(*range.end()))
             .filter(|range| !range.is_empty())
