@@ -6,4 +6,6 @@ Mail for `"ann+My Lists"@example.org` got `550`. **Found by** the tester of clie
 
 **Fix.** A detail may have spaces, and the signs for kelvin, angstrom and ohm. The trace fields quote a name with a space. `<`, `>` and line ends are refused as before.
 
-**Test.** `a_detail_may_have_a_space_though_a_name_may_not`. **Cost.** None.
+**The fix caused a bug,** found by the tester who attacked it, in session 3. Sieve did not know the quoted `Delivered-To` as the account's, so a loop of redirects went round 25 times. It now ignores the quotes.
+
+**Test.** `a_detail_may_have_a_space_though_a_name_may_not`, `redirects_do_not_multiply`. **Cost.** None.

@@ -6,4 +6,6 @@
 
 **Fix.** The tab is a space, what is in `style` and `script` is dropped, and XHTML counts as HTML, in UTF-8.
 
-**Test.** `a_folds_tab_is_a_space_and_the_text_of_html_is_what_is_shown`. **Cost.** A script that relied on the old answers files otherwise.
+**The first fix caused a bug,** found by the tester who attacked it, in session 3. It knew no comments or quotes, so `<!-- <style> -->` hid a whole body from the rules. Also `your<br>invoice` missed "your invoice", and XHTML's charset was ignored. Now comments and attributes are passed over, a tag leaves a space as in Pigeonhole, and the charset counts.
+
+**Test.** `a_folds_tab_is_a_space_and_the_text_of_html_is_what_is_shown`. **Cost.** A script that relied on the old answers files otherwise: as in Pigeonhole, `in<b>voice` is now two words.

@@ -2,6 +2,7 @@
 //! done with a message. Neither does any I/O, and both are bounded in time and memory.
 
 mod compile;
+mod html;
 mod matching;
 mod message;
 mod program;

@@ -108,8 +108,10 @@ impl<'a> Message<'a> {
 
     /// Whether the address is the account's, with any detail or none. The recipient may spell the domain otherwise.
     pub(crate) fn is_for_account(&self, address: &[u8]) -> bool {
-        let address = String::from_utf8_lossy(address).to_ascii_lowercase();
-        let [account, recipient] = [self.account, self.recipient].map(str::to_ascii_lowercase);
+        // The trace quotes a name with a space.
+        let unquoted = |it: &str| it.replace(['"', '\\'], "").to_ascii_lowercase();
+        let address = unquoted(&String::from_utf8_lossy(address));
+        let [account, recipient] = [self.account, self.recipient].map(unquoted);
         let [Some((local, domain)), Some((user, own)), Some((_, spelled))] =
             [&address, &account, &recipient].map(|it| it.rsplit_once('@'))
         else {
@@ -165,7 +167,7 @@ impl<'a> Message<'a> {
             Inside::Nothing => {
                 fuel.spend(2 * body.len())?;
                 let bytes = TransferDecoder::new(&part.content).decode(body, true);
-                if !is_of_type(part, "text") {
+                if !is_of_type(part, "text") && !is_of_type(part, "application/xhtml+xml") {
                     return Ok(bytes);
                 }
                 let charset = (part.content.parameters.iter())
@@ -188,31 +190,6 @@ pub(crate) fn is_of_type(part: &Part, wanted: &str) -> bool {
         Some((main, sub)) => is(&part.content.media_type, main) && is(&part.content.subtype, sub),
         None => wanted.is_empty() || is(&part.content.media_type, wanted),
     }
-}
-
-pub(crate) fn without_tags(html: &[u8]) -> Vec<u8> {
-    let mut pieces = html.split(|&it| it == b'<');
-    let mut text = Vec::with_capacity(html.len());
-    text.extend(pieces.next().unwrap_or_default());
-    // The element whose content is not shown, until its end.
-    let mut hidden: Option<&[u8]> = None;
-    for piece in pieces {
-        let end = memchr::memchr(b'>', piece);
-        let tag = &piece[..end.unwrap_or(0)];
-        let name = tag.split(u8::is_ascii_whitespace).next().unwrap_or(tag);
-        let is = |name: &[u8], wanted: &[u8]| name.eq_ignore_ascii_case(wanted);
-        hidden = match hidden {
-            Some(open) => {
-                hidden.filter(|_| !name.strip_prefix(b"/").is_some_and(|it| is(it, open)))
-            }
-            None if tag.ends_with(b"/") => None,
-            None => (is(name, b"style") || is(name, b"script")).then_some(name),
-        };
-        if hidden.is_none() {
-            text.extend(end.map_or(piece, |end| &piece[end + 1..]));
-        }
-    }
-    text
 }
 
 /// Unfolded. A tab that only marks a fold counts as a space.

@@ -90,6 +90,7 @@ fn redirects_do_not_multiply() {
     };
     let (one, two) = (r#"redirect "a@c";"#, r#"redirect "a@c"; redirect "b@c";"#);
     assert!(after(&["Ann+x@a.test"], one).is_err());
+    assert!(after(&[r#""ann+x y"@a.test"#], one).is_err());
     let others = ["anne@a.test", "ann+x@b.test", "bob@a.test", "cy@a.test"];
     assert_eq!(after(&others[..3], two), Ok(2));
     assert_eq!(after(&others, one), Ok(1));
@@ -207,7 +208,17 @@ fn a_folds_tab_is_a_space_and_the_text_of_html_is_what_is_shown() {
         (subject, "Subject: a\tb\r\n\r\n".into(), false),
         (body, html("<STYLE x>a b</STYLE>"), false),
         (body, html("<script>1<2>a b</script>"), false),
-        (body, html("a<style>x</style> <styles>b"), true),
+        (body, html("a <style>x</style><styles>b"), true),
+        (body, html("<!-- <style> -->a b"), true),
+        (body, html("<i title='> <style>'>a b"), true),
+        (body, html("<!--[if mso]><p>a b</p><![endif]-->"), false),
+        (body, html("<!-->1 < 2 <i it's>a b"), true),
+        (body, html("<td>a</td><td>b</td>"), true),
+        (
+            body,
+            "Content-Type: application/xhtml+xml; charset=utf-16le\r\n\r\na\0 \0b\0".into(),
+            true,
+        ),
         (
             body,
             "Content-Type: application/xhtml+xml\r\n\r\na <i>b</i>".into(),

@@ -6,8 +6,9 @@ use candor_mime::Field;
 use memchr::memmem;
 
 use super::Run;
+use crate::html::without_tags;
 use crate::matching::{MatchType, Matcher};
-use crate::message::{addresses, is_of_type, spaced_value, without_tags};
+use crate::message::{addresses, is_of_type, spaced_value};
 use crate::program::{AddressPart, Source, Test};
 use crate::{Fuel, Problem};
 
