@@ -161,12 +161,15 @@ These four mends were made by the one who checked. A third person has since chec
 | † Rigs follow the product. The simulator's archive says which pages it searched, and its coordinator counts broken watches. `CANDOR_SIM_SHIFT` is 0 unless set. The test of relayed calls fills their room from many accounts, since one no longer may. `Trio`, the LDAP tests and `leave_unseen` share functions with new tests | Checked by another: no limit or assertion changed |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` skips itself if all its rounds stay within the bound | Same load, rounds and bound. When it passes the bound depends on the threads, so a lucky run must not count as a fix. Checked by another: the same load and bound, but it can now never fail CI. The skip must go with the fix |
 | `long_queues_that_are_over_excuse_no_sync_that_takes_twice_as_long` is no longer expected to fail, and `a_deleted_log_outlasts_a_crash` has one more case | Each only demands more. Checked by another: stricter |
-| `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Checked by another: the black-box test is stricter. The other keeps its steps and assertions, but let any copy be set aside, not only the replaced one. So it now also starts both nodes, and demands that no other is |
+| `a_lone_active_rebuilds_on_an_operators_word_for_its_present_watch` runs in a cluster with an operator. `test_it_rebuilds_a_copy_on_an_operators_word` also wants a higher UIDVALIDITY | The word now begins a timeline, after which the replaced copy is set aside, and only such a cluster allows that. The same steps, and the checker still lets no commit be given up. Checked by another: the black-box test is stricter. The other keeps its steps and assertions, but let any copy be set aside, not only the replaced one. So it now also starts both nodes, and demands that no other is. Checked by a third: that only demands more, and waits longer than a diverged copy may stay |
 | The simulator's check "never quiet" lets the ten quiet seconds end after its deadline, if one single event is all that happened in the ten before it: [bugs/one-tick-passed-for-a-hang.md](bugs/one-tick-passed-for-a-hang.md) | Looser by that one event. Any second one fails as before, and the ten seconds are still demanded. Checked by another: looser by just that event, which must come before the deadline. Whatever recurs still fails. Since narrowed to its cause by the second who checked: it excuses only the tick that an active takes when the leases end, which a patrol asks for of an idle copy whose replica wants none. If that tick does anything, the check fails as before. Seed 27,000,991 needs the exception, and passes. The narrowing only demands more. Checked by another: all that passes now passed before the narrowing |
-| `a_diverged_copy_supplies_a_page_before_it_makes_way` and `a_supplied_page_outlasts_the_loss_of_two_disk_caches` are no longer expected to fail. `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up` look for the lost page when the copy is set aside, not at their deadline. `Sabotage::SetAsideAtOnce` also stops the reading of that copy | [Repair now gets the page from the log that was set aside](bugs/repair-did-not-read-what-was-set-aside.md), which both now demand. The same steps and deadlines. Not yet checked by another |
-| `forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced` shares its set-up with a new test | The same seed, steps and assertions. Not yet checked by another |
-| `no_uid_validity_comes_back_after_the_graveyard_is_lost` knows that the backed-up id was used by the value 3,489,660,928, where it wanted one within 10 of the source's | An account that far ahead now starts [beyond the clocks](bugs/uidvalidity-beyond-the-clock-came-back.md). The same steps, and the value must still be above the source's. Not yet checked by another |
-| `test_a_removed_nodes_admin_token_opens_nothing` takes the token from the removed node's config, and is no longer expected to fail | It used that of `cluster.json`, which is now the operator's alone and must stay valid. Its old steps, on configs with one token, are `test_a_token_that_a_removed_node_shared_opens_nothing`, still expected to fail. Not yet checked by another |
-| In `uid_commands_and_searches_see_mail_that_was_not_yet_announced`, `UID STORE *` must reach the last message that the client was told of, and leave the new one unseen | It demanded [the bug](bugs/star-reached-mail-that-was-not-told.md), against imap.md. The same steps, and as exact. Not yet checked by another |
-| `a_search_that_meets_too_many_changes_proves_no_loss` gives its page 200 changes, not 2 | With 2 the page is now found: [bugs/busy-page-was-not-found-in-the-archive.md](bugs/busy-page-was-not-found-in-the-archive.md). With 200 it meets the new bound, and the same assertions hold. Not yet checked by another |
-| `test_a_lost_message_is_given_up_with_consent_and_the_archive_goes_on` also demands that `status` and `incidents` [say what was given up](bugs/given-up-pages-were-called-repaired.md). `test_a_user_gets_back_what_is_gone_and_nothing_else` demands more of its last refusal. The published shape has `pages_given_up` | Only added assertions, after all the steps. Not yet checked by another |
+| `a_diverged_copy_supplies_a_page_before_it_makes_way` and `a_supplied_page_outlasts_the_loss_of_two_disk_caches` are no longer expected to fail. `a_diverged_copy_is_replaced_though_the_active_has_lost_a_page_for_good` and `a_diverged_copy_is_replaced_if_its_image_of_a_lost_page_was_given_up` look for the lost page when the copy is set aside, not at their deadline. `Sabotage::SetAsideAtOnce` also stops the reading of that copy | [Repair now gets the page from the log that was set aside](bugs/repair-did-not-read-what-was-set-aside.md), which both now demand. The same steps and deadlines. Checked by another: these are as strict, and the two that get the page back now also verify it. But reading what was set aside hid a copy that went too early from `a_diverged_copy_supplies_pages_before_it_is_set_aside`, `a_diverged_copy_supplies_a_page_that_nobody_had_missed` and `a_diverged_copy_stays_until_the_page_that_it_supplied_is_read_back`. They now demand that the page has been supplied at the moment when the copy is set aside |
+| `forks_that_opened_one_epoch_at_the_same_place_wait_and_can_be_forced` shares its set-up with a new test | The same seed, steps and assertions. Checked by another: as strict |
+| `no_uid_validity_comes_back_after_the_graveyard_is_lost` knows that the backed-up id was used by the value 3,489,660,928, where it wanted one within 10 of the source's | An account that far ahead now starts [beyond the clocks](bugs/uidvalidity-beyond-the-clock-came-back.md). The same steps, and the value must still be above the source's. Checked by another: where the highest id is lost too, it let a value just above the source's pass. That must now be above 3,489,660,928 |
+| `test_a_removed_nodes_admin_token_opens_nothing` takes the token from the removed node's config, and is no longer expected to fail | It used that of `cluster.json`, which is now the operator's alone and must stay valid. Its old steps, on configs with one token, are `test_a_token_that_a_removed_node_shared_opens_nothing`, still expected to fail. Checked by another: the first is stricter. The second would also have failed if its configs had not been rewritten, so its set-up now demands that they were |
+| In `uid_commands_and_searches_see_mail_that_was_not_yet_announced`, `UID STORE *` must reach the last message that the client was told of, and leave the new one unseen | It demanded [the bug](bugs/star-reached-mail-that-was-not-told.md), against imap.md. The same steps, and as exact. Checked by another: as strict |
+| `a_search_that_meets_too_many_changes_proves_no_loss` gives its page 200 changes, not 2 | With 2 the page is now found: [bugs/busy-page-was-not-found-in-the-archive.md](bugs/busy-page-was-not-found-in-the-archive.md). With 200 it meets the new bound, and the same assertions hold. Checked by another: as strict, and it fails if a search that was cut short passes for whole. The bound that it meets is that of test builds, 100 |
+| `test_a_lost_message_is_given_up_with_consent_and_the_archive_goes_on` also demands that `status` and `incidents` [say what was given up](bugs/given-up-pages-were-called-repaired.md). `test_a_user_gets_back_what_is_gone_and_nothing_else` demands more of its last refusal. The published shape has `pages_given_up` | Only added assertions, after all the steps. Checked by another: stricter |
+| † No longer expected to fail: `a_page_is_found_that_only_an_old_set_with_a_hole_can_supply`, `an_owner_of_a_timeline_that_was_given_up_gives_nothing_to_an_earlier_one`, `a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clock` and `a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it` | Their bugs were fixed. Checked by another: the same steps, and the second and the last demand more |
+| † The simulator's copies read what their node has set aside, until its disk is replaced. Its check of sources allows that one in a cluster with an operator | [Repair does so](bugs/repair-did-not-read-what-was-set-aside.md). Checked by another: no other cluster may set a copy aside, and the checks of pages and of clients are unchanged |
+| `a_paused_active_finishes_no_move_whose_new_copy_has_gone_since` and `a_fork_supplies_no_page_that_merely_has_the_same_version` share their steps with new tests | Only moved, by the one who checked the rows above. The same seeds, steps and assertions |

@@ -74,7 +74,9 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
         for node in self.cluster.nodes:
             config = Path(node.entry["config"])
             shared = f'admin_token = "{node.token}"'
-            config.write_text(re.sub(r"(?ms)^admin_token = .*?^\]$", shared, config.read_text()))
+            text, count = re.subn(r"(?ms)^admin_token = .*?^\]$", shared, config.read_text())
+            self.assertEqual(count, 1)
+            config.write_text(text)
             node.kill()
             node.start()
         self.cluster.wait_healthy()

@@ -40,6 +40,13 @@ fn assert_has_page(cluster: &mut Cluster, node: NodeId, page: PageId) {
     assert!(pending.is_empty(), "lost page: {page} was set aside");
 }
 
+/// Call it when the copy is set aside. Later its files would make up for its having gone too early.
+fn is_supplied(cluster: &Cluster, page: PageId) -> bool {
+    let active = cluster.active().unwrap();
+    let pending = cluster.replica(active).store().pending();
+    !pending.contains(page.0) && !cluster.harmed_pages(active).contains(&page)
+}
+
 /// The page comes back only afterwards, from the log that was set aside.
 pub fn assert_set_aside_without(
     it: &mut Cluster,
@@ -52,6 +59,7 @@ pub fn assert_set_aside_without(
     assert!(is_replaced, "the diverged copy stays");
     assert!(lacks_page(it));
     assert!(it.run_until(10 * SECOND, |it| !lacks_page(it)));
+    assert_has_page(it, stale, page);
 }
 
 #[test]
@@ -60,22 +68,31 @@ fn a_diverged_copy_supplies_a_page_that_nobody_had_missed() {
         let (mut cluster, [dead, _, stale], page) = lose_a_page_unnoticed(seed);
         cluster.start(dead);
         assert!(cluster.run_until(20 * SECOND, |it| is_set_aside(it, dead)));
+        assert!(is_supplied(&cluster, page), "it went too early");
         assert_has_page(&mut cluster, stale, page);
     }
 }
 
 /// `lie` has both other disks lose the page that the diverged copy supplies. `reveal` ends that.
+/// Returns whether the active had it when that copy was set aside.
 fn lose_the_supplied_page(
     seed: u64,
     lie: fn(&Cluster, NodeId, PageId),
     reveal: fn(&Cluster, NodeId),
-) {
+) -> bool {
     let (mut cluster, [dead, empty, stale], page) = lose_a_page_unnoticed(seed);
     [empty, stale]
         .into_iter()
         .for_each(|node| lie(&cluster, node, page));
     cluster.start(dead);
-    cluster.run_until(5 * SECOND, |it| is_set_aside(it, dead));
+    let mut was_supplied = None;
+    let mut has_gone = |it: &Cluster| {
+        is_set_aside(it, dead) && {
+            was_supplied.get_or_insert_with(|| is_supplied(it, page));
+            true
+        }
+    };
+    cluster.run_until(5 * SECOND, &mut has_gone);
     // So that no new copy gets the page from a cache.
     cluster.isolate(dead);
     cluster.run_for(SECOND);
@@ -84,8 +101,9 @@ fn lose_the_supplied_page(
         cluster.drop_page_cache(node);
     }
     cluster.heal_network();
-    assert!(cluster.run_until(60 * SECOND, |it| is_set_aside(it, dead)));
+    assert!(cluster.run_until(60 * SECOND, has_gone));
     assert_has_page(&mut cluster, stale, page);
+    was_supplied == Some(true)
 }
 
 #[test]
@@ -94,7 +112,10 @@ fn a_diverged_copy_stays_until_the_page_that_it_supplied_is_read_back() {
         let rule = Rule::new(Fault::Drop, cluster.file(FileKind::Pages));
         cluster.disk(node).script(rule.touching(bytes_of(page)));
     };
-    (0..2).for_each(|seed| lose_the_supplied_page(seed, drop_write, |_, _| {}));
+    for seed in 0..2 {
+        let was_supplied = lose_the_supplied_page(seed, drop_write, |_, _| {});
+        assert!(was_supplied, "it went too early");
+    }
 }
 
 /// The disk's cache answers the read-back.

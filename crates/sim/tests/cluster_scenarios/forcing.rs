@@ -282,11 +282,17 @@ fn force_without_a_page(
 
 fn return_with_the_last_good_page(cluster: &mut Cluster, nodes @ [dead, _, stale]: [NodeId; 3]) {
     let page = force_without_a_page(cluster, nodes, false);
+    let is_repaired = |it: &Cluster| !it.replica(stale).store().pending().contains(page.0);
+    let end = cluster.now() + 10 * SECOND;
     cluster.start(dead);
-    cluster.run_for(10 * SECOND);
-    assert!(is_set_aside(cluster, dead));
-    let is_repaired = !cluster.replica(stale).store().pending().contains(page.0);
-    assert!(is_repaired, "lost page: {page} was set aside");
+    assert!(cluster.run_until(10 * SECOND, |it| is_set_aside(it, dead)));
+    // Later it would come from what was set aside.
+    let was_supplied = is_repaired(cluster);
+    cluster.run_for(end.saturating_sub(cluster.now()));
+    assert!(
+        was_supplied && is_repaired(cluster),
+        "lost page: {page} was set aside"
+    );
 }
 
 #[test]

@@ -232,6 +232,7 @@ fn no_uid_validity_comes_back_after_the_graveyard_is_lost() {
         };
         assert!(uid_validity.0 > SOURCE.0);
         // Where ids start if the highest is known, and far ahead of the clock.
+        assert!(uid_validity.0 >= 13 << 28, "{uid_validity:?}");
         assert_eq!(uid_validity.0 == 13 << 28, lost.len() == 1);
         assert_ne!(fill(&mut trio, SOURCE), SOURCE);
     }
