@@ -2,12 +2,15 @@
 
 use std::panic::{UnwindSafe, catch_unwind, resume_unwind};
 
-use candor_replica::{Move, RoleName, WaitReason};
+use candor_disk::FileKind;
+use candor_replica::{Move, RepairSettings, RoleName, WaitReason};
 use candor_sim::cluster::MACHINES;
+use candor_store::PageId;
 use candor_store::sabotage::Sabotage;
 
 use super::damage::{
-    COLD, deliver_long, lap_the_ring, new_body_page, replicas_only, rot_page, stop_clients,
+    COLD, counts, deliver_long, lap_the_ring, new_body_page, replicas_only, rot, rot_page,
+    stop_clients, unscrubbed,
 };
 use super::moves::{NEW, OTHER_NEW, move_copy, moving, moving_in};
 use super::*;
@@ -332,8 +335,8 @@ fn restart_all(cluster: &mut Cluster, third: NodeId) {
     restart(cluster, &nodes);
 }
 
-#[test]
-fn a_fork_supplies_no_page_that_merely_has_the_same_version() {
+/// The third node, which is down, has other bytes under the same version of the page.
+fn fork_one_page() -> (Cluster, Vec<NodeId>, NodeId, PageId) {
     let mut theirs = None;
     let (mut cluster, third) = fork_one_epoch(0, |it, third| {
         let page = new_body_page(it, COLD);
@@ -348,6 +351,51 @@ fn a_fork_supplies_no_page_that_merely_has_the_same_version() {
     let page = new_body_page(&mut cluster, COLD);
     let version = cluster.replica(pair[0]).store().version(page);
     assert_eq!(theirs, Some((page, version)));
+    (cluster, pair, third, page)
+}
+
+/// The other two lose the record of that version, and the third returns.
+fn offer_the_forks_log(repair: RepairSettings, is_page_lost: bool) -> (Cluster, NodeId, PageId) {
+    let (mut cluster, pair, third, page) = fork_one_page();
+    deliver_long(&mut cluster, COLD + 2..COLD + 3);
+    cluster.save(&pair);
+    restart(&mut cluster, &pair);
+    cluster.set_repair(repair);
+    for &node in &pair {
+        let store = cluster.replica(node).store();
+        let offset = store.version(page).position.0 % store.config().log_bytes;
+        rot(&cluster, node, FileKind::Log, offset);
+        if is_page_lost {
+            rot_page(&cluster, node, page);
+            cluster.drop_page_cache(node);
+        }
+    }
+    let active = cluster.active().unwrap();
+    cluster.start(third);
+    cluster.run_for(SECOND / 2);
+    cluster.start_verification(active);
+    cluster.run_for(20 * SECOND);
+    (cluster, active, page)
+}
+
+#[test]
+fn a_fork_fills_no_hole_in_the_log() {
+    let (cluster, active, _) = offer_the_forks_log(replicas_only(), false);
+    let counts = counts(&cluster, active);
+    assert!(counts.log_holes_found > 0);
+    assert_eq!(counts.log_holes_filled, 0, "it took the fork's record");
+}
+
+#[test]
+fn a_fork_lends_no_record_to_a_rebuild() {
+    let (cluster, active, page) = offer_the_forks_log(unscrubbed(), true);
+    let pending = cluster.replica(active).store().pending();
+    assert!(pending.contains(page.0), "it took the fork's record");
+}
+
+#[test]
+fn a_fork_supplies_no_page_that_merely_has_the_same_version() {
+    let (mut cluster, pair, third, page) = fork_one_page();
     restart(&mut cluster, &pair);
     // So that no new copy gets the page from the log.
     (0..2).for_each(|_| lap_the_ring(&mut cluster));
