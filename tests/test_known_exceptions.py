@@ -103,6 +103,28 @@ class SlowProxy(ClusterCase):
         self.assertEqual(self.owner.run("STATUS Work (MESSAGES)").status, "OK")
 
 
+class SlowProxyAndAFetch(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        node = self.start(databases=1, users=1).living()
+        owner, upstream = node.imap(USER), node.imap(USER)
+        owner.ok("APPEND INBOX (\\Seen)", PRECIOUS)
+        for session in (owner, upstream):
+            session.ok("SELECT INBOX")
+        client, proxy = socket.socketpair()
+        client.sendall(b"a FETCH 1 BODY[]\r\n")
+        client.close()
+        owner.ok("STORE 1 FLAGS ()")
+        upstream.socket.sendall(proxy.recv(100))
+        next(line for line in upstream.input if line.startswith(b"a OK"))
+        self.flags = owner.ok("FETCH 1 FLAGS").fetched()[-1]["FLAGS"]
+
+    # Known issue: as above.
+    @unittest.expectedFailure
+    def test_a_fetch_that_a_proxy_held_back_marks_no_mail_as_read(self):
+        self.assertNotIn("\\Seen", self.flags)
+
+
 class BehindALongChange(ClusterCase):
     prepare_long_copy = test_behind_long_changes.SlowDisks.prepare_long_copy
 

@@ -9,3 +9,4 @@
 **Test.** `a_page_is_found_whose_changes_do_not_fit_in_memory`.
 
 **Cost.** Such a search reads that log twice, and may take 16 to 32 MiB more. It still stops after 2 million further changes, and then proves no loss.
+Expected to fail: `a_page_is_found_however_many_changes_it_had`.

@@ -10,3 +10,4 @@ A paused node ran `FETCH BODY[]` after its client had hung up, and set `\Seen` o
 
 **Cost.** A client that has closed its sending half, and takes nothing for 5 s of a download that marks mail, is cut off.
 Others are not probed, or every slow reader would be. So the FETCH of one that [has left unseen](../late-changes.md) can still set `\Seen`, also after more than 2 s.
+Expected to fail: `test_a_fetch_that_a_proxy_held_back_marks_no_mail_as_read`.

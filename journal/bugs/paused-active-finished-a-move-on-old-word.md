@@ -12,3 +12,4 @@ On waking, the old active put that empty node in the place of a whole copy. No m
 **Cost.** One more round trip in each move.
 
 **Left.** A swap that is already under way can land after such a restore, as can one from a machine whose clock stood still. The leaving copy is still kept until two others have read every page.
+Expected to fail: `an_active_whose_clock_stood_still_finishes_no_move_whose_new_copy_has_gone`.

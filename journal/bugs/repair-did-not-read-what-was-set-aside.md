@@ -18,3 +18,4 @@ if the epochs show where the two logs part.
 
 **Limits.** An entry is read only while its node runs a copy of that database, and not if its root or map is beyond use, or it has no epoch ids. An active that is
 reverted with its memory forks an epoch under one id, which only the last rule guards against.
+Expected to fail: `a_set_aside_copy_that_has_lost_its_root_supplies_its_pages`, and, since a forcing passes that rule, `a_copy_supplies_no_page_of_an_active_that_went_back_with_its_memory`.

@@ -11,5 +11,6 @@ Segments that 509fc70 uploaded are dated by their marks as before. Their trailer
 **Cost.** Those times need `--accept-data-loss`, unless the archive was flushed before the upgrade. So do those at which an active ran without `[archive]`, though another copy uploaded.
 
 **Left.** A segment that 509fc70 uploaded after a restart of its own has the same fault, and nothing shows which those are.
+Expected to fail: `what_an_earlier_release_uploaded_after_a_restart_is_not_misdated`.
 
 **Test.** `a_time_before_which_undated_changes_may_have_been_made_is_refused`.

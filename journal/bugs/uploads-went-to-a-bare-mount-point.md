@@ -16,3 +16,4 @@ It tells nodes that have forgotten, which then begin none either. Nodes that beg
 
 **Cost.** A folder that was really emptied is not filled again until the operator [says so](../../docs/archive.md#beginning-anew). If the nodes of a new cluster describe it
 at the same moment, on a share without hard links and with times that are over a second apart, some may need that word too. Nodes that have never seen the real archive under this release cannot know of it.
+Expected to fail: `a_node_that_has_noted_no_archive_begins_none_in_its_mount_point`.

@@ -31,7 +31,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Flaw;
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("it can be encoded")
 }
 

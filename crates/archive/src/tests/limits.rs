@@ -111,3 +111,17 @@ async fn a_search_that_meets_too_many_changes_proves_no_loss() {
         assert_eq!(is_conclusive, is_found);
     }
 }
+
+// Known issue, expected to fail: a search's memory is bounded. Outside tests it has room for 2 million.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the search gave up")]
+async fn a_page_is_found_however_many_changes_it_had() {
+    let rig = beside_64_mib_of_changes(200).await;
+    let (reader, wanted) = (rig.reader(), rig.copy.versions());
+    let found = reader.find_pages(DATABASE, IDENTITY, &wanted).await;
+    let (page, version) = wanted[0];
+    assert!(
+        found.unwrap()[&page].version() == version,
+        "the search gave up"
+    );
+}

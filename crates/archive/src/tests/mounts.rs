@@ -64,3 +64,16 @@ async fn nodes_that_begin_at_once_agree_on_the_time() {
         assert_eq!(node(folder.path()).agree_on(own).await.unwrap(), LONG_AGO);
     }
 }
+
+// Known issue, expected to fail: to such a node a bare mount point is a new archive.
+#[tokio::test]
+#[should_panic(expected = "it began another")]
+async fn a_node_that_has_noted_no_archive_begins_none_in_its_mount_point() {
+    let folder = tempfile::tempdir().unwrap();
+    let mount = folder.path().join("mount");
+    std::fs::create_dir(&mount).unwrap();
+    node(&mount).join().await.unwrap();
+    std::fs::rename(&mount, folder.path().join("share")).unwrap();
+    std::fs::create_dir(&mount).unwrap();
+    assert!(node(&mount).join().await.is_err(), "it began another");
+}

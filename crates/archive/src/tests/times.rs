@@ -76,6 +76,30 @@ async fn a_time_before_which_undated_changes_may_have_been_made_is_refused() {
         .await;
 }
 
+// Known issue, expected to fail: nothing shows which of that release's marks were late.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it lacks a change")]
+async fn what_an_earlier_release_uploaded_after_a_restart_is_not_misdated() {
+    let mut rig = begun().await;
+    rig.stop();
+    rig.copy.edit_without_time(PageId(0));
+    let downtime = moment().await;
+    rig.start();
+    rig.flush().await;
+    rig.stop();
+    let timeline = rig.timeline();
+    let name = timeline.last_change().await.unwrap().unwrap();
+    let object = timeline.segment_object(name);
+    let trailer = timeline.trailer(name).await.unwrap();
+    let mut bytes = rig.all_objects().await[&object][..name.trailer_offset() as usize].to_vec();
+    let old_trailer = crate::format::encode(&(trailer.end, trailer.marks));
+    timeline.seal(&object).append(&mut bytes, &old_trailer);
+    rig.replace(&object, Some(bytes.into())).await;
+    if let Ok(restored) = rig.restore(downtime).await {
+        assert!(restored == rig.copy.contents(), "it lacks a change");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_the_times_that_a_wrong_clock_makes_doubtful_are_refused() {
     let rig = begun().await;

@@ -60,11 +60,22 @@ fn a_page_that_an_old_copy_cannot_read_just_now_is_not_without_a_source() {
     });
 }
 
-/// It may have heard, or have yet to read, that the new copy was verified.
 #[test]
 fn a_paused_active_finishes_no_move_whose_new_copy_has_gone_since() {
+    pause_a_closing_move(0, false);
+}
+
+// Known issue, expected to fail: nothing tells it that time has passed.
+#[test]
+#[should_panic(expected = "unverified copy")]
+fn an_active_whose_clock_stood_still_finishes_no_move_whose_new_copy_has_gone() {
+    (1..8).for_each(|seed| pause_a_closing_move(seed, true));
+}
+
+/// It may have heard, or have yet to read, that the new copy was verified.
+fn pause_a_closing_move(seed: u64, does_clock_stop: bool) {
     let close = || {
-        let mut cluster = Cluster::calm_with_spare_nodes(0);
+        let mut cluster = Cluster::calm_with_spare_nodes(seed);
         let active = cluster.active().unwrap();
         cluster.begin_move(NODES.into_iter().find(|&it| it != active).unwrap(), NEW);
         assert!(cluster.run_until(30 * SECOND, |it| it.assignment().closing.is_some()));
@@ -78,6 +89,9 @@ fn a_paused_active_finishes_no_move_whose_new_copy_has_gone_since() {
         cluster.run_for((undisturbed.now() - closed_at).saturating_sub(early));
         cluster.back_up_coordinator();
         cluster.pause(active);
+        if does_clock_stop {
+            cluster.race_clock(active, 0.001);
+        }
         cluster.run_for(SECOND / 10);
         // Its swap was under way already.
         if cluster.assignment().closing.is_none() {
@@ -92,6 +106,9 @@ fn a_paused_active_finishes_no_move_whose_new_copy_has_gone_since() {
         }
         assert!(cluster.run_until(10 * SECOND, |it| !it.has_files(NEW)));
         cluster.restore_coordinator();
+        if does_clock_stop {
+            cluster.race_clock(active, 1.0);
+        }
         cluster.resume(active);
         assert!(!cluster.run_until(SECOND, |it| it.assignment().copies.contains(&NEW)));
     }

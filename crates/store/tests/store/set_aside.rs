@@ -1,5 +1,6 @@
 //! What a copy that was set aside supplies, and what it must not.
 
+use candor_disk::FileKind;
 use candor_store::{Epoch, Lsn, PageId, SetAsideCopy, claimed_version};
 
 use crate::harness::*;
@@ -64,4 +65,29 @@ fn a_copy_whose_epochs_show_no_fork_supplies_nothing_of_its_last_epoch() {
     assert_eq!(supplied(&old, &kept, 2), None);
     lead(&mut kept, 2, 2);
     assert_eq!(supplied(&old, &kept, 2), None);
+}
+
+// Known issue, expected to fail: both forks have the epoch's id, and the forcing explains their ends.
+#[test]
+#[should_panic(expected = "it supplied the fork's page")]
+fn a_copy_supplies_no_page_of_an_active_that_went_back_with_its_memory() {
+    let (mut old, mut kept) = (leader(1), leader(1));
+    assert_eq!(old.fill(2, 8), kept.fill(2, 9));
+    lead(&mut kept, FORCED, 2);
+    assert!(
+        supplied(&old, &kept, 2).is_none(),
+        "it supplied the fork's page"
+    );
+}
+
+// Known issue, expected to fail: only its root and map tell which history its pages are from.
+#[test]
+#[should_panic(expected = "its pages are not read")]
+fn a_set_aside_copy_that_has_lost_its_root_supplies_its_pages() {
+    let (old, mut kept) = (leader(1), leader(1));
+    lead(&mut kept, FORCED, 2);
+    assert!(supplied(&old, &kept, 1).is_some());
+    old.faulty().inner().truncate(file(FileKind::Root), 0);
+    let opened = SetAsideCopy::open(&kept.want(&[PageId(1)])).finish(&*old.disk);
+    assert!(opened.is_ok(), "its pages are not read");
 }
