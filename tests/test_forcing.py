@@ -172,6 +172,12 @@ class DeadNodes(ForcingCase):
         wait_until(lambda: "ALARM" not in self.cluster.command("status").stdout, "the alarm to end")
 
     def test_a_page_that_every_copy_has_lost_is_read_from_one_that_was_set_aside(self):
+        self.lose_a_page_that_was_set_aside(is_put_back=False)
+
+    def test_an_entry_that_is_put_back_under_a_running_node_is_read_too(self):
+        self.lose_a_page_that_was_set_aside(is_put_back=True)
+
+    def lose_a_page_that_was_set_aside(self, is_put_back):
         self.lose_newest_mail()
         self.force_on()
         self.a.start()
@@ -180,6 +186,7 @@ class DeadNodes(ForcingCase):
         before = {file.name: file.read_bytes() for file in folder.iterdir()}
         for node in self.cluster.nodes:
             node.kill()
+        away = folder.rename(self.folder / "old-disk/entry") if is_put_back else None
         for node in self.cluster.nodes:
             pages = Pages(node, 0)
             pages.put(as_in({}, holding(pages.all(), self.kept)))
@@ -190,6 +197,12 @@ class DeadNodes(ForcingCase):
             for segment in log.path.parent.glob("segment-*"):
                 segment.unlink()
             node.start()
+        if away:
+            self.wait_for("online")
+            self.cluster.verify(0)
+            wait_until(lambda: self.a.copies()[0]["pages_unrepairable"], "the loss to be found")
+            away.rename(folder)
+            wait_until(lambda: not self.a.copies()[0]["pages_unrepairable"], "the entry to be read")
         self.cluster.wait_healthy()
         self.assert_inbox(self.c, self.kept)
         wait_until(lambda: "a copy that was set aside" in str(self.cluster.incidents()), "the repair's record")

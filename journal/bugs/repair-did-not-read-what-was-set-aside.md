@@ -11,6 +11,9 @@ their page file or their log, or an older image to roll forward. The other copie
 A fork can give one version other bytes. So an entry supplies only versions up to the end of the last epoch whose id both copies have. That epoch itself counts only
 if the epochs show where the two logs part.
 
+**A miss,** found by the tester of this fix. A copy looked for entries only as it opened, so salvage gave up mail of one that was put back later. Now it lists them at each try, every 6 s
+(`test_an_entry_that_is_put_back_under_a_running_node_is_read_too`).
+
 **Tests.** `a_diverged_copy_supplies_a_page_before_it_makes_way`, `a_supplied_page_outlasts_the_loss_of_two_disk_caches`, the store's `set_aside.rs`, and
 `test_a_page_that_every_copy_has_lost_is_read_from_one_that_was_set_aside`.
 

@@ -3,6 +3,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ pub struct FileDisk {
     read_path: Mutex<ReadPath>,
     /// A copy that opens again and a process that ends may both want to.
     putting_back: Mutex<()>,
+    truncations_told: AtomicU64,
 }
 
 impl FileDisk {
@@ -49,6 +51,7 @@ impl FileDisk {
             files: Arc::default(),
             read_path: Mutex::default(),
             putting_back: Mutex::default(),
+            truncations_told: AtomicU64::default(),
         })
     }
 
@@ -83,6 +86,11 @@ impl FileDisk {
             .is_some_and(|log| matches!(log.handle.harm(), Ok(Some(Harm::Truncated { .. }))))
     }
 
+    /// How often a write has told of a truncated log. One that is truncated after that is so anew.
+    pub fn truncations_told(&self) -> u64 {
+        self.truncations_told.load(Ordering::SeqCst)
+    }
+
     /// Records beyond a hole are of no use, so the store must hear of one before it writes on.
     fn expect_whole_log(&self, file: FileId) -> Result<(), DiskError> {
         if file.kind == FileKind::Log
@@ -91,6 +99,7 @@ impl FileDisk {
         {
             tracing::error!("{file} was truncated while in use; its mail is saved from memory");
             log.handle.accept_length(length);
+            self.truncations_told.fetch_add(1, Ordering::SeqCst);
             return Err(DiskError::new(file, Operation::Write, Cause::Truncated));
         }
         Ok(())

@@ -101,12 +101,6 @@ impl Host {
         }
     }
 
-    /// If the folder cannot be listed, there may be one.
-    pub(crate) async fn has_set_aside(&self, database: DatabaseId) -> bool {
-        let copies = self.on_disk(move |folder, _| folder.copies(database)).await;
-        !copies.is_ok_and(|it| it.is_empty())
-    }
-
     pub(crate) fn fetch_set_aside(
         &self,
         copy: Arc<HostedCopy>,

@@ -39,10 +39,10 @@ pub(crate) async fn keep_running(host: Host, copy: Arc<HostedCopy>) {
         host.0.copies.set_running(&copy, true);
         match open(&host, &copy, &mut openings).await {
             Ok(store) => {
-                let has_set_aside = host.has_set_aside(copy.id).await;
                 let pacer = host.0.pacer.clone();
                 let mut replica = Replica::new(host.me(), folder, store, pacer, crate::random());
-                replica.set_has_set_aside(has_set_aside);
+                // An operator can put an entry back at any time.
+                replica.set_has_set_aside(true);
                 replica.set_restored(host.layout().is_id_bound());
                 replica.handle(host.now().monotonic, Input::PlacementSaved(saved.clone()));
                 let database = Database::new(replica).with_shares(host.0.shares.clone());

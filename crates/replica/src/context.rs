@@ -48,7 +48,7 @@ pub(crate) struct Context {
     pub folder: FolderId,
     /// The cluster came from an archive, so this database never begins anew.
     pub was_restored: bool,
-    /// The node has set a copy of this database aside, which repair can read.
+    /// The node may have set a copy of this database aside, which repair can read.
     pub has_set_aside: bool,
     pub store: Store,
     pub coordinator: Coordinator,

@@ -42,9 +42,12 @@ impl DeletedFiles {
 
     async fn keep_glancing(&self, save: impl Fn(DatabaseId)) {
         // A log counts as truncated until its next write, which may be far off.
-        let mut known = Vec::new();
+        let (mut known, mut told) = (Vec::new(), 0);
         loop {
             tokio::time::sleep(GLANCE_EVERY).await;
+            if std::mem::replace(&mut told, self.disk.truncations_told()) != told {
+                known.clear();
+            }
             let found = self.find(FileDisk::has_truncated_log).await;
             (found.iter().filter(|it| !known.contains(*it))).for_each(|&it| save(it));
             known = found;
@@ -99,7 +102,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_truncated_log_is_noticed_soon_and_once() {
+    async fn a_truncated_log_is_noticed_soon_and_once_each_time() {
         let folder = tempfile::tempdir().unwrap();
         let (database, kind) = (DatabaseId(0), FileKind::Log);
         let files = DeletedFiles {
@@ -107,11 +110,21 @@ mod tests {
             databases: vec![database],
         };
         let (log, data) = (FileId { database, kind }, Buffer::zeroed(BLOCK_BYTES));
-        files.disk.write(log, 0, &[data.into()]).unwrap();
-        std::fs::write(folder.path().join(log.to_string()), "").unwrap();
+        let data = [Arc::new(data)];
+        let write_and_truncate = || {
+            files.disk.write(log, 0, &data).unwrap();
+            std::fs::write(folder.path().join(log.to_string()), "").unwrap();
+        };
+        write_and_truncate();
         let (start, saved_at_ms) = (Instant::now(), RefCell::new(Vec::new()));
-        let save = |_| saved_at_ms.borrow_mut().push(start.elapsed().as_millis());
+        let save = |_| {
+            saved_at_ms.borrow_mut().push(start.elapsed().as_millis());
+            if saved_at_ms.borrow().len() == 1 {
+                files.disk.write(log, 0, &data).unwrap_err();
+                write_and_truncate();
+            }
+        };
         _ = timeout(Duration::from_secs(1), files.keep_glancing(save)).await;
-        assert_eq!(saved_at_ms.take(), [250]);
+        assert_eq!(saved_at_ms.take(), [250, 500]);
     }
 }
