@@ -11,6 +11,7 @@ And a probe left the socket without its bound of 128 KiB unsent, so that rest wa
 **Wrong guess.** That the probe could simply wait longer. It runs within the call's 10 s, so the session would have ended in doubt.
 
 **Cost.** Three system calls for each such command. Behind a download it runs only once the client has taken that.
-The probe still needs its answer within 5 s, so a line with a longer queue than that is cut.
+The probe still needs its answer within 5 s, so a line with a longer queue than that is cut. The first of a connection takes two round trips in that time.
+Expected to fail: `a_command_is_run_though_its_clients_line_queues_for_six_seconds`.
 
 **Tests.** `test_a_command_behind_a_download_that_stalls_is_run`, `a_probe_leaves_the_bound_on_what_the_kernel_keeps`.

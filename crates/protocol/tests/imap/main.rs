@@ -19,5 +19,6 @@ mod resync;
 mod search;
 mod search_results;
 mod sharing;
+mod slow_lines;
 mod sorting;
 mod support;
