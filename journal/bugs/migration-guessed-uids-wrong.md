@@ -10,6 +10,11 @@ And a later pass doubted a UID only if its date differed.
 apart otherwise: messages that share date and size, and those of the folder's last second if the source has numbered more. If one differs, the folder is
 not changed, and the account fails until `--replace`.
 
+**Two gaps,** found by the tester who attacked this fix, in session 3. A twin that came late shifted the later UIDs, and the user deleted the one whose date would have
+shown that. So the second before each message that a pass expunges is compared too. And the comparison failed an account for a NUL, which the file has and
+IMAP sends as 0x80. It now takes the two for equal. The check after a pass, if it reads all mail, still reports that difference.
+
 **Cost.** Each later pass reads those messages from both sides, also from a server without CONDSTORE. If a copy of the files gave all one date, that can be most of them.
 
-**Tests.** `new_files_get_their_uids_in_dovecots_order`, `a_uid_that_was_guessed_wrong_is_noticed_though_date_and_size_agree`.
+**Tests.** `new_files_get_their_uids_in_dovecots_order`, `a_uid_that_was_guessed_wrong_is_noticed_though_date_and_size_agree`,
+`a_uid_that_was_guessed_wrong_is_noticed_though_the_next_one_is_expunged`, `a_message_is_the_same_though_imap_replaces_its_nul`.

@@ -9,7 +9,7 @@ use candor_mail::{FolderId, Packed, Uid, UidValidity, Update};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
-use crate::guesses::Guesses;
+use crate::guesses::{Guesses, is_same_message};
 use crate::plan::{Planned, is_discarded, plan, source_validity};
 use crate::pump::{listed_bytes, take_batch};
 use crate::purge::check_not_purged;
@@ -299,7 +299,7 @@ async fn check_same_content<S: MailService>(
         for mail in source.read(batch).await? {
             let here = find(inventory, mail.summary.uid).expect("only what is here is doubted");
             let content = account.content(folder, here, &Packed::default()).await?;
-            if content.as_deref() != Some(&mail.content) {
+            if !content.is_some_and(|it| is_same_message(&it, &mail.content)) {
                 let why = format!("the source's UID {} is another message now", here.uid.0);
                 return Err(Error::Diverged(why));
             }

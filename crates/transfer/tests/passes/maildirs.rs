@@ -28,6 +28,14 @@ impl Maildir {
         fs::write(self.path(name), content).unwrap();
     }
 
+    fn deliver(&self, base: &str, unix_seconds: u64, content: &[u8]) {
+        let name = format!("new/{base}");
+        self.put(&name, content);
+        let date = std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_seconds);
+        let file = fs::File::open(self.path(&name)).unwrap();
+        file.set_modified(date).unwrap();
+    }
+
     fn source(&self) -> MaildirSource {
         MaildirSource::new(self.path(""))
     }
@@ -135,6 +143,37 @@ async fn a_uid_that_was_guessed_wrong_is_noticed_though_date_and_size_agree() {
         )
         .await;
         assert_eq!((outcome.copied, found.unwrap().differences.len()), (2, 0));
+    }
+}
+
+/// `5.a` is late, and shifts the others. The user deletes `5.b`, whose date would have shown that.
+#[tokio::test]
+async fn a_uid_that_was_guessed_wrong_is_noticed_though_the_next_one_is_expunged() {
+    let (maildir, target) = (Maildir::new(), Store::new());
+    maildir.put("dovecot-uidlist", b"3 V7 N2\n1 :1.a\n");
+    maildir.deliver("5.b", 5, b"b");
+    maildir.deliver("6.c", 6, b"c");
+    pass(&mut maildir.source(), &target).await.unwrap();
+    maildir.deliver("5.a", 5, b"a");
+    fs::remove_file(maildir.path("new/5.b")).unwrap();
+    maildir.put("dovecot-uidlist", b"3 V7 N5\n1 :1.a\n2 :5.a\n4 :6.c\n");
+    let outcome = pass(&mut maildir.source(), &target).await.unwrap();
+    let (mut source, mut copy) = (maildir.source(), target.account());
+    let found = compare(&mut source, &mut copy, &outcome, EXACT).await;
+    assert_eq!(found.unwrap().differences.len(), 0);
+}
+
+/// One pass reads the file, and the other gets what IMAP makes of it.
+#[tokio::test]
+async fn a_message_is_the_same_though_imap_replaces_its_nul() {
+    for [first, later] in [[0, 0x80], [0x80, 0]] {
+        let (maildir, target) = (Maildir::new(), Store::new());
+        maildir.deliver("5.a", 5, &[b'a', first]);
+        pass(&mut maildir.source(), &target).await.unwrap();
+        maildir.deliver("5.a", 5, &[b'a', later]);
+        maildir.deliver("6.b", 6, b"b");
+        let outcome = pass(&mut maildir.source(), &target).await.unwrap();
+        assert_eq!(outcome.copied, 1);
     }
 }
 
