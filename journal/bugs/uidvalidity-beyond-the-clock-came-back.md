@@ -12,12 +12,17 @@ account that was migrated with a UIDVALIDITY far ahead of the clock.
 **Wrong guess.** 150d936 did this only in later timelines, and from 48 days on. So an account of the first timeline still fell, and one whose id was just ahead of the next epoch came back with the same value.
 It took such ids for a timeline's own. Found by the developer, by reading.
 
-**Tests.** `a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it`, `a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it`,
+**A gap,** found by the tester of upgrades, in session 3. An earlier release's `confirm-accounts` buried the epoch and named no timeline. That passed for an earlier timeline's id, so new accounts
+began beyond the clocks, and fell if a later forcing undid them. After such an id, up to 6 days above the epoch, accounts now begin 12 days above it: clear of what another timeline would have counted on from there.
+
+**Tests.** `a_new_timeline_raises_the_uid_validity_though_an_earlier_release_began_the_last`, `a_new_timeline_repeats_no_uid_validity_that_was_ahead_of_it`, `a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it`,
 `a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clock`, `a_timelines_own_deletions_leave_its_uid_validities_near_the_clock`.
 
-**Cost.** Up to 5 more bytes in one record. More new accounts get values from 3,489,660,928 up: also those added by a node whose clock is 24 days behind an earlier deletion,
-and those added within 48 days of a restore or forced activation under an earlier release, if that also deleted or confirmed accounts. No existing value changes.
+**Cost.** Up to 5 more bytes in one record. More new accounts get values from 3,489,660,928 up: also those added by a node whose clock is 24 days behind an earlier deletion. No existing value changes.
 
 **Still open.** An account that has ids ahead of the next epoch all the same, from an earlier release or a fast clock, gets a lower, though different, value
 (`a_new_timeline_raises_the_uid_validity_of_an_account_that_a_fast_clock_added`). It looks like any other, and no shift by id and epoch alone can help: at an epoch 48 days above its id it must stay 48 days, or the upgrade changes the values of all restored accounts.
 The epochs below that are more than the shifts that are left for them, so rising shifts must repeat, and two restores would give the same value for other mail.
+
+An account that began beyond the clocks for an id only 24 to 54 days ahead gets a lower, though different, value too, if it is undone and added again
+(`a_new_timeline_raises_the_uid_validity_of_an_undone_account_that_was_a_month_ahead`). The new epoch is above that id, and nothing is left of the account. Found by the developer, by reading.

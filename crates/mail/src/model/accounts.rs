@@ -61,9 +61,17 @@ pub(super) fn next_inbox(pages: &mut dyn ReadPages, now: Time) -> Result<FolderI
     let seed = now.unix_seconds.min(MAX_SEED) as u32;
     // An earlier timeline may have had an account of this name.
     let floor = seed.max(now.timeline.0);
+    let burier = graveyard::timeline_of_highest(pages)?;
+    // An earlier release did not say which timeline buried an id. One so near the epoch is most
+    // likely this one's. If not, the other has hardly counted on as far as this skips.
+    let near_epoch = now.timeline.0..now.timeline.0.saturating_add(Epoch::TIMELINE_GAP / 8);
+    if burier.is_none() && now.timeline != Epoch(0) && near_epoch.contains(&(inbox.0 - 1)) {
+        let clear = now.timeline.0.saturating_add(Epoch::TIMELINE_GAP / 4);
+        return Ok(FolderId(clear.max(floor)));
+    }
     // The next timeline must start well above this id, and no earlier one may have given it out.
     // Beyond the clocks, `validity` sees to both.
-    let leeway = match graveyard::is_highest_of(pages, now.timeline)? {
+    let leeway = match burier.unwrap_or(Epoch(0)) == now.timeline {
         true => Epoch::TIMELINE_GAP / 2,
         false => 0,
     };

@@ -43,10 +43,10 @@ pub(super) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
     Ok(records::get(pages, TREE, HIGHEST_FOLDER)?.unwrap_or(FolderId(0)))
 }
 
-/// Otherwise a timeline that was given up may have counted on from the same highest id.
-pub(super) fn is_highest_of(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
+/// If it is not the present one, a timeline that was given up may have counted on from that id.
+pub(super) fn timeline_of_highest(pages: &mut dyn ReadPages) -> Result<Option<Epoch>> {
     let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
-    Ok(highest.and_then(|it| it.timeline).unwrap_or(Epoch(0)) == timeline)
+    Ok(highest.and_then(|it| it.timeline))
 }
 
 /// Any address may have had UIDVALIDITYs up to this one, without `former` knowing.

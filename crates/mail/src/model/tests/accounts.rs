@@ -379,3 +379,41 @@ fn a_timelines_own_deletions_leave_its_uid_validities_near_the_clock() {
         assert!(lone.open(ANN, INBOX).folder.uid_validity.0 < epoch + 10);
     }
 }
+
+/// The highest id is the epoch after `confirm-accounts`, and a little more after a deletion.
+#[test]
+fn a_new_timeline_raises_the_uid_validity_though_an_earlier_release_began_the_last() {
+    for beyond_epoch in [0, 5] {
+        let added = |timelines| {
+            let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+            let epoch = lone.unix_seconds as u32 + Epoch::TIMELINE_GAP;
+            let (key, highest) = (graveyard::HIGHEST_FOLDER, FolderId(epoch + beyond_epoch));
+            lone.write(|pages| crate::model::records::put(pages, graveyard::TREE, key, &highest))
+                .unwrap();
+            (0..timelines).for_each(|it| lone.lead_in(Epoch(epoch + it * Epoch::TIMELINE_GAP)));
+            lone.must(ANN, create_accounts(["new@example.org"]));
+            let validity = lone.open("new@example.org", INBOX).folder.uid_validity.0;
+            assert!(validity > highest.0 + 1, "an earlier timeline may know it");
+            validity
+        };
+        assert!(added(1) < added(2), "its UIDVALIDITY fell");
+    }
+}
+
+// Known issue, expected to fail: nothing is left to show that the account began beyond the clocks.
+#[test]
+#[should_panic(expected = "its UIDVALIDITY fell")]
+fn a_new_timeline_raises_the_uid_validity_of_an_undone_account_that_was_a_month_ahead() {
+    let added = |is_later| {
+        let (mut lone, _) = Lone::with_accounts(CACHE_BYTES);
+        let now = lone.unix_seconds as u32;
+        let highest = FolderId(now + 30 * 86_400);
+        (lone.write(|pages| graveyard::bury(pages, None, highest, Epoch(0)))).unwrap();
+        if is_later {
+            lone.lead_in(Epoch(now + Epoch::TIMELINE_GAP));
+        }
+        lone.must(ANN, create_accounts(["new@example.org"]));
+        lone.open("new@example.org", INBOX).folder.uid_validity.0
+    };
+    assert!(added(false) < added(true), "its UIDVALIDITY fell");
+}
