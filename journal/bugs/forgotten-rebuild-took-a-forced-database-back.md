@@ -7,6 +7,9 @@ When the others returned they put their placement into etcd, and the database wa
 
 **Fix.** `claim_timeline` raises that too. The returning copies are dismissed, and set aside.
 
+**A miss,** found by the tester of upgrades. A database that an earlier release had forced kept its low number. Now an active raises it as it publishes, unless the cluster came from an archive
+or a move is closing (`the_placement_of_an_earlier_releases_forcing_is_raised_once`). The whole case needs an earlier build, so no test here has it.
+
 **Test.** The simulator's `copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back`. The model has no forcing.
 
 **Cost.** A forced database looks as if its copies had moved. So `node remove` of a silent node verifies it first, and its nodes save a placement.

@@ -195,6 +195,9 @@ impl Active {
             ..self.assignment.successor()
         };
         next.enrol(cx.me, cx.instance, cx.folder);
+        if !self.is_published() && !cx.was_restored {
+            next.outnumber_placements_before(cx.store.timeline());
+        }
         // The log keeps every published epoch, so this rises even if the coordinator forgets it.
         if !self.is_published() && !self.is_vouched_for && !Sabotage::NoUidSkip.is_on() {
             let epochs = cx.store.runs_from(Position::START).len() as u64;

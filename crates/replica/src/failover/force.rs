@@ -187,6 +187,17 @@ pub(crate) fn claim_timeline(claim: Assignment, unix_seconds: u64) -> Option<Ass
     })
 }
 
+impl Assignment {
+    /// Does for a timeline of an earlier release what [`claim_timeline`] does now. Adding keeps the
+    /// order of that timeline's own placements.
+    pub(crate) fn outnumber_placements_before(&mut self, timeline: Epoch) {
+        let least = u64::from(timeline.0) * VERSIONS_PER_EPOCH;
+        if self.placement_number < least && self.closing.is_none() {
+            self.placement_number += least;
+        }
+    }
+}
+
 pub(crate) struct PendingForce {
     order: Force,
     expires: Duration,
@@ -253,6 +264,17 @@ mod tests {
         };
         let [first, second] = [60, 120].map(|it| claim_timeline(claim.clone(), now + it).unwrap());
         assert!(first.epoch.starts_timeline(claim.epoch) && second.epoch > first.epoch);
+    }
+
+    #[test]
+    fn the_placement_of_an_earlier_releases_forcing_is_raised_once() {
+        let first = Assignment::new([0, 1, 2].map(NodeId).into());
+        let forced = claim_timeline(first.clone(), 1_800_000_000).unwrap();
+        for (timeline, expected) in [(Epoch(0), 0), (forced.epoch, forced.placement_number)] {
+            let mut record = first.clone();
+            (0..2).for_each(|_| record.outnumber_placements_before(timeline));
+            assert_eq!(record.placement_number, expected);
+        }
     }
 
     // Known issue, expected to fail: nothing that the last forcing can ask knows of the others.
