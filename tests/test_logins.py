@@ -322,6 +322,8 @@ class Authorities(LoginCase):
         self.assertEqual(submit("LOGIN", ANN, "ann's"), 454)
         slapd.start()
         self.assertEqual(submit("LOGIN", ANN, "ann's"), 235)
+        # A kill before the 250 would make Postfix send a saved message again.
+        postfix.await_empty_queue()
         reconfigure(nodes[0])
         self.user("suspend", ANN)
         self.assertEqual(submit("LOGIN", ANN, "ann's"), 535)
