@@ -1,4 +1,5 @@
 mod damage;
+mod doubt;
 mod histories;
 mod limits;
 mod mounts;

@@ -27,6 +27,8 @@ const FLUSH_PROBLEM_TIMEOUT: Duration = Duration::from_secs(5);
 const BEHIND_TIMEOUT: Duration = Duration::from_secs(30);
 /// Another copy may upload once a step has taken this long.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// Log that is held for so long without word of its commit counts as lag.
+const IN_DOUBT_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Archiver<C> {
     pub(super) history: History,
@@ -66,6 +68,8 @@ pub(super) struct State {
     /// How far any copy's session is known to have got.
     pub archived: Option<Position>,
     pub awaited: Position,
+    /// Since when the copy has held more log, and applied none beyond there.
+    unapplied: Option<(Position, Instant)>,
     /// The next page set is due at once, and uses none of these packs.
     pub wanted_set: Option<BTreeSet<PackName>>,
     pub damaged_objects: u64,
@@ -150,9 +154,10 @@ impl<C: LiveCopy> Archiver<C> {
     pub(super) fn look(&self) -> Option<Epoch> {
         let look = |store: &Store| {
             self.note_commits(store, Duration::ZERO);
-            (store.applied_timeline(), store.applied(), store.has_pages())
+            let log = (store.applied(), store.end());
+            (store.applied_timeline(), log, store.has_pages())
         };
-        let (timeline, applied, has_pages) = self.copy.inspect(look)?;
+        let (timeline, (applied, end), has_pages) = self.copy.inspect(look)?;
         let mut state = self.state.lock();
         if state.timeline != timeline {
             *state = State {
@@ -161,6 +166,9 @@ impl<C: LiveCopy> Archiver<C> {
             };
         }
         state.marks.note(UnixMs::now(), applied.position);
+        let as_before = state.unapplied.filter(|it| it.0 == applied.position);
+        state.unapplied = (end.position > applied.position)
+            .then(|| as_before.unwrap_or((applied.position, Instant::now())));
         if let Some(restorable) = state.progress.as_ref().and_then(Progress::restorable) {
             state.restorable = Some(restorable);
         }
@@ -357,18 +365,23 @@ impl<C: LiveCopy> Archiver<C> {
     /// `None` unless this copy is the uploader.
     pub fn status(&self) -> Option<Status> {
         self.look()?;
-        let applied = self.copy.inspect(|store| store.applied().position)?;
+        let look = |store: &Store| (store.applied().position, store.end().position);
+        let (applied, end) = self.copy.inspect(look)?;
         let state = self.state.lock();
+        // An active may have confirmed it, and died before it could say so.
+        let doubt = (state.unapplied.map(|it| it.1.elapsed())).filter(|it| *it > IN_DOUBT_AFTER);
+        let in_doubt = "its last changes are not known to be committed, so the archive lacks them";
         let restorable = state.restorable.unwrap_or(Position::START);
         let oldest = state.marks.passed(restorable);
         let progress = state.progress.as_ref();
+        let age = oldest.map(|time| UnixMs::now().since(time)).max(doubt);
         Some(Status {
             is_restorable: progress.and_then(Progress::restorable).is_some(),
-            lag_bytes: applied - restorable,
-            lag_ms: oldest.map_or(0, |time| UnixMs::now().since(time).as_millis() as u64),
+            lag_bytes: doubt.map_or(applied, |_| end) - restorable,
+            lag_ms: age.map_or(0, |it| it.as_millis() as u64),
             last_page_set: progress.and_then(|it| Some(it.last_set?.time)),
             damaged_objects: state.damaged_objects,
-            problem: state.problem(),
+            problem: state.problem().or(doubt.map(|_| in_doubt.to_owned())),
         })
     }
 

@@ -92,7 +92,7 @@ pub trait LiveCopy: Send + Sync + 'static {
 pub struct Status {
     /// The archive has a whole page set, and all the log since it but for the lag.
     pub is_restorable: bool,
-    /// Committed log that a restore would lack, and the age of the oldest.
+    /// Log that a restore would lack, and the age of the oldest. It is committed, or long in doubt.
     pub lag_bytes: u64,
     pub lag_ms: u64,
     pub last_page_set: Option<UnixMs>,
