@@ -12,10 +12,16 @@ unless the record names the best one's, or two copies have that and the record d
 **A miss,** found by the tester of this fix. If the earlier copies had moved since, the later ones had no voice, and lost without a wait. Now the record's own timeline counts as a rival.
 Only the earlier mail can be kept then, and forcing sets the later aside.
 
-**Tests.** `two_forcings_that_know_nothing_of_each_other_get_different_timelines`, `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later`,
-the simulator's `a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover`, and `test_forcing.TwoTimelines`. The model has no forcing.
+**Another,** found by the second tester of the core, in session 3. The archive had the higher timeline, so it took no more log, and a restore gave the mail that had been given up.
+We had written that nothing knows of the earlier forcings, but the archive does. Now the order has its last timeline as a floor.
+
+**Tests.** `a_forcing_outranks_the_last_timeline_of_the_archive`, `a_forcing_learns_the_last_timeline_but_waits_for_no_hung_archive`,
+`two_forcings_that_know_nothing_of_each_other_get_different_timelines`, `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later`,
+the simulator's `a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover`, and `test_forcing.TwoTimelines`. The model has no forcing, and the simulator's orders have no floor.
 
 **Cost.** The returning copy stops the database until an operator chooses. A forcing may use up two gaps of epochs. A new reason to wait.
+The order has a new field on the links. A hung archive adds up to 2 s to the command.
 
-**Left.** The last forcing cannot be the highest, since nothing that it can ask knows of the others, and any margin that it added they would have added twice.
-`a_forcing_outranks_two_earlier_ones_that_it_never_knew` is expected to fail.
+**Left.** Without an archive that has the others and answers in time, the last forcing cannot be the highest: nothing else knows of them, and any margin that it added they would have added twice.
+`a_forcing_outranks_two_earlier_ones_that_it_never_knew` is expected to fail. An archive that answers too late is then stuck as above.
+The timeline that a move begins on an operator's word has no floor either.

@@ -266,7 +266,7 @@ impl History {
     }
 
     /// Newest first.
-    pub(crate) async fn timelines(&self, database: DatabaseId) -> Result<Vec<Epoch>> {
+    pub async fn timelines(&self, database: DatabaseId) -> Result<Vec<Epoch>> {
         timelines(self.bucket(), &self.description().name(), database).await
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use candor_disk::{DatabaseId, Disk};
 use candor_replica::{Input, Loss, NodeId};
-use candor_store::{Lsn, ReadId, StoreError, WantedPages};
+use candor_store::{Epoch, Lsn, ReadId, StoreError, WantedPages};
 
 use crate::Host;
 use crate::copy::{HostedCopy, Work};
@@ -41,9 +41,9 @@ impl Host {
     }
 
     /// Only gives the order. The status shows whether it was carried out.
-    pub async fn force(&self, node: NodeId, database: DatabaseId, loss: &Loss) {
-        let asking = self.ask(node, Question::Force(database, Box::new(loss.clone())));
-        _ = tokio::time::timeout(ORDER_TIMEOUT, asking).await;
+    pub async fn force(&self, node: NodeId, database: DatabaseId, loss: &Loss, floor: Epoch) {
+        let order = Question::Force(database, Box::new(loss.clone()), floor);
+        _ = tokio::time::timeout(ORDER_TIMEOUT, self.ask(node, order)).await;
     }
 
     pub(crate) fn save_evidence(&self, database: DatabaseId, kept: Lsn, asker: Asker) {
@@ -59,11 +59,11 @@ impl Host {
         });
     }
 
-    pub(crate) fn obey_force(&self, database: DatabaseId, loss: &Loss) {
+    pub(crate) fn obey_force(&self, database: DatabaseId, loss: &Loss, floor: Epoch) {
         let detail = format!("an operator ordered a forced activation. {loss}");
         tracing::error!("database {database}: {detail}");
         self.0.recorder.data_loss(database, "forced", detail);
-        let order = loss.accept(self.now().unix_seconds);
+        let order = loss.accept(self.now().unix_seconds).above(floor);
         self.drive(database, [Work::Input(Input::Force(order))]);
     }
 

@@ -162,8 +162,8 @@ impl Host {
             Question::KeepEvidence(database, kept) if self.0.copies.contains_key(&database) => {
                 self.save_evidence(database, kept, asker);
             }
-            Question::Force(database, loss) if self.0.copies.contains_key(&database) => {
-                self.obey_force(database, &loss);
+            Question::Force(database, loss, floor) if self.0.copies.contains_key(&database) => {
+                self.obey_force(database, &loss, floor);
                 self.respond(asker, Response::Nothing);
             }
             Question::History(database) => self.respond(asker, self.tell_history(database)),

@@ -11,7 +11,7 @@ use candor_replica::{
     Chore, ChoreReport, HealthMessage, History, Loss, Message, MoveOrder, NodeId, NotRestored,
     Witness,
 };
-use candor_store::Lsn;
+use candor_store::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::archive;
@@ -53,7 +53,8 @@ pub(crate) enum Question {
     },
     /// With the end of the log that a forced activation keeps.
     KeepEvidence(DatabaseId, Lsn),
-    Force(DatabaseId, Box<Loss>),
+    /// With the archive's last timeline.
+    Force(DatabaseId, Box<Loss>, Epoch),
     /// Only a copy that serves answers it.
     History(DatabaseId),
     Archive(archive::Ask),

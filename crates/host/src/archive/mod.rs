@@ -3,6 +3,8 @@
 
 mod live;
 mod partners;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -39,6 +41,8 @@ const SEARCH_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Flushes and verifications that other nodes wait for.
 const MAX_ORDERS: usize = 256;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A forcing then goes on without the archive's word.
+const TIMELINE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELIEF_TIMEOUT: Duration = Duration::from_secs(10);
 /// The uploader gives up when it is stuck. This only bounds the wait for a lost response.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -116,6 +120,18 @@ impl Host {
         self.0.storage_secret.identity(self.layout(), database)
     }
 
+    /// The last that the archive has, or zero if there is none or it does not say so in time.
+    pub async fn archived_timeline(&self, database: DatabaseId) -> Epoch {
+        let Some((history, runtime)) = self.archive() else {
+            return Epoch(0);
+        };
+        let last = last_timeline(history.clone(), runtime, database).await;
+        last.unwrap_or_else(|| {
+            tracing::warn!("database {database}: the archive does not tell its last timeline");
+            Epoch(0)
+        })
+    }
+
     /// The copy has been at work since `began`.
     pub(crate) fn note_commits(&self, database: DatabaseId, store: &Store, began: Duration) {
         let archive = self.0.archive.get();
@@ -174,7 +190,11 @@ impl Host {
 
     pub(crate) fn answer_about_archive(&self, ask: Ask, asker: Asker) {
         let Some(archive) = self.0.archive.get() else {
-            return self.respond(asker, Response::Nothing);
+            let response = match ask {
+                Ask::Standing => Response::Archive(Told::Standing(self.standing_aside())),
+                _ => Response::Nothing,
+            };
+            return self.respond(asker, response);
         };
         let Ok(room) = archive.orders.clone().try_acquire_owned() else {
             return self.respond(asker, Response::Nothing);
@@ -263,6 +283,21 @@ impl Host {
             answer(images.collect(), searched.collect());
         });
     }
+}
+
+/// The caller's runtime keeps the time, since a hung mount can stop the archive's.
+async fn last_timeline(history: History, runtime: &Handle, database: DatabaseId) -> Option<Epoch> {
+    let mut listing = runtime.spawn(async move { history.timelines(database).await });
+    let listed = tokio::time::timeout(TIMELINE_TIMEOUT, &mut listing).await;
+    listing.abort();
+    Some(
+        listed
+            .ok()?
+            .ok()?
+            .ok()?
+            .into_iter()
+            .fold(Epoch(0), Epoch::max),
+    )
 }
 
 /// The uploaders report what is wrong with the archive.

@@ -43,8 +43,8 @@ struct View {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
     clock: UnixMs,
-    /// Its copy is closed, or it has no record from the coordinator, so it does not even try.
-    absent: BTreeSet<DatabaseId>,
+    /// Its copy is closed, or it has no record or no archive, so it does not even try.
+    pub(super) absent: BTreeSet<DatabaseId>,
     stuck: BTreeSet<DatabaseId>,
     /// One of those waits for an answer, and is not merely about to try again.
     hangs: bool,
@@ -176,6 +176,18 @@ impl Host {
             stuck: (archivers.filter_map(|(id, it)| it.is_stuck().then_some(id))).collect(),
             clock: UnixMs::now(),
             views,
+        }
+    }
+
+    /// Of a node that has no archive, so that others upload for it.
+    pub(super) fn standing_aside(&self) -> Standing {
+        Standing {
+            clock: UnixMs::now(),
+            absent: self.hosted().collect(),
+            stuck: BTreeSet::new(),
+            hangs: false,
+            archived: BTreeMap::new(),
+            views: Views::new(),
         }
     }
 

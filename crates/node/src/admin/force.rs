@@ -9,7 +9,7 @@ use candor_disk::DatabaseId;
 use candor_host::Host;
 use candor_replica::{Loss, NodeId};
 use candor_store::Epoch;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join, join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
@@ -96,9 +96,10 @@ async fn activate(host: &Host, database: DatabaseId, loss: &Loss) -> Result<Acti
             "node {node} could not keep what database {database} would give up: {why}"
         ))),
     };
-    let evidence = try_join_all(loss.with_evidence.iter().map(keep)).await?;
-    let evidence = evidence.into_iter().flatten().collect();
-    join_all((loss.answering.iter()).map(|&node| host.force(node, database, loss))).await;
+    let keeping = try_join_all(loss.with_evidence.iter().map(keep));
+    let (evidence, floor) = join(keeping, host.archived_timeline(database)).await;
+    let evidence = evidence?.into_iter().flatten().collect();
+    join_all((loss.answering.iter()).map(|&node| host.force(node, database, loss, floor))).await;
     let ordered = Instant::now();
     while ordered.elapsed() < ACTIVATION_TIMEOUT {
         let status = (Survey::of_database(host, database).await).describe(host, database);

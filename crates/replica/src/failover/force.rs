@@ -19,6 +19,8 @@ use crate::{Assignment, Move, NodeId, NotedCommit};
 const ORDER_LIFETIME: Duration = Duration::from_secs(15);
 /// Each skipped epoch stands for this many skipped versions of the assignment, and placements.
 const VERSIONS_PER_EPOCH: u64 = 1 << 10;
+/// Leaves room for over a hundred timelines.
+const MAX_FLOOR: Epoch = Epoch(7 << 29);
 
 /// What a forced activation would keep and give up, as one waiting copy sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +90,7 @@ impl Loss {
             keeps: (self.kept_epoch, self.kept),
             brings_in: self.brings_in,
             unix_seconds,
+            floor: Epoch(0),
         }
     }
 }
@@ -131,9 +134,15 @@ pub struct Force {
     keeps: (Epoch, Position),
     brings_in: Option<Move>,
     unix_seconds: u64,
+    floor: Epoch,
 }
 
 impl Force {
+    /// The new timeline is to follow this one too, which the copies may never have known.
+    pub fn above(self, floor: Epoch) -> Self {
+        Self { floor, ..self }
+    }
+
     /// Stands in for [`rule::judge`].
     pub(super) fn judge(&self, claim: &Assignment, heard: &Heard) -> Result<Permit, Waiting> {
         let chain = chain::best(heard, claim.published_epoch);
@@ -166,6 +175,10 @@ impl Force {
 
     pub(super) fn raise(&self, mut claim: Assignment) -> Option<Assignment> {
         claim.reopen_move();
+        // A stray name in the archive must neither prevent forcing nor use up the epochs.
+        if self.floor < MAX_FLOOR {
+            claim.epoch = claim.epoch.max(self.floor);
+        }
         claim_timeline(claim, self.unix_seconds)
     }
 }
@@ -277,7 +290,24 @@ mod tests {
         }
     }
 
-    // Known issue, expected to fail: nothing that the last forcing can ask knows of the others.
+    #[test]
+    fn a_forcing_outranks_the_last_timeline_of_the_archive() {
+        let (now, first) = (1_800_000_000, Assignment::new([0, 1, 2].map(NodeId).into()));
+        let once = claim_timeline(first.clone(), now).unwrap();
+        let archived = claim_timeline(once, now + 60).unwrap().epoch;
+        let order = Force {
+            published_epoch: Epoch(0),
+            keeps: (Epoch(0), Position::START),
+            brings_in: None,
+            unix_seconds: now + 120,
+            floor: Epoch(0),
+        };
+        let forced = |floor| order.above(floor).raise(first.clone()).unwrap().epoch;
+        assert!(forced(archived).starts_timeline(archived));
+        assert_eq!(forced(Epoch(u32::MAX)), forced(Epoch(0)));
+    }
+
+    // Known issue, expected to fail: without the archive, nothing that it can ask knows of the others.
     #[test]
     #[should_panic(expected = "is lower")]
     fn a_forcing_outranks_two_earlier_ones_that_it_never_knew() {
