@@ -1,5 +1,6 @@
 """Bugs that are still open. What is in `setUp` must succeed: only the verdict is expected to fail."""
 
+import json
 import os
 import re
 import time
@@ -12,9 +13,10 @@ from harness.case import ClusterCase
 from harness.cluster import address
 from harness.etcd import Etcd
 from harness.fleet import Fleet
-from harness.system import is_running, wait_until
+from harness.system import claim_ports, is_running, wait_until
 from test_clones import linked
 from test_moves import Moves
+from test_tokens import await_stored, opens, request_for, token_in
 
 
 def happens(condition, seconds):
@@ -89,6 +91,26 @@ class SharedSecrets(Fleet, Moves, ClusterCase):
     @unittest.expectedFailure
     def test_a_token_that_a_removed_node_shared_opens_nothing(self):
         self.assertEqual(self.code, 401)
+
+
+class TakenToken(Fleet, Moves, ClusterCase):
+    def setUp(self):
+        super().setUp()
+        self.start(nodes=4, databases=1, users=1).wait_healthy()
+        (removed,), node = self.strangers(), self.active()
+        request, own = request_for(claim_ports()), token_in(removed.entry["config"])
+        node.admin("POST", "/v1/nodes", request)
+        code, body = node.http("POST", "/v1/nodes", f"Bearer {own}", request)
+        self.assertEqual(code, 200, body)
+        self.succeed("node drain", removed.id, "--wait")
+        self.succeed("node remove", removed.id)
+        await_stored([node], f'"removed":[{removed.id}]')
+        self.opens = opens(node, json.loads(body)["token"]["admin_token"])
+
+    # Known issue: it looks like the repeat of a `node add` whose answer was lost.
+    @unittest.expectedFailure
+    def test_a_token_that_a_removed_node_had_fetched_for_another_opens_nothing(self):
+        self.assertFalse(self.opens)
 
 
 class UnseenRestore(ClusterCase):

@@ -15,6 +15,9 @@ pub struct Membership {
     /// Of the nodes that were added.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub token_hashes: BTreeSet<TokenHash>,
+    /// A node's first token, and one that it got when it was added again.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub reissued: BTreeSet<(TokenHash, TokenHash)>,
 }
 
 /// Who holds an admin token, and its hash in hexadecimal.
@@ -34,13 +37,16 @@ pub struct Member {
 impl Membership {
     /// Returns whether anything was new. An entry that both have stays as it is here.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let size = |it: &Self| it.added.len() + it.removed.len() + it.token_hashes.len();
+        let size = |it: &Self| {
+            it.added.len() + it.removed.len() + it.token_hashes.len() + it.reissued.len()
+        };
         let before = size(self);
         for (&node, member) in &other.added {
             self.added.entry(node).or_insert_with(|| member.clone());
         }
         self.removed.extend(&other.removed);
         self.token_hashes.extend(other.token_hashes.iter().cloned());
+        self.reissued.extend(other.reissued.iter().cloned());
         before != size(self)
     }
 

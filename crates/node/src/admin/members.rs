@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use candor_cluster::{Coordinator, Member, Orders, TokenHash};
 use candor_disk::DatabaseId;
 use candor_host::Host;
@@ -16,8 +16,8 @@ use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::error::parse_body;
-use super::{ApiError, Shared};
-use crate::config::{check_host_and_port, check_rack_name, new_token, token_hash};
+use super::{ApiError, Holder, Shared};
+use crate::config::{OPERATOR, check_host_and_port, check_rack_name, new_token, token_hash};
 
 /// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
 const SKIPS: Range<u32> = 1_000..10_000_000;
@@ -37,8 +37,13 @@ pub struct OwnToken {
     pub token_hashes: BTreeSet<TokenHash>,
 }
 
-/// The same request again gives the same id, so one whose answer was lost can be repeated.
-pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>, ApiError> {
+/// The same request again gives the same id, so one whose answer was lost can be repeated. Once
+/// the node has run, only the operator may: another node would get a token that outlasts its own.
+pub(super) async fn add(
+    State(admin): Shared,
+    Extension(Holder(asker)): Extension<Holder>,
+    body: Bytes,
+) -> Result<Json<Added>, ApiError> {
     let (member, overseer): (Member, _) = (parse_body(&body)?, &admin.overseer);
     for address in [&member.peer, &member.admin] {
         check_host_and_port(address).map_err(|why| ApiError::BadRequest(why.into()))?;
@@ -54,6 +59,17 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
         true => random_skip(),
         false => 1,
     };
+    let members = overseer.members();
+    let same = nodes.iter().filter(|id| members.get(id) == Some(&member));
+    for &id in same.filter(|_| asker != OPERATOR) {
+        if !silent.contains(&id) || admin.coordinator.has_admitted(id).await? {
+            return Err(ApiError::Misplaced(format!(
+                "node {id} has the address {}, and has run. If its config is lost, repeat this \
+                 with a copy of --config whose `admin_token` is that of admin.token",
+                member.peer
+            )));
+        }
+    }
     let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
     let change = |orders: &mut Orders| {
         overseer.learn(&orders.members);
@@ -83,8 +99,14 @@ pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<Json<Added>
             }
         };
         orders.members.added.insert(id, member.clone());
-        let hash = token.as_ref().map(|it| token_hash(id, it));
-        orders.members.token_hashes.extend(hash);
+        if let Some(hash) = token.as_ref().map(|it| token_hash(id, it)) {
+            let (mut first, reissued) = (overseer.valid_tokens(), &mut orders.members.reissued);
+            // This runs again once the change is made, and then knows the new one too.
+            first.remove(&hash);
+            first.retain(|it| it.0 == id && reissued.iter().all(|(_, later)| later != it));
+            reissued.extend(first.into_iter().map(|it| (it, hash.clone())));
+            orders.members.token_hashes.insert(hash);
+        }
         Ok(())
     };
     let orders = admin.coordinator.change_orders(change).await?;

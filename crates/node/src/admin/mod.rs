@@ -164,16 +164,21 @@ impl Admin {
     }
 }
 
+/// Whose token a request came with.
+#[derive(Clone)]
+struct Holder(NodeId);
+
 async fn authorize(
     State(admin): Shared,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let header = request.headers().get(AUTHORIZATION);
     match header.and_then(|header| header.to_str().ok()?.split_once(' ')) {
-        Some((scheme, token))
-            if scheme.eq_ignore_ascii_case("Bearer") && admin.overseer.takes_token(token).await =>
-        {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
+            let holder = admin.overseer.holder_of(token).await;
+            let holder = Holder(holder.ok_or(ApiError::BadToken)?);
+            request.extensions_mut().insert(holder);
             Ok(next.run(request).await)
         }
         _ => Err(ApiError::BadToken),

@@ -45,13 +45,16 @@ impl Cluster {
         (self.token_hashes.iter()).any(|it| *it == token_hash(it.0, own))
     }
 
-    /// The config has the last word on the nodes that it lists.
+    /// The config has the last word on the nodes that it lists. But a token that was given in place
+    /// of a listed one counts as long as that does.
     pub fn valid_tokens(&self, known: &Membership) -> BTreeSet<TokenHash> {
         if !self.lists_own_token() {
             return [token_hash(OPERATOR, &self.keys.admin_token)].into();
         }
         let is_new = |it: &&TokenHash| self.token_hashes.iter().all(|listed| listed.0 != it.0);
         let all = (self.token_hashes.iter()).chain(known.token_hashes.iter().filter(is_new));
+        let reissued = (known.reissued.iter()).filter(|it| self.token_hashes.contains(&it.0));
+        let all = all.chain(reissued.map(|it| &it.1));
         (all.filter(|it| !known.removed.contains(&it.0)).cloned()).collect()
     }
 }

@@ -14,8 +14,8 @@ use super::Options;
 use super::identity::Identity;
 use crate::certificates;
 use crate::config::{
-    Cluster, Config, CoordinatorChoice, Delivery, Etcd, Limits, Listen, Logins, Member, Proxies,
-    Security, TlsFiles, number_racks,
+    Cluster, Config, CoordinatorChoice, Delivery, Etcd, Limits, Listen, Logins, Member, OPERATOR,
+    Proxies, Security, TlsFiles, number_racks, token_hash,
 };
 use crate::files::{self, FolderLock};
 use crate::server::DataFolder;
@@ -63,7 +63,7 @@ impl Plan {
             token_hashes: Default::default(),
             databases: identity.databases,
             first_racks,
-            added: changes.added.into_keys().collect(),
+            added: changes.added.keys().copied().collect(),
             fleet: options.fleet,
             log_mib: identity.log_mib,
             coordinator: match built_in {
@@ -78,6 +78,17 @@ impl Plan {
         };
         cluster.layout().validate()?;
         let archive = options.archive.table()?;
+        let earlier = earlier_configs(dir, listens.keys(), &cluster.keys.admin_token);
+        // Nodes on other machines know the tokens that `node add` gave, and use their own.
+        let given_to = |node| {
+            let mut given = cluster.as_given_to(node);
+            let valid = earlier.values().flat_map(|it| it.valid_tokens(&changes));
+            given.token_hashes.extend(valid);
+            if let Some(own) = earlier.get(&node) {
+                given.keys.admin_token.clone_from(&own.keys.admin_token);
+            }
+            given
+        };
         let nodes = listens.into_iter().map(|(node, listen)| Config {
             node,
             data_dir: node_folder(dir, node).join("data"),
@@ -99,7 +110,7 @@ impl Plan {
             proxies: Proxies::default(),
             repair: RepairSettings::default(),
             archive: archive.clone(),
-            cluster: cluster.as_given_to(node),
+            cluster: given_to(node),
         });
         Ok(Self {
             dir: dir.to_owned(),
@@ -112,7 +123,7 @@ impl Plan {
     }
 
     pub fn config_file(&self, node: NodeId) -> PathBuf {
-        node_folder(&self.dir, node).join("config.toml")
+        config_file(&self.dir, node)
     }
 
     pub fn log_file(&self, node: NodeId) -> PathBuf {
@@ -170,6 +181,19 @@ fn stored_membership(dir: &Path) -> Membership {
     membership
 }
 
+/// Those that go with this token of the operator's: changing it ends all others.
+fn earlier_configs<'a>(
+    dir: &Path,
+    nodes: impl Iterator<Item = &'a NodeId>,
+    token: &str,
+) -> BTreeMap<NodeId, Cluster> {
+    let operators = token_hash(OPERATOR, token);
+    nodes
+        .filter_map(|&node| Some((node, Config::load(&config_file(dir, node)).ok()?.cluster)))
+        .filter(|(_, it)| it.lists_own_token() && it.token_hashes.contains(&operators))
+        .collect()
+}
+
 /// An added node keeps the ports that it was given. `None` if it is on another machine.
 fn added_listen(member: &Member, has_imaps: bool) -> Option<Listen> {
     let peer: SocketAddr = member.peer.parse().ok()?;
@@ -183,6 +207,10 @@ fn added_listen(member: &Member, has_imaps: bool) -> Option<Listen> {
 
 fn node_folder(dir: &Path, node: NodeId) -> PathBuf {
     dir.join(format!("node{node}"))
+}
+
+fn config_file(dir: &Path, node: NodeId) -> PathBuf {
+    node_folder(dir, node).join("config.toml")
 }
 
 fn tls_folder(dir: &Path, node: NodeId) -> PathBuf {

@@ -40,20 +40,17 @@ impl Overseer {
     }
 
     /// Only hashes are compared, so the time that it takes tells nothing of a token.
-    pub async fn takes_token(&self, token: &str) -> bool {
+    pub async fn holder_of(&self, token: &str) -> Option<NodeId> {
         let TokenHash(_, hash) = token_hash(OPERATOR, token);
         let holder = || Some(self.valid_tokens().into_iter().find(|it| it.1 == hash)?.0);
         // The data folder may know that another node was added or removed. But its disk may hang.
         if !holder().is_some_and(|it| it == OPERATOR || it == self.0.host.me()) {
             let mut has_read = self.0.has_read_members.subscribe();
-            if timeout(READ_PATIENCE, has_read.wait_for(|it| *it))
+            _ = timeout(READ_PATIENCE, has_read.wait_for(|it| *it))
                 .await
-                .is_err()
-            {
-                return false;
-            }
+                .ok()?;
         }
-        holder().is_some()
+        holder()
     }
 
     pub fn learn(&self, news: &Membership) {
