@@ -312,15 +312,22 @@ impl<T: Transport> Connection<T> {
 /// The client of a FETCH. It may be slow to read for long, so it is probed only once it has hung up.
 pub struct Fetcher<'a, T>(pub &'a mut Connection<T>);
 
+impl<T: Transport> Fetcher<'_, T> {
+    /// Or the probe would land inside a message, or wait behind it. Returns whether one is due.
+    pub async fn make_way_for_probe(&mut self) -> bool {
+        let connection = &mut *self.0;
+        let has_hung_up = connection.stream.has_hung_up();
+        if has_hung_up {
+            connection.is_broken |=
+                connection.send().await.is_err() || connection.drain().await.is_err();
+        }
+        has_hung_up
+    }
+}
+
 impl<T: Transport> Caller for Fetcher<'_, T> {
     async fn still_waits(&mut self, awake: Duration) -> bool {
-        let connection = &mut *self.0;
-        if !connection.stream.has_hung_up() {
-            return true;
-        }
-        // Or the probe would land inside a message.
-        connection.is_broken |= connection.send().await.is_err();
-        !connection.is_broken && connection.still_waits(awake).await
+        !self.make_way_for_probe().await || (!self.0.is_broken && self.0.still_waits(awake).await)
     }
 }
 
@@ -342,5 +349,68 @@ impl<T: Transport> Caller for Connection<T> {
         // Half of the line may have gone, so nothing can follow it.
         self.is_broken = true;
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::Pin;
+    use std::task::{Context, Poll};
+
+    use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+    use super::*;
+
+    /// Its client has closed its sending half, and has taken all that was written only at that time.
+    struct SlowLine(Instant);
+
+    impl Transport for SlowLine {
+        fn has_hung_up(&self) -> bool {
+            true
+        }
+
+        async fn drain(&mut self) -> io::Result<()> {
+            tokio::time::sleep_until(self.0).await;
+            Ok(())
+        }
+
+        async fn probe(&mut self, _: &[u8]) -> io::Result<()> {
+            self.drain().await
+        }
+    }
+
+    impl AsyncRead for SlowLine {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            _: &mut Context,
+            _: &mut ReadBuf,
+        ) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    impl AsyncWrite for SlowLine {
+        fn poll_write(
+            self: Pin<&mut Self>,
+            _: &mut Context,
+            bytes: &[u8],
+        ) -> Poll<io::Result<usize>> {
+            Poll::Ready(Ok(bytes.len()))
+        }
+
+        fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fetch_probes_only_once_its_download_has_left() {
+        let line = SlowLine(Instant::now() + 2 * PROBE_TIMEOUT);
+        let mut connection = Connection::new(line, Arc::default());
+        assert!(Fetcher(&mut connection).still_waits(Duration::MAX).await);
     }
 }

@@ -88,7 +88,10 @@ impl<S: MailService> User<S> {
         connection: &mut Connection<impl Transport>,
     ) -> Result<Answer, Refusal> {
         let request = self.request(Operation::Change(change), Some(view));
-        let reply = (self.service.call_for(request, &mut Fetcher(connection))).await?;
+        let mut fetcher = Fetcher(connection);
+        // The call has no time to wait for that.
+        fetcher.make_way_for_probe().await;
+        let reply = self.service.call_for(request, &mut fetcher).await?;
         Ok(take_news(reply, Some(view), &mut connection.out))
     }
 
