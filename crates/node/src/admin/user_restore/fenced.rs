@@ -6,6 +6,7 @@
 use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
 use candor_mail::{Request, Step, TransferId};
 use candor_protocol::MailService;
+use candor_store::Epoch;
 
 use crate::server::HostService;
 
@@ -27,6 +28,10 @@ impl Fenced {
             incarnation,
             run: TransferId(getrandom::u64().expect("the system has random numbers")),
         })
+    }
+
+    pub fn timeline(&self) -> Epoch {
+        self.incarnation.timeline()
     }
 
     pub async fn begin(&self, user: &Address) -> Result<(), Refusal> {

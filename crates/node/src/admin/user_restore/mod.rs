@@ -16,7 +16,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_archive::{ArchiveError, UnixMs};
 use candor_mail::{Account, Address, Answer, Change, Folder, Offline, Query, Refusal};
-use candor_mail::{Revival, ScriptEdit};
+use candor_mail::{InternalDate, Revival, ScriptEdit};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
@@ -101,7 +101,8 @@ async fn restore(
     if !snapshot.has_later_changes() {
         flushed?;
     }
-    let pages = Offline::new(snapshot.timeline());
+    let timeline = snapshot.timeline();
+    let pages = Offline::new(timeline);
     let mut then = Reader::Then(Box::new((snapshot, pages)), &user);
     let (account, was) = match then.ask(Query::FirstIncarnation).await {
         Ok(Answer::Account(account, was)) => (account, was),
@@ -145,10 +146,11 @@ async fn restore(
     let present = now.inventory().await?;
 
     let gone = find_gone((&mut then, &old), (&mut now, &present)).await?;
+    let is_same_timeline = timeline == service.timeline();
     let budget = Budget::default();
     for folder in &old.folders {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
-        let name = match present.folders.iter().find(|it| it.id == folder.id) {
+        let name = match find_again(folder, &old, &present, is_same_timeline) {
             Some(renamed) if !is_made_anew => &renamed.name,
             _ => {
                 let is_new = create_folder(&service, &user, folder, &old, done.account_created);
@@ -213,17 +215,35 @@ async fn restore(
     Ok(done)
 }
 
+/// The same folder as it is now, whatever its name.
+fn find_again<'i>(
+    folder: &Folder,
+    old: &Inventory,
+    present: &'i Inventory,
+    is_same_timeline: bool,
+) -> Option<&'i Folder> {
+    // A forced activation may have given its id to another folder. Then only its mail can tell.
+    let has_kept_mail =
+        || (old.messages.values()).any(|it| it.folder == folder.id && is_in(present, it));
+    let found = present.folders.iter().find(|it| it.id == folder.id);
+    found.filter(|it| is_same_timeline || it.name == folder.name || has_kept_mail())
+}
+
+fn outline(message: &Message) -> (InternalDate, u64) {
+    (message.date, message.bytes)
+}
+
+/// A forced activation may have given a UID to another message.
+fn is_in(other: &Inventory, message: &Message) -> bool {
+    let same_place = other.messages.get(&(message.folder.0, message.uid));
+    same_place.is_some_and(|found| outline(found) == outline(message))
+}
+
 /// By folder, then by UID.
 async fn find_gone<'i>(
     (then, old): (&mut Reader<'_>, &'i Inventory),
     (now, present): (&mut Reader<'_>, &Inventory),
 ) -> Result<Vec<&'i Message>, ApiError> {
-    let outline = |it: &Message| (it.date, it.bytes);
-    // A forced activation may have given a UID to another message.
-    let is_in = |other: &Inventory, it: &Message| {
-        let same_place = other.messages.get(&(it.folder.0, it.uid));
-        same_place.is_some_and(|found| outline(found) == outline(it))
-    };
     let mut unread = BTreeMap::<_, Vec<_>>::new();
     for message in present.messages.values().filter(|it| !is_in(old, it)) {
         unread.entry(outline(message)).or_default().push(message);
@@ -270,4 +290,55 @@ async fn create_folder(
             .await?;
     }
     Ok(is_new)
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_mail::{Flags, FolderId, ModSeq, Uid, UidValidity};
+
+    use super::*;
+
+    /// One folder, with one message of that size.
+    fn inventory(name: &str, bytes: u64) -> Inventory {
+        let (id, uid) = (FolderId(7), Uid(1));
+        let folder = Folder {
+            id,
+            name: name.into(),
+            uid_validity: UidValidity(7),
+            uid_next: Uid(2),
+            highest_modseq: ModSeq(2),
+            messages: 1,
+            unseen: 1,
+            deleted: 0,
+            recent: 0,
+            bytes,
+        };
+        let date = InternalDate {
+            unix_seconds: 1,
+            zone_minutes: 0,
+        };
+        let message = Message {
+            folder: id,
+            uid,
+            flags: Flags::default(),
+            date,
+            bytes,
+        };
+        Inventory {
+            names: Vec::new(),
+            folders: vec![folder],
+            messages: [((id.0, uid), message)].into(),
+        }
+    }
+
+    #[test]
+    fn a_folder_that_got_the_id_of_an_undone_one_is_not_taken_for_it() {
+        let old = inventory("Contracts", 100);
+        let is_found = |present, is_same_timeline| {
+            find_again(&old.folders[0], &old, &present, is_same_timeline).is_some()
+        };
+        assert!(!is_found(inventory("Rubbish", 200), false));
+        assert!(is_found(inventory("Renamed", 100), false));
+        assert!(is_found(inventory("Renamed", 200), true));
+    }
 }
