@@ -19,6 +19,9 @@ pub struct Beginning {
     time: UnixMs,
     /// The description has been found missing since.
     has_vanished: bool,
+    /// In a folder, the latest ctime that the description has had. A copy's is later than its original's.
+    #[serde(default)]
+    changed: UnixMs,
     /// This process was the first of the node's to find it.
     #[serde(skip)]
     is_new: bool,
@@ -47,11 +50,47 @@ impl History {
             let found = Beginning {
                 time,
                 has_vanished: false,
+                changed: known.map(|it| it.changed).unwrap_or_default(),
                 is_new: known.is_none_or(|it| it.is_new),
             };
             is_same && known.replace(found) != Some(found)
         });
         is_same
+    }
+
+    pub(crate) async fn description_changed(&self) -> Result<Option<UnixMs>> {
+        let name = format!("{HISTORIES}/{}", self.description().name());
+        self.bucket().changed_at(&name).await
+    }
+
+    /// Whether that is of files which a later copy has replaced, as when a new volume was mounted over them.
+    pub(crate) fn is_superseded(&self, changed: Option<UnixMs>) -> bool {
+        let known = self.known_in_folder().zip(changed);
+        known.is_some_and(|(known, changed)| changed.0 + SETTLING_MS < known.changed.0)
+    }
+
+    /// `before` is from before the known description was read: the mount may change at any moment.
+    pub(crate) async fn note_change(&self, before: Option<UnixMs>) -> Result<()> {
+        if before > self.known_in_folder().map(|it| it.changed)
+            && let Some(changed) = before.min(self.description_changed().await?)
+        {
+            self.0.beginning.send_modify(|known| {
+                known
+                    .iter_mut()
+                    .for_each(|it| it.changed = it.changed.max(changed));
+            });
+        }
+        Ok(())
+    }
+
+    /// Whether the archive that began at `own` is that of the other nodes, by their [`Self::began_for_others`].
+    pub(crate) fn is_shared(&self, own: UnixMs, theirs: &[UnixMs]) -> bool {
+        let mut theirs = theirs.iter().filter(|it| **it != UnixMs::LATEST).peekable();
+        match self.bucket().is_folder() {
+            // The older may be the one in the mount point.
+            true => theirs.peek().is_none() || theirs.any(|it| it.0.abs_diff(own.0) <= SETTLING_MS),
+            false => theirs.all(|it| own <= *it),
+        }
     }
 
     /// It counts only if the beginning `was_known` before the description was looked for.

@@ -1,5 +1,6 @@
 //! A folder or an S3 bucket, as named objects. Every request ends within a bound.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -251,5 +252,19 @@ impl Bucket {
         let found = self.request(self.store.head(&name.into())).await?;
         let written = found.ok_or_else(|| Flaw::Missing.of(name))?.last_modified;
         Ok(UnixMs(written.timestamp_millis().max(0) as u64))
+    }
+
+    /// In a folder, the file's ctime. Unlike the time of writing, a copy can't keep that.
+    pub(crate) async fn changed_at(&self, name: &str) -> Result<Option<UnixMs>> {
+        let Some(path) = self.folder.as_ref().map(|it| it.join(name)) else {
+            return Ok(None);
+        };
+        let look = move || {
+            let file = path.metadata().ok()?;
+            let ms = file.ctime().checked_mul(1000)? + file.ctime_nsec() / 1_000_000;
+            ms.try_into().ok().map(UnixMs)
+        };
+        let found = self.request(async { Ok(tokio::task::spawn_blocking(look).await.ok()) });
+        Ok(found.await?.flatten().flatten())
     }
 }

@@ -130,11 +130,18 @@ impl History {
     /// this cluster owns it, or its original: their pages have our versions, and other contents.
     pub async fn began(&self) -> Result<Option<UnixMs>> {
         let was_known = self.0.beginning.borrow().is_some();
+        let changed = self.description_changed().await?;
         match Catalogue::one(self.bucket(), &self.0.key, &self.description().name()).await {
-            Ok((described, began)) => self.check_owner(&described).map(|()| {
-                self.note_beginning(began);
-                Some(began)
-            }),
+            Ok((described, began)) => {
+                self.check_owner(&described)?;
+                if self.is_superseded(changed) {
+                    return Ok(None);
+                }
+                if self.note_beginning(began) {
+                    self.note_change(changed).await?;
+                }
+                Ok(Some(began))
+            }
             Err(ArchiveError::Damaged(_)) => {
                 self.note_vanishing(was_known);
                 Ok(None)
@@ -181,6 +188,9 @@ impl History {
 
     async fn describe(&self, claims: bool) -> Result<Vec<Damaged>> {
         let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
+        if self.is_superseded(self.description_changed().await?) {
+            return Err(ArchiveError::NotAsKnown(bucket.url()));
+        }
         let (name, mut found) = (ours.name(), Vec::new());
         let was_known = self.0.beginning.borrow().is_some();
         for object in description_objects(&name) {

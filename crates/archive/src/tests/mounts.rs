@@ -1,6 +1,7 @@
 //! A folder that does not hold the archive which the node had.
 
 use std::path::Path;
+use std::process::Command;
 
 use super::rig::*;
 use crate::{ArchiveError, Bucket, History, UnixMs};
@@ -76,4 +77,46 @@ async fn a_node_that_has_noted_no_archive_begins_none_in_its_mount_point() {
     std::fs::rename(&mount, folder.path().join("share")).unwrap();
     std::fs::create_dir(&mount).unwrap();
     assert!(node(&mount).join().await.is_err(), "it began another");
+}
+
+#[tokio::test]
+async fn the_files_that_a_move_left_under_the_mount_point_do_not_pass_for_the_archive() {
+    let folder = tempfile::tempdir().unwrap();
+    let [old, new, point] = ["old", "new", "point"].map(|it| folder.path().join(it));
+    let mount = |it| {
+        _ = std::fs::remove_file(&point);
+        std::os::unix::fs::symlink(it, &point).unwrap();
+    };
+    std::fs::create_dir(&old).unwrap();
+    mount(&old);
+    let node = node(&point);
+    node.join().await.unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    let copied = Command::new("cp").arg("-a").args([&old, &new]).status();
+    assert!(copied.unwrap().success());
+    for (found, is_real) in [(&new, true), (&old, false), (&new, true)] {
+        mount(found);
+        let kept = postcard::to_allocvec(&*node.0.beginning.borrow()).unwrap();
+        node.recall(postcard::from_bytes(&kept).unwrap());
+        assert_eq!(node.join().await.is_ok(), is_real);
+        assert_eq!(node.is_as_first_found().await.unwrap(), is_real);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_knows_no_archive_takes_no_older_one_than_the_others_have() {
+    let (folder, mut rig) = (tempfile::tempdir().unwrap(), Rig::new());
+    rig.stop();
+    rig.history = node(folder.path());
+    rig.history.join().await.unwrap();
+    let began = rig.history.began().await.unwrap().unwrap();
+    let archiver = Rig::archiver(&rig.history, &rig.copy);
+    for (theirs, may_upload) in [
+        (UnixMs(began.0 + 5000), false),
+        (began, true),
+        (UnixMs::LATEST, true),
+    ] {
+        *rig.copy.began_elsewhere.lock() = Some(theirs);
+        assert_eq!(archiver.sees_what_others_see().await.unwrap(), may_upload);
+    }
 }

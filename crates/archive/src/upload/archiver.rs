@@ -246,11 +246,10 @@ impl<C: LiveCopy> Archiver<C> {
     }
 
     /// A mount point without its share looks just like a new archive, except to the other nodes.
-    async fn sees_what_others_see(&self) -> Result<bool> {
-        Ok(match self.copy.began_elsewhere().await {
-            Some(theirs) => self.history.began().await?.is_some_and(|it| it <= theirs),
-            None => true,
-        })
+    pub(crate) async fn sees_what_others_see(&self) -> Result<bool> {
+        let theirs = self.copy.began_elsewhere().await;
+        let is_shared = |own| self.history.is_shared(own, &theirs);
+        Ok(theirs.is_empty() || self.history.began().await?.is_some_and(is_shared))
     }
 
     /// A share can be unmounted under a session, and the bare mount point takes every write.

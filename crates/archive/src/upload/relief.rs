@@ -82,7 +82,7 @@ impl<C: LiveCopy> Archiver<C> {
         }
         let (own, theirs) = tokio::join!(self.history.began(), self.copy.began_elsewhere());
         let own = own?.ok_or_else(|| ArchiveError::Empty(bucket.url()))?;
-        if theirs.is_some_and(|it| it < own) {
+        if !self.history.is_shared(own, &theirs) {
             return Err(ArchiveError::NotShared(bucket.url()));
         }
         let uploaded = self.upload_segment(&timeline, from..applied, None, UnixMs::LATEST);

@@ -96,7 +96,7 @@ impl LiveCopy for Live {
         self.host.0.archive.get()?.latest_time()
     }
 
-    async fn began_elsewhere(&self) -> Option<UnixMs> {
+    async fn began_elsewhere(&self) -> Vec<UnixMs> {
         let ask = async |node| match self.host.ask_archiver(node, Ask::Began, PEER_TIMEOUT).await {
             Some(Told::Began(began)) => began,
             _ => None,
@@ -106,7 +106,7 @@ impl LiveCopy for Live {
             .await
             .into_iter()
             .flatten()
-            .min()
+            .collect()
     }
 
     async fn timings_elsewhere(&self, log: Range<Position>) -> Vec<Timings> {
