@@ -84,8 +84,12 @@ impl History {
     }
 
     /// Whether the archive that began at `own` is that of the other nodes, by their [`Self::began_for_others`].
-    pub(crate) fn is_shared(&self, own: UnixMs, theirs: &[UnixMs]) -> bool {
-        let mut theirs = theirs.iter().filter(|it| **it != UnixMs::LATEST).peekable();
+    pub(crate) fn is_shared(&self, own: UnixMs, theirs: &[Option<UnixMs>]) -> bool {
+        let mut theirs = theirs
+            .iter()
+            .flatten()
+            .filter(|it| **it != UnixMs::LATEST)
+            .peekable();
         match self.bucket().is_folder() {
             // The older may be the one in the mount point.
             true => theirs.peek().is_none() || theirs.any(|it| it.0.abs_diff(own.0) <= SETTLING_MS),

@@ -78,7 +78,7 @@ pub enum ArchiveError {
     )]
     OtherOwner(String),
     #[error(
-        "other nodes know an archive that this one does not find at {0}, so it writes nothing there. \
+        "this node does not find the same archive at {0} as the others, so it writes nothing there. \
          Is the folder mounted, and the same on every node? If that archive is gone for good, delete \
          `known-archive` in each node's data folder and restart the node"
     )]

@@ -104,7 +104,7 @@ async fn the_files_that_a_move_left_under_the_mount_point_do_not_pass_for_the_ar
 }
 
 #[tokio::test]
-async fn a_node_that_knows_no_archive_takes_no_older_one_than_the_others_have() {
+async fn a_node_that_knows_no_archive_takes_none_that_the_others_do_not_find() {
     let (folder, mut rig) = (tempfile::tempdir().unwrap(), Rig::new());
     rig.stop();
     rig.history = node(folder.path());
@@ -112,11 +112,16 @@ async fn a_node_that_knows_no_archive_takes_no_older_one_than_the_others_have() 
     let began = rig.history.began().await.unwrap().unwrap();
     let archiver = Rig::archiver(&rig.history, &rig.copy);
     for (theirs, may_upload) in [
-        (UnixMs(began.0 + 5000), false),
-        (began, true),
-        (UnixMs::LATEST, true),
+        (Some(UnixMs(began.0 + 5000)), false),
+        (Some(began), true),
+        (Some(UnixMs::LATEST), true),
+        (None, false),
     ] {
-        *rig.copy.began_elsewhere.lock() = Some(theirs);
-        assert_eq!(archiver.sees_what_others_see().await.unwrap(), may_upload);
+        *rig.copy.began_elsewhere.lock() = theirs;
+        assert_eq!(
+            archiver.join(&rig.timeline()).await.is_ok(),
+            may_upload,
+            "{theirs:?}"
+        );
     }
 }

@@ -214,8 +214,8 @@ impl LiveCopy for Arc<Lone> {
             .then(UnixMs::now)
     }
 
-    async fn began_elsewhere(&self) -> Vec<UnixMs> {
-        Vec::from_iter(*self.began_elsewhere.lock())
+    async fn began_elsewhere(&self) -> Vec<Option<UnixMs>> {
+        vec![*self.began_elsewhere.lock(); 2]
     }
 
     async fn timings_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Timings> {

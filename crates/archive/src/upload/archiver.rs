@@ -246,10 +246,12 @@ impl<C: LiveCopy> Archiver<C> {
     }
 
     /// A mount point without its share looks just like a new archive, except to the other nodes.
-    pub(crate) async fn sees_what_others_see(&self) -> Result<bool> {
-        let theirs = self.copy.began_elsewhere().await;
-        let is_shared = |own| self.history.is_shared(own, &theirs);
-        Ok(theirs.is_empty() || self.history.began().await?.is_some_and(is_shared))
+    async fn sees(&self, theirs: &[Option<UnixMs>]) -> Result<bool> {
+        let is_shared = |own| self.history.is_shared(own, theirs);
+        Ok(
+            theirs.iter().all(Option::is_none)
+                || self.history.began().await?.is_some_and(is_shared),
+        )
     }
 
     /// A share can be unmounted under a session, and the bare mount point takes every write.
@@ -262,12 +264,20 @@ impl<C: LiveCopy> Archiver<C> {
         }
     }
 
-    pub(super) async fn join(&self, timeline: &Timeline) -> Result<()> {
+    pub(crate) async fn join(&self, timeline: &Timeline) -> Result<()> {
+        let (bucket, theirs) = (self.history.bucket(), self.copy.began_elsewhere().await);
         // Twice, since the nodes of a new cluster all write its description at once.
-        if !self.sees_what_others_see().await? && !self.sees_what_others_see().await? {
-            return Err(ArchiveError::NotShared(self.history.bucket().url()));
+        if !self.sees(&theirs).await? && !self.sees(&self.copy.began_elsewhere().await).await? {
+            return Err(ArchiveError::NotShared(bucket.url()));
         }
         self.history.join().await?;
+        // If the others find nothing even now, it has described a folder that is this node's alone.
+        let is_unseen =
+            |theirs: &[Option<_>]| theirs.len() > 1 && theirs.iter().all(Option::is_none);
+        if bucket.is_folder() && is_unseen(&theirs) && is_unseen(&self.copy.began_elsewhere().await)
+        {
+            return Err(ArchiveError::NotShared(bucket.url()));
+        }
         // Every restore would take a later timeline, and none of what is added to this one.
         match self.history.timelines(self.database).await?.first() > Some(&timeline.epoch) {
             true => Err(ArchiveError::Diverged(self.database)),

@@ -57,8 +57,8 @@ pub trait LiveCopy: Send + Sync + 'static {
     /// No change so far can rightly have a later time, if two nodes' clocks agree on that.
     fn latest_time(&self) -> Option<UnixMs>;
 
-    /// The [`crate::History::began_for_others`] of each other copy's node that has one.
-    fn began_elsewhere(&self) -> impl Future<Output = Vec<UnixMs>> + Send;
+    /// The [`crate::History::began_for_others`] of each other copy's node that answers.
+    fn began_elsewhere(&self) -> impl Future<Output = Vec<Option<UnixMs>>> + Send;
 
     /// The [`Archiver::timings`] of each other copy.
     fn timings_elsewhere(&self, log: Range<Position>) -> impl Future<Output = Vec<Timings>> + Send;

@@ -96,9 +96,9 @@ impl LiveCopy for Live {
         self.host.0.archive.get()?.latest_time()
     }
 
-    async fn began_elsewhere(&self) -> Vec<UnixMs> {
+    async fn began_elsewhere(&self) -> Vec<Option<UnixMs>> {
         let ask = async |node| match self.host.ask_archiver(node, Ask::Began, PEER_TIMEOUT).await {
-            Some(Told::Began(began)) => began,
+            Some(Told::Began(began)) => Some(began),
             _ => None,
         };
         let partners = self.host.partners([self.database]).into_iter();
