@@ -21,4 +21,5 @@ if the epochs show where the two logs part.
 
 **Limits.** An entry is read only while its node runs a copy of that database, and not if its root or map is beyond use, or it has no epoch ids. An active that is
 reverted with its memory forks an epoch under one id, which only the last rule guards against.
+The wrong page is new with this fix. It was kept, since the loss that it mends needs no machine to go back with its memory. Not tried: keeping in the map the log's hash at the start of each epoch, which the entry's log could confirm.
 Expected to fail: `a_set_aside_copy_that_has_lost_its_root_supplies_its_pages`, and, since a forcing passes that rule, `a_copy_supplies_no_page_of_an_active_that_went_back_with_its_memory`.

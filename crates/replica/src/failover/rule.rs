@@ -59,9 +59,9 @@ pub enum WaitReason {
     WatchBroke,
     #[error(
         "it was forced on twice, with different copies, and nothing tells which came later. \
-         Forcing keeps the mail of the nodes named here, and sets the other copies aside. To keep \
-         the others' mail instead, if no copy has moved since, stop the named nodes, move this \
-         database's folder out of their data folders, and start them"
+         Forcing keeps the mail of the nodes named here, and sets any other copy aside. If there \
+         is another, whose mail you want instead, and no copy has moved since: stop the named \
+         nodes, move this database's folder out of their data folders, and start them"
     )]
     TwoTimelines,
 }
@@ -144,11 +144,12 @@ pub fn judge(
     }
 
     let chain = chain::best(heard, assignment.published_epoch);
-    if let Some(holders) = unordered_timeline(&chain, assignment.published_epoch, heard) {
+    let noted_commit = assignment.known_commit(noted_commit);
+    let published = assignment.published_epoch;
+    if let Some(holders) = unordered_timeline(&chain, published, noted_commit.timeline, heard) {
         return wait(WaitReason::TwoTimelines, holders);
     }
     let (epoch, end) = end_of(&chain);
-    let noted_commit = assignment.known_commit(noted_commit);
     if epoch < assignment.published_epoch || end < known_commit(&chain, noted_commit, heard) {
         return wait(WaitReason::LostLog, silent);
     }
@@ -169,7 +170,12 @@ pub fn judge(
 ///
 /// Each timeline is a gap above the last that its copies knew, so a higher one need not be later.
 /// It is, if the record names it, or if two copies have it and the record does not name the other.
-fn unordered_timeline(chain: &[Run], published: Epoch, heard: &Heard) -> Option<Vec<NodeId>> {
+fn unordered_timeline(
+    chain: &[Run],
+    published: Epoch,
+    noted: Epoch,
+    heard: &Heard,
+) -> Option<Vec<NodeId>> {
     let is_on_chain =
         |run: &Run| (chain.iter()).any(|it| [it.epoch, it.parent].contains(&run.epoch));
     let kept = heard
@@ -186,7 +192,10 @@ fn unordered_timeline(chain: &[Run], published: Epoch, heard: &Heard) -> Option<
             && (holders.len() < 2 || its.timeline <= published)
     };
     // The other's copies have no voice if this timeline's have moved, but the record speaks for them.
-    let is_passed_by = |run: &Run| run.parent < published && published < run.epoch;
+    // A forcing that went on from an earlier epoch of the record's timeline knew of that.
+    let is_noted = noted <= published && !published.starts_timeline(noted);
+    let recorded = if is_noted { noted } else { published };
+    let is_passed_by = |run: &Run| run.parent < recorded && published < run.epoch;
     let is_record_rival = published.starts_timeline(Epoch(0)) && chain.iter().any(is_passed_by);
     (published < timeline && (is_record_rival || heard.values().any(is_rival))).then_some(holders)
 }
@@ -303,7 +312,11 @@ mod tests {
                 ..Assignment::new([0, 1, 2].map(NodeId).into())
             };
             let heard = (0..).map(NodeId).zip(logs.map(Standing::clone)).collect();
-            let waiting = judge(&claim, NotedCommit::default(), &heard).err()?;
+            let noted = NotedCommit {
+                timeline: Epoch(published.min(low)),
+                ..NotedCommit::default()
+            };
+            let waiting = judge(&claim, noted, &heard).err()?;
             assert_eq!(waiting.reason, WaitReason::TwoTimelines);
             Some(waiting.nodes.len())
         };
@@ -314,6 +327,7 @@ mod tests {
         assert_eq!(awaited(0, [&lower, &higher, &higher]), None);
         assert_eq!(awaited(high, [&lower, &lower, &higher]), None);
         assert_eq!(awaited(low, [&lower, &lower, &heir]), None);
+        assert_eq!(awaited(low + 1, [&heir, &heir, &heir]), None);
     }
 
     #[test]
