@@ -232,3 +232,14 @@ fn a_diverged_copy_is_replaced_though_the_only_passive_has_died_under_load() {
         assert_delivers_within(&mut cluster, active, 8 * SECOND);
     }
 }
+
+// Known issue, expected to fail: it gets a minute to supply the page, and the searches allow 30 s.
+#[test]
+#[should_panic(expected = "the diverged copy stays")]
+fn a_diverged_copy_is_replaced_within_30_s_though_no_copy_has_a_page() {
+    let (mut cluster, [dead, ..], page) = lose_a_page_unnoticed(0);
+    rot_page(&cluster, dead, page);
+    cluster.start(dead);
+    let is_replaced = cluster.run_until(30 * SECOND, |it| is_set_aside(it, dead));
+    assert!(is_replaced, "the diverged copy stays");
+}

@@ -73,3 +73,56 @@ fn a_forced_database_goes_on_after_a_restore_once_all_three_copies_answer() {
     assert_delivers_within(&mut cluster, active, 3 * SECOND);
     cluster.finish();
 }
+
+/// Two logs have a hole each, and are whole between them. One is forced on without the other, and
+/// dies before it publishes. Then all three start.
+fn interrupt_a_forcing_that_cut_at_a_hole() -> (Cluster, NodeId) {
+    let (mut cluster, [first, second, stale]) = super::forcing::start(0);
+    cluster.set_load(false);
+    cluster.run_for(2 * SECOND);
+    cluster.save(&NODES);
+    cluster.kill(stale);
+    let holes = [first, second].map(|node| {
+        let hole = cluster.replica(first).store().end().position;
+        (0..10).for_each(|_| _ = cluster.deliver(first).unwrap());
+        (node, hole)
+    });
+    cluster.run_for(PROMPT);
+    let ring = cluster.replica(first).store().config().log_bytes;
+    for (node, hole) in holes {
+        cluster.kill(node);
+        let log = cluster.file(candor_disk::FileKind::Log);
+        cluster.disk(node).flip_bit_at(log, hole.0 % ring).unwrap();
+    }
+    [first, stale].into_iter().for_each(|it| cluster.start(it));
+    cluster.run_for(4 * SECOND);
+    let loss = cluster.loss().expect("it waits");
+    cluster.force(&loss);
+    assert!(cluster.run_until(5 * SECOND, |it| {
+        let store = it.replica(first).store();
+        store.timeline() > loss.kept_epoch && store.durable() == store.end().position
+    }));
+    [first, stale].into_iter().for_each(|it| cluster.kill(it));
+    assert_eq!(cluster.assignment().published_epoch, loss.published_epoch);
+    NODES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(8 * SECOND);
+    (cluster, first)
+}
+
+// Known issue, expected to fail: the order has cut the log that would fill the other's hole.
+#[test]
+#[should_panic(expected = "it waits for a second order")]
+fn an_interrupted_forcing_goes_on_when_a_longer_log_with_a_hole_returns() {
+    let (cluster, _) = interrupt_a_forcing_that_cut_at_a_hole();
+    assert!(cluster.active().is_some(), "it waits for a second order");
+}
+
+#[test]
+fn a_second_order_ends_the_wait_after_an_interrupted_forcing() {
+    let (mut cluster, node) = interrupt_a_forcing_that_cut_at_a_hole();
+    let waiting = cluster.status(node).unwrap().waiting.unwrap();
+    assert_eq!(waiting.reason, WaitReason::LostLog);
+    let loss = cluster.loss().expect("it can be forced");
+    super::forcing::force(&mut cluster, &loss);
+    cluster.finish();
+}

@@ -1,0 +1,9 @@
+# An interrupted forcing needed a second order
+
+**Found by** the simulator: `forced`, seed 28,104,994, "hang: not healthy under load". All three copies answered, and waited with "the copies that answer have lost committed log".
+
+**Cause.** Two logs had holes, and were whole between them. One was forced on without the other. It opened its epoch, which cut its log at the first hole, and did not get to publish. Then the other returned. Its log is longer, so it is the best, but nothing fills its hole any more. The order covered neither that log nor so late an attempt, and the simulator's operator stops with the faults. With a second order, as an experiment, every check passes.
+
+**Open.** No fix was tried: going on would give up commits without an order. Give it again. The log that was cut is in `set-aside/`, but a failover does not read it there. The search is unchanged, so this seed fails.
+
+**Tests.** `an_interrupted_forcing_goes_on_when_a_longer_log_with_a_hole_returns`, expected to fail, and `a_second_order_ends_the_wait_after_an_interrupted_forcing`.
