@@ -174,3 +174,4 @@ These four mends were made by the one who checked. A third person has since chec
 | † The simulator's copies read what their node has set aside, until its disk is replaced. Its check of sources allows that one in a cluster with an operator | [Repair does so](bugs/repair-did-not-read-what-was-set-aside.md). Checked by another: no other cluster may set a copy aside, and the checks of pages and of clients are unchanged |
 | `a_paused_active_finishes_no_move_whose_new_copy_has_gone_since` and `a_fork_supplies_no_page_that_merely_has_the_same_version` share their steps with new tests | Only moved, by the one who checked the rows above. The same seeds, steps and assertions |
 | `test_postfix_takes_submission_by_every_kind_of_login…` lets Postfix's queue empty before it restarts a node | It failed once with a message twice. The restart had killed the node between saving and the `250`, so Postfix sent it again, as LMTP demands. The test is about logins, and asserts the same. Not yet checked by another |
+| The simulator's checker lets a change in doubt tell its folder's id, if no answer in that history has | [A false verdict](bugs/checker-did-not-know-a-selected-folder.md). Every later answer must agree with that id. Not yet checked by another |

@@ -180,6 +180,9 @@ impl Partial {
             let is_over = |it: &Entry| it.ended.is_none() && it.timeline < entry.timeline;
             next.unplaced.retain(|&other| !is_over(&entries[other]));
             let ends_others = next.unplaced.len() + 1 < self.unplaced.len();
+            if let (None, Some(id)) = (&entry.ended, entry.selected) {
+                next.mailbox.learn_id(entry.place, id);
+            }
             let told = next.mailbox.apply(entry.place, entry.selected, &entry.deed);
             let is_valid = (entry.validity).is_none_or(|told| next.mailbox.confirm(told));
             match &entry.ended {
@@ -204,6 +207,9 @@ impl Partial {
 
 #[cfg(test)]
 mod tests {
+    use candor_mail::Flags;
+
+    use super::super::mail::{Mail, Marks};
     use super::*;
 
     fn check_skips_of(uids: [u32; 2]) {
@@ -227,6 +233,35 @@ mod tests {
             }),
         };
         check_skips(0, &uids.map(entry));
+    }
+
+    #[test]
+    fn a_change_in_doubt_can_take_effect_though_the_opening_of_its_folder_was_given_up() {
+        let entry = |second, selected, deed, told: Option<Told>| Entry {
+            errand: second,
+            timeline: Epoch(0),
+            place: Place::Inbox,
+            selected,
+            deed,
+            began: Duration::from_secs(second),
+            ended: told.map(|it| (Duration::from_secs(second), it)),
+            left: Duration::from_secs(second),
+            validity: None,
+        };
+        let (number, bytes) = (1, 1);
+        let (mail, marks) = (Mail { number, bytes }, Marks(Flags::DELETED));
+        let (uids, uid_next) = (Vec::new(), 2);
+        let mut entries = [
+            entry(
+                1,
+                None,
+                Deed::Append { mail, marks },
+                Some(Told::Appended(1)),
+            ),
+            entry(2, Some(FolderId(7)), Deed::Expunge, None),
+            entry(3, None, Deed::Open, Some(Told::Opened { uids, uid_next })),
+        ];
+        assert_eq!(check(0, &mut entries), 1);
     }
 
     #[test]

@@ -170,6 +170,16 @@ impl Mailbox {
         (known == validity || is_raised) && self.vacated.get(&told.place) <= Some(&validity)
     }
 
+    /// The answer that told a client this id may have gone with a timeline.
+    pub fn learn_id(&mut self, place: Place, FolderId(id): FolderId) {
+        if let Some(folder) = self.folders.get_mut(&place)
+            && folder.id.is_none()
+            && self.ids.insert(id)
+        {
+            folder.id = Some(id);
+        }
+    }
+
     fn vacate(&mut self, place: Place) -> Option<Folder> {
         let folder = self.folders.remove(&place)?;
         let highest = self.vacated.entry(place).or_default();
