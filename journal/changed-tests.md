@@ -172,6 +172,9 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_lost_message_is_given_up_with_consent_and_the_archive_goes_on` also demands that `status` and `incidents` [say what was given up](bugs/given-up-pages-were-called-repaired.md). `test_a_user_gets_back_what_is_gone_and_nothing_else` demands more of its last refusal. The published shape has `pages_given_up` | Only added assertions, after all the steps. Checked by another: stricter |
 | † No longer expected to fail: `a_page_is_found_that_only_an_old_set_with_a_hole_can_supply`, `an_owner_of_a_timeline_that_was_given_up_gives_nothing_to_an_earlier_one`, `a_new_timeline_raises_the_uid_validity_of_an_account_that_is_ahead_of_the_clock` and `a_new_timeline_repeats_no_uid_validity_that_was_just_ahead_of_it` | Their bugs were fixed. Checked by another: the same steps, and the second and the last demand more |
 | † The simulator's copies read what their node has set aside, until its disk is replaced. Its check of sources allows that one in a cluster with an operator | [Repair does so](bugs/repair-did-not-read-what-was-set-aside.md). Checked by another: no other cluster may set a copy aside, and the checks of pages and of clients are unchanged |
-| `a_paused_active_finishes_no_move_whose_new_copy_has_gone_since` and `a_fork_supplies_no_page_that_merely_has_the_same_version` share their steps with new tests | Only moved, by the one who checked the rows above. The same seeds, steps and assertions |
-| `test_postfix_takes_submission_by_every_kind_of_login…` lets Postfix's queue empty before it restarts a node | It failed once with a message twice. The restart had killed the node between saving and the `250`, so Postfix sent it again, as LMTP demands. The test is about logins, and asserts the same. Not yet checked by another |
-| The simulator's checker lets a change in doubt tell its folder's id, if no answer in that history has | [A false verdict](bugs/checker-did-not-know-a-selected-folder.md). Every later answer must agree with that id. Not yet checked by another |
+| `a_paused_active_finishes_no_move_whose_new_copy_has_gone_since` and `a_fork_supplies_no_page_that_merely_has_the_same_version` share their steps with new tests | Only moved, by the one who checked the rows above. The same seeds, steps and assertions. Checked by another: as strict. That one's tightenings in the rows above only demand more |
+| `test_postfix_takes_submission_by_every_kind_of_login…` lets Postfix's queue empty before it restarts a node | It failed once with a message twice. The restart had killed the node between saving and the `250`, so Postfix sent it again, as LMTP demands. The test is about logins, and asserts the same. Checked by another: as strict. The same logins, and still exactly five messages |
+| The simulator's checker lets a change in doubt tell its folder's id, if no answer in that history has | [A false verdict](bugs/checker-did-not-know-a-selected-folder.md). Every later answer must agree with that id. Checked by another: it acts only on an id whose telling a forcing gave up, so all other histories are judged as before. It could excuse one wrong case: such a change reaches another folder of that name, whose own id no answer in that history ever tells |
+| `a_truncated_log_is_noticed_soon_and_once` truncates a second time, and is now `…once_each_time`. `a_page_that_every_copy_has_lost_is_read_from_one_that_was_set_aside` shares its steps with a new test | Checked by another: the first demands more, and the second has the same steps and assertions |
+| `a_node_that_knows_no_archive_takes_no_older_one…` is now `…takes_none_that_the_others_do_not_find`, and goes through the whole joining. The archive's rig answers for two partners | Checked by another: the same three cases and verdicts, and one more |
+| `a_higher_timeline_beats_one_that_it_never_knew…` gives the rule a noted commit, which the rule now reads, and has one more case | Checked by another: the same verdicts, but the cases without a noted commit had gone. The one who checked put them back beside the new ones, which only demands more |

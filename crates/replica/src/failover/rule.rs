@@ -306,28 +306,31 @@ mod tests {
             on(high, &[(1, 1000), (high, 3000)]),
         );
         let heir = on(high, &[(1, 1000), (low, 1500), (high, 3000)]);
-        let awaited = |published, logs: [&Standing; 3]| {
+        let awaited_after = |noted, published, logs: [&Standing; 3]| {
             let claim = Assignment {
                 published_epoch: Epoch(published),
                 ..Assignment::new([0, 1, 2].map(NodeId).into())
             };
             let heard = (0..).map(NodeId).zip(logs.map(Standing::clone)).collect();
             let noted = NotedCommit {
-                timeline: Epoch(published.min(low)),
+                timeline: Epoch(noted),
                 ..NotedCommit::default()
             };
             let waiting = judge(&claim, noted, &heard).err()?;
             assert_eq!(waiting.reason, WaitReason::TwoTimelines);
             Some(waiting.nodes.len())
         };
-        assert_eq!(awaited(low, [&lower, &lower, &higher]), Some(1));
-        assert_eq!(awaited(0, [&lower, &lower, &higher]), Some(1));
-        assert_eq!(awaited(low, [&lower, &higher, &higher]), Some(2));
-        assert_eq!(awaited(low, [&higher, &higher, &higher]), Some(3));
-        assert_eq!(awaited(0, [&lower, &higher, &higher]), None);
-        assert_eq!(awaited(high, [&lower, &lower, &higher]), None);
-        assert_eq!(awaited(low, [&lower, &lower, &heir]), None);
-        assert_eq!(awaited(low + 1, [&heir, &heir, &heir]), None);
+        for noted in [0, low] {
+            let awaited = |published, logs| awaited_after(noted.min(published), published, logs);
+            assert_eq!(awaited(low, [&lower, &lower, &higher]), Some(1));
+            assert_eq!(awaited(0, [&lower, &lower, &higher]), Some(1));
+            assert_eq!(awaited(low, [&lower, &higher, &higher]), Some(2));
+            assert_eq!(awaited(low, [&higher, &higher, &higher]), Some(3));
+            assert_eq!(awaited(0, [&lower, &higher, &higher]), None);
+            assert_eq!(awaited(high, [&lower, &lower, &higher]), None);
+            assert_eq!(awaited(low, [&lower, &lower, &heir]), None);
+        }
+        assert_eq!(awaited_after(low, low + 1, [&heir, &heir, &heir]), None);
     }
 
     #[test]
