@@ -10,3 +10,7 @@ And a user whose entry was back stayed shut out on a node that had since let in 
 **Tests.** `test_a_password_login_tells_a_node_that_the_ldap_entry_is_gone`, and `..._is_back`.
 
 **Cost.** One address in memory for each such account. The list is still each node's own, and ends with its process.
+
+**What the fix missed.** It noted the entry only after the bind, so a slow bind wiped out newer word that the entry was gone.
+Found by the tester of this session's fixes, in session 3. Now it is noted when the search is answered.
+Test: `a_slow_bind_does_not_wipe_out_newer_word_that_the_entry_is_gone`.

@@ -97,8 +97,9 @@ struct Question<'a> {
     was_tried: bool,
     /// A server was ready for the search, whatever became of that.
     was_heard: bool,
-    /// Known once a search has been answered, whatever becomes of the bind.
-    has_entry: Option<bool>,
+    /// Told whether there is an entry as soon as the search is answered. After the bind that may be
+    /// old news.
+    note_entry: &'a (dyn Fn(bool) + Sync),
 }
 
 pub struct Directory {
@@ -238,7 +239,11 @@ impl Directory {
             password,
             was_tried,
             was_heard: false,
-            has_entry: None,
+            note_entry: &|has_entry| match has_entry {
+                true => _ = self.gone.lock().remove(address),
+                false if is_account => _ = self.gone.lock().insert(address.into()),
+                false => {}
+            },
         };
         let (first, mut failures) = (self.preferred.load(Ordering::Relaxed), Vec::new());
         for number in (first..self.servers.len()).chain(0..first) {
@@ -247,11 +252,6 @@ impl Directory {
                 self.ask(&self.servers[number], &mut question),
             );
             let answer = asking.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            match question.has_entry.take() {
-                Some(true) => _ = self.gone.lock().remove(address),
-                Some(false) if is_account => _ = self.gone.lock().insert(address.into()),
-                _ => {}
-            }
             match answer {
                 Ok(outcome) => {
                     self.preferred.store(number, Ordering::Relaxed);
@@ -345,7 +345,7 @@ async fn decide(
         _ => return Err(io::Error::other("the filter does not find one entry alone")),
     };
     let entry = entry.filter(|it| spelling::is_spelled_alike(question.address, &it.values));
-    question.has_entry = Some(entry.is_some());
+    (question.note_entry)(entry.is_some());
     let Some(entry) = entry else {
         return Ok(Outcome::Wrong);
     };
@@ -381,7 +381,7 @@ pub async fn replay(replies: &[u8]) -> Option<Outcome> {
         password: Some(b"secret"),
         was_tried: false,
         was_heard: true,
-        has_entry: None,
+        note_entry: &|_| {},
     };
     decide(&mut connection, "", &mut question).await.ok()
 }

@@ -168,3 +168,35 @@ async fn a_slow_directory_that_takes_no_second_connection_is_no_outage() {
         assert_eq!(directory.check_entry(address).await, Outcome::Wrong);
     }
 }
+
+/// Answers the bind and the search of a new connection.
+async fn answer_search(listener: &TcpListener, has_entry: bool) -> TcpStream {
+    let (mut socket, _) = listener.accept().await.unwrap();
+    for (id, tag) in [(1, 0x61), (2, 0x65)] {
+        assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+        if id == 2 && has_entry {
+            let entry = [0x30, 10, 2, 1, id, 0x64, 5, 4, 1, b'a', 0x30, 0];
+            socket.write_all(&entry).await.unwrap();
+        }
+        let reply = [0x30, 12, 2, 1, id, tag, 7, 10, 1, 0, 4, 0, 4, 0];
+        socket.write_all(&reply).await.unwrap();
+    }
+    socket
+}
+
+#[tokio::test]
+async fn a_slow_bind_does_not_wipe_out_newer_word_that_the_entry_is_gone() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let directory = directory_at(&listener);
+    let meanwhile = async {
+        let mut slow = answer_search(&listener, true).await;
+        assert!(slow.read(&mut [0; 1024]).await.unwrap() > 0);
+        let (outcome, _socket) = tokio::join!(
+            directory.check_entry("a@b"),
+            answer_search(&listener, false)
+        );
+        assert_eq!(outcome, Outcome::Wrong);
+    };
+    tokio::join!(directory.check("a@b", b"guess", true), meanwhile);
+    assert!(directory.gone.lock().contains("a@b"));
+}
