@@ -120,14 +120,17 @@ impl Cases {
     }
 
     /// For a page that is sound again. Without a source, a later version can only be an overwrite.
-    pub fn note_version(&mut self, page: PageId, version: Lsn) {
+    /// That loses nothing if a peer was merely out of reach.
+    pub fn note_version(&mut self, page: PageId, version: Lsn, peers: &[NodeId]) {
         if let Some(Case {
             incident,
             had_no_source: true,
             ..
         }) = self.open.get_mut(&page)
         {
-            incident.is_given_up = incident.source.is_none() && version != incident.fault.expected;
+            incident.is_given_up = incident.source.is_none()
+                && version != incident.fault.expected
+                && peers.iter().all(|peer| incident.refused.contains_key(peer));
         }
     }
 
@@ -167,5 +170,42 @@ impl Cases {
             .into_iter()
             .filter_map(|page| self.close(page, now))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use candor_disk::{DatabaseId, FileId, FileKind};
+    use candor_store::{Epoch, Position};
+
+    use super::*;
+
+    #[test]
+    fn an_overwritten_page_was_given_up_only_if_every_peer_had_failed_it() {
+        let (page, peers, now) = (PageId(9), [NodeId(2), NodeId(3)], Duration::ZERO);
+        let version = |position| Lsn {
+            epoch: Epoch(1),
+            position: Position(position),
+        };
+        for (asked, given_up) in [(0, 0), (1, 0), (2, 1)] {
+            let fault = PageFault {
+                file: FileId {
+                    database: DatabaseId(0),
+                    kind: FileKind::Pages,
+                },
+                page,
+                expected: version(2),
+                damage: Damage::Stale { found: version(1) },
+            };
+            let mut cases = Cases::default();
+            cases.open(fault, now);
+            cases.unsolved(page, now);
+            for &peer in &peers[..asked] {
+                cases.refuse(page, peer, SourceFailure::Damaged);
+            }
+            cases.note_version(page, version(3), &peers);
+            cases.close(page, now);
+            assert_eq!(cases.counts.pages_given_up, given_up, "{asked} asked");
+        }
     }
 }

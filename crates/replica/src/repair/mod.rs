@@ -183,7 +183,11 @@ impl Repair {
         if cx.store.pending().is_empty() {
             cx.store.forget_borrowed_records();
         }
-        cx.cases.note_version(page, cx.store.version(page));
+        // Until then it does not know its peers.
+        if cx.coordinator.known.is_some() {
+            let (version, peers) = (cx.store.version(page), cx.peers());
+            cx.cases.note_version(page, version, &peers);
+        }
         cx.actions.extend(cx.cases.close(page, cx.now));
     }
 
