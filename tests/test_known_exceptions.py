@@ -7,6 +7,7 @@ import unittest
 import test_behind_long_changes
 import test_sieve
 from harness import mail
+from harness.archive import ArchiveCase, moment
 from harness.case import ClusterCase
 from harness.clock import HOUR, Clock
 from harness.cluster import address
@@ -166,3 +167,24 @@ class PutOffRedirect(test_sieve.SieveCase):
     @unittest.expectedFailure
     def test_a_redirect_that_is_put_off_for_five_hours_is_sent_in_the_end(self):
         self.assertTrue(self.relay.taken)
+
+
+class RestoredFolderIsRenamed(ArchiveCase):
+    def setUp(self):
+        super().setUp()
+        self.start(databases=1, users=1)
+        self.deliver([USER])
+        self.flush()
+        with contextlib.closing(self.cluster.living().imap(USER)) as session:
+            session.ok("CREATE Old")
+            then = moment()
+            for command in ("DELETE Old", "RENAME Old New"):
+                session.ok(command)
+                result = self.cluster.command("user restore", USER, "--at", then)
+                self.assertEqual(result.returncode, 0, result.stderr)
+        self.names = set(self.mailbox(USER))
+
+    # Known issue: nothing records which folder a restore has made for which.
+    @unittest.expectedFailure
+    def test_a_second_restore_does_not_make_a_renamed_folder_again(self):
+        self.assertEqual(self.names, {"INBOX", "New"})

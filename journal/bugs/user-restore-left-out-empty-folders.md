@@ -12,3 +12,12 @@
 
 **Beside it.** In a cluster that `candor restore` made, `user restore` refuses earlier times, since it reads only the cluster's own history.
 It gave no wrong mailbox, but said that the archive had nothing from then. Now it says where to look.
+
+**What the fix missed.** Found by the tester of this session's fixes, in session 3.
+
+- Near the limit on folders, the empty ones took the last places, and no mail came back. Now those with mail, and their parents, come first.
+  Test: `folders_with_mail_and_their_parents_are_made_before_empty_ones`.
+- A `\Trash` that the user had replaced came back as a second one. Now a folder gets no uses back if another has one of them, unless the account had been deleted.
+  Test: `a_folder_does_not_get_back_a_use_that_another_has_now`.
+- **Open.** If a restored folder is renamed, a second run makes it again, empty. It has a new id, and nothing records what it was made for, so it looks like any
+  new folder. No mail is doubled. Test: `test_a_second_restore_does_not_make_a_renamed_folder_again`, expected to fail.

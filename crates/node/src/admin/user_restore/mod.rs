@@ -8,7 +8,7 @@
 mod fenced;
 mod reader;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
@@ -16,7 +16,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use candor_archive::{ArchiveError, UnixMs};
 use candor_mail::{Account, Address, Answer, Change, Folder, Offline, Query, Refusal};
-use candor_mail::{InternalDate, Revival, ScriptEdit};
+use candor_mail::{InternalDate, Revival, SEPARATOR, ScriptEdit, Uses};
 use candor_protocol::intake::{Budget, Intake, Target};
 use serde::{Deserialize, Serialize};
 
@@ -148,12 +148,14 @@ async fn restore(
     let gone = find_gone((&mut then, &old), (&mut now, &present)).await?;
     let is_same_timeline = timeline == service.timeline();
     let budget = Budget::default();
-    for folder in &old.folders {
+    for folder in those_with_mail_first(&old.folders, &gone) {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
         let name = match find_again(folder, &old, &present, is_same_timeline) {
             Some(renamed) if !is_made_anew => &renamed.name,
             _ => {
-                let is_new = create_folder(&service, &user, folder, &old, done.account_created);
+                let uses = uses_of(folder, &old, &present, is_made_anew);
+                let is_new_account = done.account_created;
+                let is_new = create_folder(&service, &user, folder, uses, &old, is_new_account);
                 match is_new.await {
                     // It must not keep other folders' mail from coming back.
                     Err(ApiError::Refused(why)) if messages.is_empty() && !why.is_temporary() => {
@@ -215,6 +217,20 @@ async fn restore(
     Ok(done)
 }
 
+/// Empty folders must not take an account's last places. A parent stays ahead of its child, which
+/// would make it without its use and subscription.
+fn those_with_mail_first<'i>(folders: &'i [Folder], gone: &[&Message]) -> Vec<&'i Folder> {
+    let with_mail = BTreeSet::from_iter(gone.iter().map(|it| it.folder.0));
+    let mut needed = BTreeSet::new();
+    for Folder { name, .. } in folders.iter().filter(|it| with_mail.contains(&it.id.0)) {
+        needed.extend(name.match_indices(SEPARATOR).map(|(end, _)| &name[..end]));
+        needed.insert(name);
+    }
+    let mut folders = Vec::from_iter(folders);
+    folders.sort_by_key(|it| !needed.contains(it.name.as_str()));
+    folders
+}
+
 /// The same folder as it is now, whatever its name.
 fn find_again<'i>(
     folder: &Folder,
@@ -266,17 +282,27 @@ async fn find_gone<'i>(
     Ok(gone)
 }
 
+/// None, if the user has since chosen another folder for that.
+fn uses_of(folder: &Folder, old: &Inventory, present: &Inventory, is_made_anew: bool) -> Uses {
+    let listed = old.names.iter().find(|it| it.name == folder.name);
+    let uses = listed.map(|it| it.uses).unwrap_or_default();
+    match !is_made_anew && present.names.iter().any(|it| it.uses.has(uses)) {
+        true => Uses::NONE,
+        false => uses,
+    }
+}
+
 /// Returns false if there is one of that name.
 async fn create_folder(
     service: &Fenced,
     user: &Address,
     folder: &Folder,
+    uses: Uses,
     old: &Inventory,
     is_new_account: bool,
 ) -> Result<bool, ApiError> {
     let name = || folder.name.clone();
     let listed = old.names.iter().find(|it| it.name == folder.name);
-    let uses = listed.map(|it| it.uses).unwrap_or_default();
     let is_new = match service
         .change(user, Change::CreateFolder { name: name(), uses })
         .await
@@ -294,7 +320,7 @@ async fn create_folder(
 
 #[cfg(test)]
 mod tests {
-    use candor_mail::{Flags, FolderId, ModSeq, Uid, UidValidity};
+    use candor_mail::{Flags, FolderId, ListedName, ModSeq, Uid, UidValidity};
 
     use super::*;
 
@@ -329,6 +355,36 @@ mod tests {
             folders: vec![folder],
             messages: [((id.0, uid), message)].into(),
         }
+    }
+
+    #[test]
+    fn folders_with_mail_and_their_parents_are_made_before_empty_ones() {
+        let old = inventory("", 100);
+        let folders = [(4, "A"), (5, "B"), (6, "B/A"), (7, "B/Mail")].map(|(id, name)| Folder {
+            id: FolderId(id),
+            name: name.into(),
+            ..old.folders[0].clone()
+        });
+        let ordered = those_with_mail_first(&folders, &Vec::from_iter(old.messages.values()));
+        let names = Vec::from_iter(ordered.iter().map(|it| &it.name));
+        assert_eq!(names, ["B", "B/Mail", "A", "B/A"]);
+    }
+
+    #[test]
+    fn a_folder_does_not_get_back_a_use_that_another_has_now() {
+        let with_use = |name: &str, uses| Inventory {
+            names: vec![ListedName {
+                name: name.into(),
+                is_folder: true,
+                is_subscribed: false,
+                uses,
+            }],
+            ..inventory(name, 100)
+        };
+        let old = with_use("Bin", Uses::TRASH);
+        let beside = |uses| uses_of(&old.folders[0], &old, &with_use("New", uses), false);
+        assert_eq!(beside(Uses::SENT), Uses::TRASH);
+        assert_eq!(beside(Uses::TRASH), Uses::NONE);
     }
 
     #[test]
