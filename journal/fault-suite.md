@@ -26,7 +26,16 @@ documents, without sight of the code. The table counts the first 38 bugs. [bugs/
 - Defences hide each other. With the sync or the distrust of restarted disks switched off, the commit positions
   noted in etcd still stopped the loss, so those sabotage tests take etcd down first.
 
-**The last search of fresh seeds** had an hour on a busy machine. That is far from the 100,000 of `cluster`, and 20,000 each of `forced` and `moving`, that should pass.
+**The last search of fresh seeds** had the idle time of a busy machine. That is far from the 100,000 of `cluster`, and 20,000 each of `forced` and `moving`, that should pass.
+None of its failures lost mail.
+
+| search | on 150d936, from 28,000,000 | near be4b688, from 28,100,000 | failed, and fixed | still fails |
+|---|---|---|---|---|
+| `cluster` | over 2,000 | 6,250 | | [28,101,169](bugs/two-stray-roots-close-an-empty-copy.md) |
+| `moving` | under 2,000 | 6,500 | [28,000,229](bugs/paused-active-finished-a-move-on-old-word.md) | [28,102,651](bugs/two-stray-roots-close-an-empty-copy.md) |
+| `forced` | under 2,000 | 10,750 | [28,001,633](bugs/diverged-copy-kept-an-active-in-doubt.md), [28,107,376](bugs/checker-did-not-know-a-selected-folder.md) | [28,103,401](bugs/diverged-copy-outlasted-the-search.md), [28,104,994](bugs/interrupted-forcing-needed-a-second-order.md), and 28,110,301, which also waits after an interrupted forcing, and was not traced further |
+
+The search before it:
 
 | search | on ca4d6e9 | on 63411c4 | failed |
 |---|---|---|---|
