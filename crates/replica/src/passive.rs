@@ -313,7 +313,7 @@ impl Passive {
 
     pub fn remedy(&mut self, cx: &mut Context, session: Session, remedy: Remedy) {
         if !matches!(self.stage, Stage::Offered(offered, _) if offered == session) {
-            return;
+            return cx.send(self.leader, Message::Lost { session });
         }
         cx.trusted = false;
         let is_confirmed = cx.coordinator.is_fresh(cx.now)

@@ -146,3 +146,20 @@ impl Active {
 fn awaits_read_back(cx: &Context) -> bool {
     !(cx.store.unconfirmed() - cx.store.pending()).is_subset(cx.store.rejected())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Action;
+    use crate::passive::Passive;
+
+    #[test]
+    fn a_copy_tells_its_leader_that_a_diverged_session_is_over() {
+        let (mut cx, leader) = (Context::of_new_copy(), NodeId(1));
+        cx.up.insert(leader);
+        let mut passive = Passive::new(leader, Epoch(1), cx.instance, cx.now);
+        passive.remedy(&mut cx, Session(7), Remedy::SetAside);
+        let sent = cx.actions.pop_back();
+        assert!(matches!(sent, Some(Action::Send(_, Message::Lost { .. }))));
+    }
+}
