@@ -10,6 +10,8 @@ When the others returned they put their placement into etcd, and the database wa
 **A miss,** found by the tester of upgrades. A database that an earlier release had forced kept its low number. Now an active raises it as it publishes, unless the cluster came from an archive
 or a move is closing (`the_placement_of_an_earlier_releases_forcing_is_raised_once`). The whole case needs an earlier build, so no test here has it.
 
+That doubled the number if a timeline's claim had to be repeated, as the next tester found. Now a number that was raised once stays. It is still too late if the missing nodes return at the upgrade's own start.
+
 **Test.** The simulator's `copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back`. The model has no forcing.
 
 **Cost.** A forced database looks as if its copies had moved. So `node remove` of a silent node verifies it first, and its nodes save a placement.

@@ -205,7 +205,10 @@ impl Assignment {
     /// order of that timeline's own placements.
     pub(crate) fn outnumber_placements_before(&mut self, timeline: Epoch) {
         let least = u64::from(timeline.0) * VERSIONS_PER_EPOCH;
-        if self.placement_number < least && self.closing.is_none() {
+        // A claim that had to be repeated has raised it by an epoch just below the timeline's.
+        let is_raised =
+            self.placement_number >= u64::from(Epoch::TIMELINE_GAP) * VERSIONS_PER_EPOCH;
+        if !is_raised && self.closing.is_none() {
             self.placement_number += least;
         }
     }
@@ -288,6 +291,9 @@ mod tests {
             (0..2).for_each(|_| record.outnumber_placements_before(timeline));
             assert_eq!(record.placement_number, expected);
         }
+        let mut repeated = forced.clone();
+        repeated.outnumber_placements_before(Epoch(forced.epoch.0 + 1));
+        assert_eq!(repeated.placement_number, forced.placement_number);
     }
 
     #[test]
