@@ -18,3 +18,7 @@ IMAP sends as 0x80. It now takes the two for equal. The check after a pass, if i
 
 **Tests.** `new_files_get_their_uids_in_dovecots_order`, `a_uid_that_was_guessed_wrong_is_noticed_though_date_and_size_agree`,
 `a_uid_that_was_guessed_wrong_is_noticed_though_the_next_one_is_expunged`, `a_message_is_the_same_though_imap_replaces_its_nul`.
+
+**A new bug of that fix,** found by the rerun of the round's proofs, in session 3. Two passes and the last over 20,000 messages that look alike took 88 s, not 7. Nothing was quadratic:
+each message was one request to the cluster. They are now read in batches, and it takes 8 s. A folder that a broken pass has left closed still gives them one by one.
+Test: `messages_that_look_alike_are_not_asked_for_one_by_one`.

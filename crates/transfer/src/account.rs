@@ -241,6 +241,18 @@ impl<S: MailService> Source for Account<S> {
 
     async fn read(&mut self, wanted: &[Summary]) -> Result<Vec<Mail>> {
         let (folder, is_closed) = self.listed.expect("a folder is listed before it is read");
+        self.read_from(folder, is_closed, wanted).await
+    }
+}
+
+impl<S: MailService> Account<S> {
+    /// Those that have not been expunged.
+    pub(crate) async fn read_from(
+        &self,
+        folder: FolderId,
+        is_closed: bool,
+        wanted: &[Summary],
+    ) -> Result<Vec<Mail>> {
         let (mut uids, mut mails) = (UidSet::from_iter(wanted.iter().map(|it| it.uid.0)), vec![]);
         // A closed folder gives its messages only one by one.
         if is_closed {

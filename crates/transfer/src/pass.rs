@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use candor_mail::{Answer, Change, FolderOrigin, ListedName, ModSeq, Phase, Step, Uses};
-use candor_mail::{FolderId, Packed, Uid, UidValidity, Update};
+use candor_mail::{Uid, UidValidity, Update};
 use candor_protocol::MailService;
 
 use crate::account::folder_names;
@@ -137,7 +137,7 @@ impl Pass<'_> {
         let inventory = steps.account.inventory(id).await?;
         let delta = async {
             let delta = self.delta(&listing, &inventory, last.uid_next)?;
-            check_same_content(source, &steps.account, id, &delta.doubtful, &inventory).await?;
+            check_same_content(source, &steps.account, &here, &delta.doubtful, &inventory).await?;
             Ok(delta)
         };
         let mut delta = match delta.await {
@@ -273,7 +273,7 @@ async fn examine<S: MailService>(
             })
         };
         let doubtful = Vec::from_iter(listing.messages.iter().filter(is_doubtful).cloned());
-        let is_same = match check_same_content(source, account, id, &doubtful, &inventory).await {
+        let is_same = match check_same_content(source, account, here, &doubtful, &inventory).await {
             Err(Error::Diverged(_)) => false,
             same => same.map(|()| true)?,
         };
@@ -291,16 +291,25 @@ async fn examine<S: MailService>(
 async fn check_same_content<S: MailService>(
     source: &mut impl Source,
     account: &Account<S>,
-    folder: FolderId,
+    here: &FolderOrigin,
     mut doubtful: &[Summary],
     inventory: &[Summary],
 ) -> Result<()> {
+    let is_closed = here.transfer.is_some_and(|it| it.phase != Phase::Whole);
     while let batch @ [_, ..] = take_batch(&mut doubtful) {
-        for mail in source.read(batch).await? {
-            let here = find(inventory, mail.summary.uid).expect("only what is here is doubted");
-            let content = account.content(folder, here, &Packed::default()).await?;
-            if !content.is_some_and(|it| is_same_message(&it, &mail.content)) {
-                let why = format!("the source's UID {} is another message now", here.uid.0);
+        let mails = source.read(batch).await?;
+        let ours = Vec::from_iter(
+            batch
+                .iter()
+                .filter_map(|it| find(inventory, it.uid))
+                .cloned(),
+        );
+        let ours = account.read_from(here.folder.id, is_closed, &ours).await?;
+        let ours = BTreeMap::from_iter(ours.into_iter().map(|it| (it.summary.uid, it.content)));
+        for mail in mails {
+            let uid = mail.summary.uid;
+            if !(ours.get(&uid)).is_some_and(|it| is_same_message(it, &mail.content)) {
+                let why = format!("the source's UID {} is another message now", uid.0);
                 return Err(Error::Diverged(why));
             }
         }

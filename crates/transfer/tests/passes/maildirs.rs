@@ -178,6 +178,20 @@ async fn a_message_is_the_same_though_imap_replaces_its_nul() {
 }
 
 #[tokio::test]
+async fn messages_that_look_alike_are_not_asked_for_one_by_one() {
+    let (maildir, target) = (Maildir::new(), Store::new());
+    for name in (100..300).map(|it| format!("new/{it}.a")) {
+        maildir.put(&name, name.as_bytes());
+        let file = fs::File::open(maildir.path(&name)).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    pass(&mut maildir.source(), &target).await.unwrap();
+    target.calls.store(0, Relaxed);
+    pass(&mut maildir.source(), &target).await.unwrap();
+    assert!(target.calls.load(Relaxed) < 50, "{:?}", target.calls);
+}
+
+#[tokio::test]
 async fn no_link_leads_out_of_a_maildir() {
     let other = Maildir::new();
     for (link, target) in [

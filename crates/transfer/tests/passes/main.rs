@@ -29,10 +29,12 @@ const EXACT: Strictness = Strictness {
 struct Store {
     mail: LocalMail,
     changes_left: Arc<AtomicI64>,
+    calls: Arc<AtomicI64>,
 }
 
 impl MailService for Store {
     async fn call(&self, request: Request) -> std::result::Result<Reply, Refusal> {
+        self.calls.fetch_add(1, Relaxed);
         if matches!(request.operation, Operation::Change(_)) {
             if self.changes_left.fetch_sub(1, Relaxed) <= 0 {
                 return Err(Refusal::Invalid("killed".into()));
@@ -52,6 +54,7 @@ impl Store {
         let store = Self {
             mail: LocalMail::new(),
             changes_left: Arc::new(i64::MAX.into()),
+            calls: Arc::default(),
         };
         let account = candor_mail::Account {
             password_hash: "hash".into(),
