@@ -17,7 +17,9 @@ It gave no wrong mailbox, but said that the archive had nothing from then. Now i
 
 - Near the limit on folders, the empty ones took the last places, and no mail came back. Now those with mail, and their parents, come first.
   Test: `folders_with_mail_and_their_parents_are_made_before_empty_ones`.
-- A `\Trash` that the user had replaced came back as a second one. Now a folder gets no uses back if another has one of them, unless the account had been deleted.
+- A `\Trash` that the user had replaced came back as a second one. Now a folder does not get back a use that another has gained since, unless the account had been deleted.
   Test: `a_folder_does_not_get_back_a_use_that_another_has_now`.
+- At first that dropped all of a folder's uses if one was shared, even if it always had been, as by Dovecot's "Sent" and "Sent Messages". Found by the tester of the last fixes, in session 3.
+  Test: `a_folder_gets_back_a_use_that_another_had_all_along`.
 - **Open.** If a restored folder is renamed, a second run makes it again, empty. It has a new id, and nothing records what it was made for, so it looks like any
   new folder. No mail is doubled. Test: `test_a_second_restore_does_not_make_a_renamed_folder_again`, expected to fail.

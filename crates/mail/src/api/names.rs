@@ -38,6 +38,10 @@ impl Uses {
     pub fn with(self, more: Self) -> Self {
         Self(self.0 | more.0)
     }
+
+    pub fn without(self, less: Self) -> Self {
+        Self(self.0 & !less.0)
+    }
 }
 
 /// The one spelling that is stored: in Unicode's composed form, and with INBOX in upper case, as a

@@ -7,6 +7,8 @@
 
 mod fenced;
 mod reader;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -282,14 +284,20 @@ async fn find_gone<'i>(
     Ok(gone)
 }
 
-/// None, if the user has since chosen another folder for that.
+/// Without those for which the user has since chosen another folder.
 fn uses_of(folder: &Folder, old: &Inventory, present: &Inventory, is_made_anew: bool) -> Uses {
-    let listed = old.names.iter().find(|it| it.name == folder.name);
-    let uses = listed.map(|it| it.uses).unwrap_or_default();
-    match !is_made_anew && present.names.iter().any(|it| it.uses.has(uses)) {
-        true => Uses::NONE,
-        false => uses,
+    let uses_then = |name: &str| {
+        let listed = old.names.iter().find(|it| it.name == name);
+        listed.map(|it| it.uses).unwrap_or_default()
+    };
+    let mut uses = uses_then(&folder.name);
+    for other in (present.names.iter()).filter(|it| !is_made_anew && it.uses != Uses::NONE) {
+        let now = present.folders.iter().find(|it| it.name == other.name);
+        let then = now.and_then(|now| old.folders.iter().find(|it| it.id == now.id));
+        let had = uses_then(then.map_or(&other.name, |it| &it.name));
+        uses = uses.without(other.uses.without(had));
     }
+    uses
 }
 
 /// Returns false if there is one of that name.
@@ -316,85 +324,4 @@ async fn create_folder(
             .await?;
     }
     Ok(is_new)
-}
-
-#[cfg(test)]
-mod tests {
-    use candor_mail::{Flags, FolderId, ListedName, ModSeq, Uid, UidValidity};
-
-    use super::*;
-
-    /// One folder, with one message of that size.
-    fn inventory(name: &str, bytes: u64) -> Inventory {
-        let (id, uid) = (FolderId(7), Uid(1));
-        let folder = Folder {
-            id,
-            name: name.into(),
-            uid_validity: UidValidity(7),
-            uid_next: Uid(2),
-            highest_modseq: ModSeq(2),
-            messages: 1,
-            unseen: 1,
-            deleted: 0,
-            recent: 0,
-            bytes,
-        };
-        let date = InternalDate {
-            unix_seconds: 1,
-            zone_minutes: 0,
-        };
-        let message = Message {
-            folder: id,
-            uid,
-            flags: Flags::default(),
-            date,
-            bytes,
-        };
-        Inventory {
-            names: Vec::new(),
-            folders: vec![folder],
-            messages: [((id.0, uid), message)].into(),
-        }
-    }
-
-    #[test]
-    fn folders_with_mail_and_their_parents_are_made_before_empty_ones() {
-        let old = inventory("", 100);
-        let folders = [(4, "A"), (5, "B"), (6, "B/A"), (7, "B/Mail")].map(|(id, name)| Folder {
-            id: FolderId(id),
-            name: name.into(),
-            ..old.folders[0].clone()
-        });
-        let ordered = those_with_mail_first(&folders, &Vec::from_iter(old.messages.values()));
-        let names = Vec::from_iter(ordered.iter().map(|it| &it.name));
-        assert_eq!(names, ["B", "B/Mail", "A", "B/A"]);
-    }
-
-    #[test]
-    fn a_folder_does_not_get_back_a_use_that_another_has_now() {
-        let with_use = |name: &str, uses| Inventory {
-            names: vec![ListedName {
-                name: name.into(),
-                is_folder: true,
-                is_subscribed: false,
-                uses,
-            }],
-            ..inventory(name, 100)
-        };
-        let old = with_use("Bin", Uses::TRASH);
-        let beside = |uses| uses_of(&old.folders[0], &old, &with_use("New", uses), false);
-        assert_eq!(beside(Uses::SENT), Uses::TRASH);
-        assert_eq!(beside(Uses::TRASH), Uses::NONE);
-    }
-
-    #[test]
-    fn a_folder_that_got_the_id_of_an_undone_one_is_not_taken_for_it() {
-        let old = inventory("Contracts", 100);
-        let is_found = |present, is_same_timeline| {
-            find_again(&old.folders[0], &old, &present, is_same_timeline).is_some()
-        };
-        assert!(!is_found(inventory("Rubbish", 200), false));
-        assert!(is_found(inventory("Renamed", 100), false));
-        assert!(is_found(inventory("Renamed", 200), true));
-    }
 }
