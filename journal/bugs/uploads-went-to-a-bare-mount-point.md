@@ -13,9 +13,9 @@ It tells nodes that have forgotten, which then begin none either. Nodes that beg
 **Three gaps in that fix,** found by the tester who attacked it, in session 3.
 
 - After a move to a new volume, the old files under the mount point had the same beginning. They took uploads, which left a hole, and let mail be given up.
-  A node now keeps the latest ctime of the description, which is later in a copy, and refuses files with one that is over a second earlier. A node that never saw the copy cannot tell.
+  A node now [refuses them](chown-hid-a-moved-archive.md), unless it never saw the copy.
 - A node with a new disk took an older archive in its mount point, since the older won. In a folder, a partner that has an archive must now have the same.
-- At a cluster's first start, the one node without the share could begin the archive in its mount point, and `flush` succeeded. If both partners still find none afterwards, it now uploads nothing, and says so.
+- At a cluster's first start, the one node without the share could begin the archive in its mount point, and `flush` succeeded. If both partners still find none afterwards, it now uploads nothing, and says so, [also once one of them is down](unseen-archive-was-used-in-an-outage.md).
 
 **Tests.** `the_files_that_a_move_left_under_the_mount_point_do_not_pass_for_the_archive`, `a_node_that_knows_no_archive_takes_none_that_the_others_do_not_find`,
 `test_no_archive_is_begun_in_a_bare_mount_point_until_the_operator_says_so`, `nothing_is_written_to_a_bare_mount_point_nor_to_an_archive_that_was_begun_there`,

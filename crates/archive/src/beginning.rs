@@ -1,8 +1,11 @@
 //! Telling the archive that a node had from another at the same URL, such as a bare mount point.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::bucket::FolderId;
+use crate::error::damage;
 use crate::history::HISTORIES;
 use crate::{ArchiveError, History, Result, UnixMs};
 
@@ -14,23 +17,38 @@ const SETTLING_MS: u64 = 1000;
 const SETTLED_MS: u64 = 100;
 
 /// When the history began, by the archive that this node found first.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Beginning {
     time: UnixMs,
     /// The description has been found missing since.
     has_vanished: bool,
-    /// In a folder, the latest ctime that the description has had. A copy's is later than its original's.
     #[serde(default)]
-    changed: UnixMs,
+    visit: Option<Visit>,
+    /// Whether another node finds it. Once one has, that stays.
+    #[serde(default)]
+    is_seen: Option<bool>,
     /// This process was the first of the node's to find it.
     #[serde(skip)]
     is_new: bool,
+}
+
+/// The folder in which the archive was last found, and the name of an object that this node wrote
+/// there at first sight. A later copy has that object. What the folder was copied from lacks it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Visit {
+    folder: FolderId,
+    name: u64,
 }
 
 impl Beginning {
     fn is_near(&self, time: UnixMs) -> bool {
         self.time.0.abs_diff(time.0) <= if self.is_new { SETTLING_MS } else { SETTLED_MS }
     }
+}
+
+/// Some other node has answered, and none that did has an archive.
+pub(crate) fn finds_none(theirs: &[Option<UnixMs>]) -> bool {
+    !theirs.is_empty() && theirs.iter().all(Option::is_none)
 }
 
 impl History {
@@ -50,37 +68,72 @@ impl History {
             let found = Beginning {
                 time,
                 has_vanished: false,
-                changed: known.map(|it| it.changed).unwrap_or_default(),
                 is_new: known.is_none_or(|it| it.is_new),
+                ..known.unwrap_or_default()
             };
             is_same && known.replace(found) != Some(found)
         });
         is_same
     }
 
-    pub(crate) async fn description_changed(&self) -> Result<Option<UnixMs>> {
-        let name = format!("{HISTORIES}/{}", self.description().name());
-        self.bucket().changed_at(&name).await
+    fn last_visit(&self) -> Option<Visit> {
+        self.known_in_folder()?.visit
     }
 
-    /// Whether that is of files which a later copy has replaced, as when a new volume was mounted over them.
-    pub(crate) fn is_superseded(&self, changed: Option<UnixMs>) -> bool {
-        let known = self.known_in_folder().zip(changed);
-        known.is_some_and(|(known, changed)| changed.0 + SETTLING_MS < known.changed.0)
+    pub(crate) fn known_folder(&self) -> Option<FolderId> {
+        self.last_visit().map(|it| it.folder)
     }
 
-    /// `before` is from before the known description was read: the mount may change at any moment.
-    pub(crate) async fn note_change(&self, before: Option<UnixMs>) -> Result<()> {
-        if before > self.known_in_folder().map(|it| it.changed)
-            && let Some(changed) = before.min(self.description_changed().await?)
-        {
-            self.0.beginning.send_modify(|known| {
-                known
-                    .iter_mut()
-                    .for_each(|it| it.changed = it.changed.max(changed));
+    fn visit_object(&self, visit: Visit) -> String {
+        format!("{}/visits/{:016x}", self.description().name(), visit.name)
+    }
+
+    /// Whether `found` holds files that a copy has replaced, as when a new volume was mounted over them.
+    pub(crate) async fn is_superseded(&self, found: Option<FolderId>) -> Result<bool> {
+        let Some(last) = (self.last_visit()).filter(|it| found.is_some_and(|id| id != it.folder))
+        else {
+            return Ok(false);
+        };
+        Ok(damage(self.bucket().written_at(&self.visit_object(last)).await)?.is_err())
+    }
+
+    /// `found` is from before the known description was read: the mount may change at any moment.
+    pub(crate) async fn note_visit(&self, found: Option<FolderId>) -> Result<()> {
+        let (bucket, last) = (self.bucket(), self.last_visit());
+        let Some(folder) = found.filter(|_| found != last.map(|it| it.folder)) else {
+            return Ok(());
+        };
+        let name = u64::from_le_bytes(crate::random());
+        let visit = Visit { folder, name };
+        // A folder that is full or read-only can still be read. The next look tries again.
+        let written = bucket.write(&self.visit_object(visit), Bytes::new()).await;
+        if written.is_ok() && bucket.folder_id(HISTORIES).await? == found {
+            self.0.beginning.send_if_modified(|known| {
+                let known = known.as_mut().filter(|it| it.visit == last);
+                known.map(|it| it.visit = Some(visit)).is_some()
             });
         }
         Ok(())
+    }
+
+    /// Takes the other nodes' [`Self::began_for_others`], from when the description was there.
+    pub(crate) fn note_witnesses(&self, theirs: &[Option<UnixMs>]) {
+        self.0.beginning.send_if_modified(|known| {
+            let Some(known) = known.as_mut().filter(|_| self.bucket().is_folder()) else {
+                return false;
+            };
+            let is_same = |it: &UnixMs| it.0.abs_diff(known.time.0) <= SETTLING_MS;
+            let is_seen = match theirs.iter().flatten().any(is_same) {
+                true => Some(true),
+                false => known.is_seen.or(finds_none(theirs).then_some(false)),
+            };
+            std::mem::replace(&mut known.is_seen, is_seen) != is_seen
+        });
+    }
+
+    /// Another node has found no archive there, and none has found this one yet.
+    pub(crate) fn is_unseen(&self) -> bool {
+        (self.known_in_folder()).is_some_and(|it| it.is_seen == Some(false))
     }
 
     /// Whether the archive that began at `own` is that of the other nodes, by their [`Self::began_for_others`].

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use object_store::aws::AmazonS3Builder;
@@ -45,6 +45,11 @@ pub struct Bucket {
     folder: Option<Arc<PathBuf>>,
     counters: Arc<Counters>,
 }
+
+/// Its inode and time of birth: a copy has others, and `chown` or a link changes neither. Some file
+/// systems change them at each mount, so a new one is only a reason to look closer.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FolderId(u64, Option<Duration>);
 
 /// What lies directly under a prefix, by the last part of each name.
 #[derive(Default)]
@@ -254,15 +259,16 @@ impl Bucket {
         Ok(UnixMs(written.timestamp_millis().max(0) as u64))
     }
 
-    /// In a folder, the file's ctime. Unlike the time of writing, a copy can't keep that.
-    pub(crate) async fn changed_at(&self, name: &str) -> Result<Option<UnixMs>> {
+    /// `None` if there is no such folder, as in S3.
+    pub(crate) async fn folder_id(&self, name: &str) -> Result<Option<FolderId>> {
         let Some(path) = self.folder.as_ref().map(|it| it.join(name)) else {
             return Ok(None);
         };
         let look = move || {
-            let file = path.metadata().ok()?;
-            let ms = file.ctime().checked_mul(1000)? + file.ctime_nsec() / 1_000_000;
-            ms.try_into().ok().map(UnixMs)
+            let folder = path.metadata().ok()?;
+            let made = folder.created().ok();
+            let made = made.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+            Some(FolderId(folder.ino(), made))
         };
         let found = self.request(async { Ok(tokio::task::spawn_blocking(look).await.ok()) });
         Ok(found.await?.flatten().flatten())

@@ -84,9 +84,9 @@ pub enum ArchiveError {
     )]
     NotShared(String),
     #[error(
-        "the archive that this node had is not at {0}, so it writes nothing there. Is the folder \
-         mounted? If it is, and is meant to take the old one's place, delete `known-archive` in \
-         each node's data folder and restart the node"
+        "the archive that this node had is not at {0}, or only an older copy of it, so it writes \
+         nothing there. Is the folder mounted? To go on with what is there, or to begin anew if it is \
+         empty, stop each node in turn, delete `known-archive` in its data folder, and start it"
     )]
     NotAsKnown(String),
     #[error("there is no archive at {0}")]

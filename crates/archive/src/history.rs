@@ -115,7 +115,7 @@ impl History {
     /// cluster. Returns the descriptions that had to be written again.
     pub(crate) async fn join(&self) -> Result<Vec<Damaged>> {
         let rewritten = self.describe(false).await?;
-        if self.0.beginning.borrow().is_none() {
+        if self.0.beginning.borrow().is_none() || self.bucket().is_folder() {
             self.began().await?;
         }
         Ok(rewritten)
@@ -130,15 +130,15 @@ impl History {
     /// this cluster owns it, or its original: their pages have our versions, and other contents.
     pub async fn began(&self) -> Result<Option<UnixMs>> {
         let was_known = self.0.beginning.borrow().is_some();
-        let changed = self.description_changed().await?;
+        let folder = self.bucket().folder_id(HISTORIES).await?;
         match Catalogue::one(self.bucket(), &self.0.key, &self.description().name()).await {
             Ok((described, began)) => {
                 self.check_owner(&described)?;
-                if self.is_superseded(changed) {
+                if self.is_superseded(folder).await? {
                     return Ok(None);
                 }
                 if self.note_beginning(began) {
-                    self.note_change(changed).await?;
+                    self.note_visit(folder).await?;
                 }
                 Ok(Some(began))
             }
@@ -153,8 +153,8 @@ impl History {
     /// Notes each history that has begun while this process ran. A cluster that takes no mail leaves
     /// no other sign that it was alive, and so that the other may be a rehearsal.
     pub async fn note_new_histories(&self) -> Result<()> {
-        // A node that never uploads must get to know the archive too.
-        if self.0.beginning.borrow().is_none() {
+        // A node that never uploads must get to know the archive too, and see it move.
+        if self.0.beginning.borrow().is_none() || self.bucket().is_folder() {
             _ = self.began().await;
         }
         let listed = self.bucket().list(HISTORIES).await?.objects.into_iter();
@@ -188,7 +188,7 @@ impl History {
 
     async fn describe(&self, claims: bool) -> Result<Vec<Damaged>> {
         let (bucket, ours, key) = (self.bucket(), self.description(), &self.0.key);
-        if self.is_superseded(self.description_changed().await?) {
+        if (self.is_superseded(bucket.folder_id(HISTORIES).await?)).await? {
             return Err(ArchiveError::NotAsKnown(bucket.url()));
         }
         let (name, mut found) = (ours.name(), Vec::new());

@@ -3,6 +3,7 @@
 //! ```text
 //! histories/<cluster>                          the layout, and the storage secret under the key
 //! <cluster>/description                        the same again
+//! <cluster>/visits/<random>                    empty: a node has seen this copy of the folder
 //! <cluster>/db<N>/<timeline>/log/<shard>/<start>-<end>-<time>     a segment of the log
 //!                           /sets/<from>-<through>-<time>-<kind>  a page set's manifest
 //!                           /packs/<time>-<random>                pages, and parts of the index

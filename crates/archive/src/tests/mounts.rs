@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::Ordering;
 
 use super::rig::*;
 use crate::{ArchiveError, Bucket, History, UnixMs};
@@ -51,8 +52,7 @@ async fn an_older_archive_in_the_mount_point_does_not_pass_for_the_known_one() {
     first.join().await.unwrap();
     let began = first.began().await.unwrap().unwrap();
     node.note_beginning(UnixMs(began.0 + 500));
-    let kept = postcard::to_allocvec(&*node.0.beginning.borrow()).unwrap();
-    node.recall(postcard::from_bytes(&kept).unwrap());
+    restart(&node);
     assert!(!node.is_as_first_found().await.unwrap());
     assert!(node.join().await.is_err());
     assert!(node.began_for_others().await.unwrap() > Some(began));
@@ -79,27 +79,100 @@ async fn a_node_that_has_noted_no_archive_begins_none_in_its_mount_point() {
     assert!(node(&mount).join().await.is_err(), "it began another");
 }
 
+fn restart(node: &History) {
+    let kept = postcard::to_allocvec(&*node.0.beginning.borrow()).unwrap();
+    node.recall(postcard::from_bytes(&kept).unwrap());
+}
+
+/// A mount point, at first with the volume `old`.
+struct Volumes(tempfile::TempDir);
+
+impl Volumes {
+    fn new() -> Self {
+        let volumes = Self(tempfile::tempdir().unwrap());
+        volumes.run("mkdir old && ln -s old point");
+        volumes
+    }
+
+    fn run(&self, script: &str) {
+        let mut shell = Command::new("sh");
+        let status = shell.args(["-c", script]).current_dir(&self.0).status();
+        assert!(status.unwrap().success());
+    }
+
+    fn mount(&self, volume: &str) {
+        self.run(&format!("ln -s {volume} next && mv -T next point"));
+    }
+
+    fn node(&self) -> History {
+        node(&self.0.path().join("point"))
+    }
+}
+
 #[tokio::test]
 async fn the_files_that_a_move_left_under_the_mount_point_do_not_pass_for_the_archive() {
-    let folder = tempfile::tempdir().unwrap();
-    let [old, new, point] = ["old", "new", "point"].map(|it| folder.path().join(it));
-    let mount = |it| {
-        _ = std::fs::remove_file(&point);
-        std::os::unix::fs::symlink(it, &point).unwrap();
-    };
-    std::fs::create_dir(&old).unwrap();
-    mount(&old);
-    let node = node(&point);
+    let volumes = Volumes::new();
+    let [node, added] = [(); 2].map(|()| volumes.node());
     node.join().await.unwrap();
-    std::thread::sleep(std::time::Duration::from_millis(1100));
-    let copied = Command::new("cp").arg("-a").args([&old, &new]).status();
-    assert!(copied.unwrap().success());
-    for (found, is_real) in [(&new, true), (&old, false), (&new, true)] {
-        mount(found);
-        let kept = postcard::to_allocvec(&*node.0.beginning.borrow()).unwrap();
-        node.recall(postcard::from_bytes(&kept).unwrap());
-        assert_eq!(node.join().await.is_ok(), is_real);
-        assert_eq!(node.is_as_first_found().await.unwrap(), is_real);
+    volumes.run("cp -a old new");
+    for (found, is_real) in [("new", true), ("old", false), ("new", true)] {
+        volumes.mount(found);
+        for node in [&node, &added] {
+            restart(node);
+            assert_eq!(node.join().await.is_ok(), is_real);
+            assert_eq!(node.is_as_first_found().await.unwrap(), is_real);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backup_by_hard_links_does_not_make_the_old_files_pass_for_the_later_copy() {
+    let volumes = Volumes::new();
+    let node = volumes.node();
+    node.join().await.unwrap();
+    volumes.run("cp -a old new && sleep 1.1 && cp -al old backup");
+    for (found, is_real) in [("old", true), ("new", true), ("old", false), ("new", true)] {
+        volumes.mount(found);
+        restart(&node);
+        assert_eq!(node.is_as_first_found().await.unwrap(), is_real, "{found}");
+        volumes.run("chmod -R u+r old");
+    }
+}
+
+#[tokio::test]
+async fn a_copy_that_is_mounted_under_a_session_gets_the_log_that_it_lacks() {
+    let (volumes, mut rig) = (Volumes::new(), Rig::new());
+    rig.history = volumes.node();
+    rig.copy.partners_up.store(0, Ordering::Relaxed);
+    rig.start();
+    rig.flush().await;
+    volumes.run("cp -a old new");
+    rig.copy.fill(0..8);
+    rig.flush().await;
+    volumes.mount("new");
+    assert!(rig.archiver.check_mount().await.is_err());
+    rig.flush().await;
+}
+
+#[tokio::test]
+async fn a_node_whose_archive_no_other_finds_uploads_nothing_until_one_does() {
+    for at_first in [1, 2] {
+        let (volumes, mut rig) = (Volumes::new(), Rig::new());
+        rig.stop();
+        rig.history = volumes.node();
+        let (archiver, timeline) = (Rig::archiver(&rig.history, &rig.copy), rig.timeline());
+        for partners in [at_first, 1, 0] {
+            rig.copy.partners_up.store(partners, Ordering::Relaxed);
+            assert!(archiver.join(&timeline).await.is_err(), "{partners}");
+            assert!(archiver.check_mount().await.is_err());
+            restart(&rig.history);
+        }
+        // Later, one partner without the share holds nothing up.
+        rig.copy.partners_up.store(1, Ordering::Relaxed);
+        for theirs in [rig.history.began().await.unwrap(), None] {
+            *rig.copy.began_elsewhere.lock() = theirs;
+            archiver.join(&timeline).await.unwrap();
+        }
     }
 }
 

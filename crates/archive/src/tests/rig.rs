@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +37,7 @@ pub struct Lone {
     /// Whether other nodes' clocks say so.
     pub has_other_clocks: AtomicBool,
     pub began_elsewhere: Mutex<Option<UnixMs>>,
+    pub partners_up: AtomicUsize,
     pub timings_elsewhere: Mutex<Vec<Timings>>,
     pub partner: Mutex<Option<Arc<Archiver<Arc<Lone>>>>>,
     dice: Mutex<u64>,
@@ -88,6 +89,7 @@ impl Lone {
             clock_error: AtomicI64::new(0),
             has_other_clocks: AtomicBool::new(false),
             began_elsewhere: Mutex::default(),
+            partners_up: AtomicUsize::new(2),
             timings_elsewhere: Mutex::default(),
             partner: Mutex::default(),
             dice: Mutex::new(1),
@@ -215,7 +217,7 @@ impl LiveCopy for Arc<Lone> {
     }
 
     async fn began_elsewhere(&self) -> Vec<Option<UnixMs>> {
-        vec![*self.began_elsewhere.lock(); 2]
+        vec![*self.began_elsewhere.lock(); self.partners_up.load(Ordering::Relaxed)]
     }
 
     async fn timings_elsewhere(&self, _: std::ops::Range<Position>) -> Vec<Timings> {

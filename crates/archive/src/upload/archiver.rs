@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{LiveCopy, Settings, Status};
+use crate::bucket::FolderId;
 use crate::format::{PackName, SetKind};
 use crate::rules::{Marks, Progress, Stalls};
 use crate::timeline::Timeline;
@@ -63,6 +64,8 @@ pub(super) struct State {
     pub progress: Option<Progress>,
     /// The archive has less than the session believes, so a new one must start.
     pub is_outdated: bool,
+    /// The one that the session listed.
+    pub folder: Option<FolderId>,
     /// Of the last session, for the lag.
     restorable: Option<Position>,
     /// How far any copy's session is known to have got.
@@ -245,48 +248,9 @@ impl<C: LiveCopy> Archiver<C> {
         hangs || (is_retrying && state.problems[Task::Log as usize].is_some())
     }
 
-    /// A mount point without its share looks just like a new archive, except to the other nodes.
-    async fn sees(&self, theirs: &[Option<UnixMs>]) -> Result<bool> {
-        let is_shared = |own| self.history.is_shared(own, theirs);
-        Ok(
-            theirs.iter().all(Option::is_none)
-                || self.history.began().await?.is_some_and(is_shared),
-        )
-    }
-
-    /// A share can be unmounted under a session, and the bare mount point takes every write.
-    pub(super) async fn check_mount(&self) -> Result<()> {
-        let bucket = self.history.bucket();
-        let is_impostor = |began| self.history.is_impostor(began);
-        match bucket.is_folder() && self.history.began().await?.is_none_or(is_impostor) {
-            true => Err(ArchiveError::Empty(bucket.url())),
-            false => Ok(()),
-        }
-    }
-
-    pub(crate) async fn join(&self, timeline: &Timeline) -> Result<()> {
-        let (bucket, theirs) = (self.history.bucket(), self.copy.began_elsewhere().await);
-        // Twice, since the nodes of a new cluster all write its description at once.
-        if !self.sees(&theirs).await? && !self.sees(&self.copy.began_elsewhere().await).await? {
-            return Err(ArchiveError::NotShared(bucket.url()));
-        }
-        self.history.join().await?;
-        // If the others find nothing even now, it has described a folder that is this node's alone.
-        let is_unseen =
-            |theirs: &[Option<_>]| theirs.len() > 1 && theirs.iter().all(Option::is_none);
-        if bucket.is_folder() && is_unseen(&theirs) && is_unseen(&self.copy.began_elsewhere().await)
-        {
-            return Err(ArchiveError::NotShared(bucket.url()));
-        }
-        // Every restore would take a later timeline, and none of what is added to this one.
-        match self.history.timelines(self.database).await?.first() > Some(&timeline.epoch) {
-            true => Err(ArchiveError::Diverged(self.database)),
-            false => Ok(()),
-        }
-    }
-
     async fn session(&self, timeline: &Timeline) -> Result<Infallible> {
         self.watched(self.join(timeline)).await?;
+        self.state.lock().folder = self.history.known_folder();
         let (progress, end) = self.watched(self.survey(timeline)).await?;
         let last_change = self.watched(timeline.last_change()).await?;
         self.state.lock().last_change = last_change.map_or(UnixMs(0), |it| it.time);

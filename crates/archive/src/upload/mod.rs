@@ -4,6 +4,7 @@
 //! harm. An uploader keeps no state of its own: it lists the archive, and goes on from there.
 
 mod archiver;
+mod joining;
 mod log;
 mod page_sets;
 mod relief;
