@@ -200,12 +200,14 @@ impl View {
     /// Otherwise `n:*` would reach one below `n`, or new mail, which the client can't have meant.
     pub fn resolve_for_change(&self, target: &Target, last_told: u32) -> UidSet {
         // It may have heard of new mail on another connection. But `1:*` only says "all".
-        let (last, from) = (self.last_told(), target.set.highest_open());
-        let star = match last > last_told && from > 1 {
-            true => last_told.max(from),
-            false => last_told,
-        };
-        self.resolve_ranges(target, target.set.within_with_star(1, last, star))
+        let last = self.last_told();
+        let is_untold = |from: &u32| last > last_told && *from > last_told.max(1);
+        let starts = target.set.open_starts().iter().copied();
+        let star = starts.clone().next().filter(is_untold).unwrap_or(last_told);
+        // A higher `n:*` reaches its own `n`, and widens no other range.
+        let untold = starts.filter(is_untold).map(|from| from..=from);
+        let ranges = target.set.within_with_star(1, last, star).chain(untold);
+        self.resolve_ranges(target, ranges)
     }
 
     fn resolve_ranges(

@@ -37,8 +37,8 @@ pub struct SequenceSet {
     /// The least `n` of all `n:*`. A lone `*` counts as the highest `n`, since both name just the
     /// last message.
     open_from: Option<u32>,
-    /// The greatest `n` of all `n:*`, or zero.
-    highest_open: u32,
+    /// Each `n` of an `n:*`, in order.
+    open_starts: Vec<u32>,
     /// It holds `$`, the result that a search has saved (RFC 5182). Only the view knows that.
     has_saved: bool,
 }
@@ -47,7 +47,7 @@ impl SequenceSet {
     pub(super) const ALL: Self = Self {
         closed: Vec::new(),
         open_from: Some(1),
-        highest_open: 1,
+        open_starts: Vec::new(),
         has_saved: false,
     };
 
@@ -62,6 +62,8 @@ impl SequenceSet {
                 break;
             }
         }
+        set.open_starts.sort_unstable();
+        set.open_starts.dedup();
         set.closed.sort_unstable_by_key(|range| *range.start());
         set.closed.dedup_by(|next, kept| {
             let touches = *next.start() <= kept.end().saturating_add(1);
@@ -82,7 +84,7 @@ impl SequenceSet {
         if let (Some(first), Some(second)) = (first, second) {
             self.closed.push(first.min(second)..=first.max(second));
         } else {
-            self.highest_open = self.highest_open.max(first.or(second).unwrap_or(0));
+            self.open_starts.extend(first.or(second));
             let from = first.or(second).unwrap_or(u32::MAX);
             self.open_from = Some(self.open_from.map_or(from, |other| other.min(from)));
         }
@@ -102,14 +104,15 @@ impl SequenceSet {
         self.closed.last().map_or(0, |range| *range.end())
     }
 
-    /// The greatest `n` of all `n:*`, or zero.
-    pub fn highest_open(&self) -> u32 {
-        self.highest_open
+    /// Each `n` that is spelled out in an `n:*`, in order.
+    pub fn open_starts(&self) -> &[u32] {
+        &self.open_starts
     }
 
     /// The highest number that is spelled out, or zero.
     pub fn highest_spelled(&self) -> u32 {
-        self.highest_named().max(self.highest_open)
+        self.highest_named()
+            .max(self.open_starts.last().copied().unwrap_or(0))
     }
 
     /// The set's ranges, as far as they lie within `first..=last`, with `last` for the star.
