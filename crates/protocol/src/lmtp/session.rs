@@ -1,6 +1,7 @@
 use std::iter;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Buf;
@@ -279,16 +280,23 @@ impl<T: Transport, S: MailService> Session<T, S> {
         }
         let patience = transaction.long_list_patience.clone();
         let patience = patience.unwrap_or_else(|| transaction.patience(&coming));
-        let service = &self.service.with_patience(patience);
+        let service = &self.service.with_patience(patience.clone());
+        // An account that was found is not the busy one, even if that is named like its detail.
+        let has_found = &AtomicBool::new(!transaction.recipients.is_empty());
+        let brief = Patience::of(PATIENCE_WITH_OTHERS);
         let find = |address: Option<String>| async move {
             let address = address.ok_or(Refusal::NoSuchAccount)?;
             let is_its = |account| likely_account(settings, &address).as_ref() == Some(account);
             if let Some((_, refusal)) = refused.iter().find(|(account, _)| is_its(account)) {
                 return Err(refusal.clone());
             }
-            Recipient::find(service, settings, &address, bytes).await
+            let found = Recipient::find(service, settings, &address, bytes).await;
+            has_found.fetch_or(found.is_ok(), Ordering::Relaxed);
+            found
         };
-        let found = join_all(addresses.into_iter().map(find)).await;
+        let must_end = || has_found.load(Ordering::Relaxed) && !brief.lasts();
+        let finding = join_all(addresses.into_iter().map(find));
+        let found = patience.during(finding, must_end).await;
         let replies = Vec::from_iter(found.into_iter().map(|found| match found {
             Ok(recipient) => transaction.accept(recipient),
             Err(refusal) => Reply::from(&refusal),

@@ -40,7 +40,7 @@ async fn exchange(service: &Service, settings: Settings, pipe: usize, input: &[u
 
 /// The codes of the replies that follow those to the connection and to LHLO. Refusals come with
 /// their enhanced codes.
-async fn codes(service: &Service, settings: Settings, input: impl AsRef<[u8]>) -> String {
+pub async fn codes(service: &Service, settings: Settings, input: impl AsRef<[u8]>) -> String {
     let input = [HELLO.as_bytes(), input.as_ref()].concat();
     let output = exchange(service, settings, 100_000, &input).await;
     let lines = output.lines().filter(|line| !line.starts_with("250-"));

@@ -2,4 +2,5 @@
 
 mod intake;
 mod lmtp;
+mod namesakes;
 mod service;
