@@ -128,6 +128,20 @@ impl<'a> Message<'a> {
             || ([own, spelled].contains(&domain) && local.strip_prefix(user).is_some_and(is_detail))
     }
 
+    /// Whether the mail server has named the account for this very delivery, as Postfix does with
+    /// `flags=D`. The next `Received` is then the server's. After an earlier delivery's, it is ours.
+    pub(crate) fn is_noted_by_server(&self, fuel: &mut Fuel) -> Result<bool, Problem> {
+        let mut is_named = false;
+        for field in candor_mime::fields(self.content) {
+            fuel.spend(4 * field.raw.len())?;
+            if field.is("received") {
+                return Ok(is_named && memchr::memmem::find(field.raw, b" with LMTP").is_none());
+            }
+            is_named |= field.is("delivered-to") && self.is_for_account(&field.value());
+        }
+        Ok(false)
+    }
+
     pub(crate) fn raw_body(&self) -> Option<&'a [u8]> {
         header_bytes(self.content).map(|start| &self.content[start..])
     }

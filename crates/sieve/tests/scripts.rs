@@ -83,6 +83,24 @@ fn a_redirect_neither_loops_nor_injects() {
 }
 
 #[test]
+fn the_mail_servers_own_note_of_this_delivery_is_no_loop() {
+    let note = "Delivered-To: ann+x@a.test\r\n";
+    let by_postfix = "Received: from b\r\n\tby a (Postfix) with ESMTP id 1\r\n";
+    let by_candor = "Received: from a\r\n\tby c with LMTPS\r\n\tfor <ann+x@a.test>\r\n";
+    for (fields, is_loop) in [
+        (&[note, "X-Spam: no\r\n", by_postfix][..], false),
+        (&[by_postfix, note, by_candor], true),
+        (&[note, by_postfix, note, by_candor], true),
+        // A relay may leave no `Received`.
+        (&[note, by_candor, by_postfix], true),
+        (&[note, note, by_postfix], true),
+    ] {
+        let outcome = run(r#"redirect "a@c";"#, "", &(fields.concat() + LETTER));
+        assert_eq!(outcome.is_err(), is_loop, "{fields:?}");
+    }
+}
+
+#[test]
 fn redirects_do_not_multiply() {
     let after = |earlier: &[&str], script| {
         let fields = String::from_iter(earlier.iter().map(|it| format!("Delivered-To: {it}\r\n")));
@@ -213,6 +231,7 @@ fn a_folds_tab_is_a_space_and_the_text_of_html_is_what_is_shown() {
         (body, html("<i title='> <style>'>a b"), true),
         (body, html("<!--[if mso]><p>a b</p><![endif]-->"), false),
         (body, html("<!-->1 < 2 <i it's>a b"), true),
+        (body, html("<i title='x>a b"), false),
         (body, html("<td>a</td><td>b</td>"), true),
         (
             body,

@@ -223,6 +223,9 @@ impl Run<'_> {
             self.fuel.spend(4 * field.raw.len())?;
             own_deliveries += usize::from(self.message.is_for_account(&field.value()));
         }
+        if own_deliveries == 2 && self.message.is_noted_by_server(&mut self.fuel)? {
+            own_deliveries = 1;
+        }
         // The trace of this delivery names the account once.
         if own_deliveries > 1 || named("received").count() > MAX_HOPS {
             return Err(Problem::invalid("redirect: the message is in a loop"));
