@@ -236,6 +236,7 @@ impl<S: MailService> Source for Account<S> {
             highest_modseq: Some(folder.highest_modseq),
             messages,
             left_out: unfinished.into_iter().collect(),
+            only_keywords: None,
         })
     }
 

@@ -120,7 +120,9 @@ async fn compare_folder(
     for message in &theirs.messages {
         match ours.find(message.uid) {
             None => count("missing from the copy", message),
-            Some(it) if !same_flags(&it.flags, &message.flags) => count("with other flags", it),
+            Some(it) if !same_flags(&it.flags, &theirs.flags_beside(message, it)) => {
+                count("with other flags", it)
+            }
             Some(it) if it.date.unix_seconds != message.date.unix_seconds => {
                 count("with another date", it);
             }

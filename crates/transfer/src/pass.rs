@@ -155,7 +155,7 @@ impl Pass<'_> {
         if keeps_all {
             outcome.kept += std::mem::take(&mut delta.expunged).len() as u64;
         }
-        let highest_modseq = listing.highest_modseq.unwrap_or_default();
+        let highest_modseq = listing.highest_modseq.unwrap_or(self.least_modseq());
         let is_level = last.phase == Phase::Whole
             && last.is_validity_shared == folder.is_validity_shared
             && here.folder.uid_next >= listing.uid_next
@@ -185,6 +185,11 @@ impl Pass<'_> {
             highest_modseq: listing.highest_modseq.unwrap_or(self.first_modseq),
         };
         steps.take(finish).await.map(drop)
+    }
+
+    /// For a source without MODSEQs. A lower one is from a pass over IMAP, and the server has gone on since.
+    fn least_modseq(&self) -> ModSeq {
+        ModSeq(self.first_modseq.0 / 2)
     }
 
     /// Sessions may have seen the UIDs below `shown`, so none of those can be added.
@@ -221,9 +226,13 @@ impl Pass<'_> {
                     if is_redated || is_resized || guesses.may_be_mistaken(here, message) {
                         delta.doubtful.push(message.clone());
                     }
-                    let is_newer = has_modseq && modseq > here.modseq;
-                    if is_redated || is_newer || !same_flags(&here.flags, &message.flags) {
-                        let flags = message.flags.clone();
+                    let least = if has_modseq {
+                        modseq
+                    } else {
+                        self.least_modseq()
+                    };
+                    let flags = listing.flags_beside(message, here);
+                    if is_redated || here.modseq < least || !same_flags(&here.flags, &flags) {
                         delta.updates.push(Update {
                             uid,
                             modseq,

@@ -84,6 +84,8 @@ pub struct Listing {
     pub messages: Vec<Summary>,
     /// As in a [`Survey`].
     pub left_out: BTreeSet<String>,
+    /// If the messages may have further keywords, which the source can't tell.
+    pub only_keywords: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -119,6 +121,16 @@ impl Excluded {
 impl Listing {
     pub fn find(&self, uid: Uid) -> Option<&Summary> {
         find(&self.messages, uid)
+    }
+
+    /// A message's flags, with those keywords of its `copy` that the source can't tell.
+    pub(crate) fn flags_beside(&self, message: &Summary, copy: &Summary) -> Flags {
+        let mut flags = message.flags.clone();
+        if let Some(told) = &self.only_keywords {
+            let is_untold = |it: &&String| !told.iter().any(|told| told.eq_ignore_ascii_case(it));
+            (flags.keywords).extend(copy.flags.keywords.iter().filter(is_untold).cloned());
+        }
+        flags
     }
 }
 

@@ -152,6 +152,7 @@ impl ImapSource {
             highest_modseq: opened.highest_modseq,
             messages,
             left_out,
+            only_keywords: None,
         })
     }
 

@@ -102,6 +102,11 @@ impl Keywords {
         self.0.iter().enumerate().filter_map(line).collect()
     }
 
+    /// Once no letter is free, Dovecot keeps further keywords in its index alone.
+    pub(super) fn all_if_full(&self) -> Option<Vec<String>> {
+        self.0.iter().cloned().collect()
+    }
+
     /// Those that [`Self::flags_of`] has to drop.
     pub(super) fn unnamed_letters(&self, file_name: &str) -> impl Iterator<Item = char> {
         let (letters, all) = (letters_in(file_name), ('a'..='z').zip(&self.0));

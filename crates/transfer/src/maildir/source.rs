@@ -226,12 +226,19 @@ impl Folder {
             files.insert(uid, name);
         }
         messages.sort_by_key(|it| it.uid);
+        let only_keywords = keywords.all_if_full();
+        if only_keywords.is_some() && !messages.is_empty() {
+            left_out.insert(format!(
+                "any keyword of {path} beyond the 26 that its files can name. A pass over IMAP brings them"
+            ));
+        }
         let listing = Listing {
             uid_validity: list.validity,
             uid_next: list.uid_next,
             highest_modseq: None,
             messages,
             left_out,
+            only_keywords,
         };
         Ok((listing, files))
     }

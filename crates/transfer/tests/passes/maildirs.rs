@@ -180,15 +180,56 @@ async fn a_message_is_the_same_though_imap_replaces_its_nul() {
 #[tokio::test]
 async fn messages_that_look_alike_are_not_asked_for_one_by_one() {
     let (maildir, target) = (Maildir::new(), Store::new());
-    for name in (100..300).map(|it| format!("new/{it}.a")) {
-        maildir.put(&name, name.as_bytes());
-        let file = fs::File::open(maildir.path(&name)).unwrap();
-        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    for name in (100..300).map(|it| format!("{it}.a")) {
+        maildir.deliver(&name, 0, name.as_bytes());
     }
     pass(&mut maildir.source(), &target).await.unwrap();
     target.calls.store(0, Relaxed);
     pass(&mut maildir.source(), &target).await.unwrap();
     assert!(target.calls.load(Relaxed) < 50, "{:?}", target.calls);
+}
+
+/// Passes over a server, and then over its files. Returns the folders as that leaves them.
+async fn server_and_then_files(server: &Store) -> (Outcome, Vec<(String, Listing)>) {
+    let (directory, target) = (tempfile::tempdir().unwrap(), Store::new());
+    let path = directory.path().join("Maildir");
+    pass(&mut server.account(), &target).await.unwrap();
+    (export(&mut server.account(), &path, &Progress::default()).await).unwrap();
+    let mut files = MaildirSource::new(path);
+    let outcome = pass(&mut files, &target).await.unwrap();
+    let found = compare(
+        &mut files,
+        &mut target.account(),
+        &outcome,
+        Strictness::default(),
+    )
+    .await;
+    assert!(found.unwrap().differences.is_empty());
+    assert_eq!(pass(&mut files, &target).await.unwrap().updated, 0);
+    (outcome, target.listings().await)
+}
+
+#[tokio::test]
+async fn keywords_that_a_maildir_cannot_name_are_reported_and_not_removed() {
+    for count in [25, 30] {
+        let server = Store::new();
+        (0..count).for_each(|it| server.append(INBOX, 0, vec![format!("k{it}")]));
+        let (outcome, folders) = server_and_then_files(&server).await;
+        assert_eq!(outcome.left_out.len(), count / 26);
+        assert!((folders[0].1.messages.iter()).all(|it| it.flags.keywords.len() == 1));
+    }
+}
+
+#[tokio::test]
+async fn a_pass_over_the_files_raises_the_modseqs_that_came_from_their_server() {
+    let server = Store::new();
+    server.append(INBOX, 0, Vec::new());
+    let (name, uses) = ("Empty".into(), Uses::NONE);
+    server.change(Change::CreateFolder { name, uses });
+    for (_, folder) in server_and_then_files(&server).await.1 {
+        assert!(folder.highest_modseq >= Some(ModSeq(1 << 40)));
+        assert!(folder.messages.iter().all(|it| it.modseq.0 >= 1 << 40));
+    }
 }
 
 #[tokio::test]

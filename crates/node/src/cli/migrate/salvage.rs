@@ -176,6 +176,7 @@ impl Readable {
             highest_modseq: Some(folder.highest_modseq),
             messages,
             left_out: Default::default(),
+            only_keywords: None,
         }))
     }
 }
@@ -206,6 +207,7 @@ impl Source for Readable {
                 highest_modseq: None,
                 messages: Vec::new(),
                 left_out: Default::default(),
+                only_keywords: None,
             });
         };
         let is_lost = |uid| self.lost_messages.contains_key(&(folder.name.clone(), uid));
