@@ -190,6 +190,20 @@ impl History {
         }
     }
 
+    /// Files under the mount point would pass for an archive that merely ends early.
+    pub(crate) async fn refuse_other_files(&self) -> Result<()> {
+        if self
+            .is_superseded(self.bucket().folder_id(HISTORIES).await?)
+            .await?
+        {
+            return Err(ArchiveError::NotAsKnown(self.bucket().url()));
+        }
+        match self.began().await {
+            Ok(Some(began)) => self.refuse_impostor(began),
+            _ => Ok(()),
+        }
+    }
+
     /// The beginning to state where there is no description, if nothing here is older than `oldest`.
     pub(crate) async fn begin_anew(&self, oldest: UnixMs) -> Result<UnixMs> {
         if self.is_unmounted().await? {

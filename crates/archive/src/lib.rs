@@ -27,7 +27,7 @@ pub use error::{ArchiveError, Damaged, Flaw, Obstacle};
 pub use format::fuzzing;
 pub use format::{Description, Key, UnixMs};
 pub use history::History;
-pub use read::{Audit, Restored, Snapshot};
+pub use read::{Audit, OwnLog, Restored, Snapshot};
 pub use rules::{Timings, agreed_time, uploader};
 pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use candor_disk::DatabaseId;
 use candor_store::{Identity, Lsn, PageChange, PageId, Position, Record, VerifiedPage};
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{BoxFuture, try_join, try_join_all};
 use futures_util::{StreamExt, stream};
 
 use crate::error::damage;
@@ -28,6 +28,37 @@ const MAX_READ_TWICE: usize = if cfg!(test) { 100 } else { 2 << 20 };
 
 pub(super) type Images = BTreeMap<PageId, VerifiedPage>;
 
+/// Reads the record at a position from a running copy.
+pub type OwnLog<'a> = &'a (dyn Fn(Position) -> BoxFuture<'a, Option<Record>> + Sync);
+
+/// Where records are looked for, in turn. One of another history yields no page: each change has
+/// the checksum of its result.
+pub(super) struct Logs<'a> {
+    timelines: Vec<Timeline>,
+    own: Option<OwnLog<'a>>,
+}
+
+impl Logs<'_> {
+    pub fn of(timeline: &Timeline) -> Self {
+        Self {
+            timelines: vec![timeline.clone()],
+            own: None,
+        }
+    }
+
+    async fn record(&self, position: Position) -> Result<Option<Record>> {
+        for timeline in &self.timelines {
+            if let Some(record) = timeline.record(position).await? {
+                return Ok(Some(record));
+            }
+        }
+        Ok(match self.own {
+            Some(read) => read(position).await,
+            None => None,
+        })
+    }
+}
+
 /// A page's changes, newest first: those that are held, then where the rest are.
 #[derive(Default)]
 struct Trail {
@@ -38,14 +69,15 @@ struct Trail {
 impl History {
     /// [`Self::find_pages`] for a running cluster, which must not take those of its copy.
     /// Also whether the archive is the one that it was, and the search was not cut short: then it
-    /// really lacks the other pages.
+    /// really lacks the other pages. The copy's log leads back to a version that the archive has.
     pub async fn find_own_pages(
         &self,
         database: DatabaseId,
         identity: Identity,
         wanted: &[(PageId, Lsn)],
+        own: Option<OwnLog<'_>>,
     ) -> Result<(BTreeMap<PageId, VerifiedPage>, bool)> {
-        let search = self.search(database, identity, wanted);
+        let search = self.search(database, identity, wanted, own);
         let (is_same, (found, is_cut_short)) = try_join(self.check_recent_owner(), search).await?;
         Ok((found, is_same && !is_cut_short))
     }
@@ -58,7 +90,7 @@ impl History {
         identity: Identity,
         wanted: &[(PageId, Lsn)],
     ) -> Result<BTreeMap<PageId, VerifiedPage>> {
-        Ok(self.search(database, identity, wanted).await?.0)
+        Ok(self.search(database, identity, wanted, None).await?.0)
     }
 
     /// Also whether it was cut short, so that the archive may have more.
@@ -67,12 +99,21 @@ impl History {
         database: DatabaseId,
         identity: Identity,
         wanted: &[(PageId, Lsn)],
+        own: Option<OwnLog<'_>>,
     ) -> Result<(Images, bool)> {
         let mut is_cut_short = false;
         let (mut wanted, mut best) = (BTreeMap::from_iter(wanted.iter().copied()), Images::new());
+        let last_epoch = wanted.values().map(|it| it.epoch).max();
+        let mut logs = Logs {
+            timelines: Vec::new(),
+            own,
+        };
         // An earlier timeline may have what the first set of a later one had to do without.
         for &epoch in self.recent_timelines(database).await?.iter() {
             let timeline = Timeline::new(self, database, identity, epoch);
+            // A later timeline's log goes on from this one's. It comes first if the pages are of its history.
+            let place = (logs.timelines).partition_point(|it| Some(it.epoch) <= last_epoch);
+            logs.timelines.insert(place, timeline.clone());
             let sets = timeline.recent_sets().await?;
             let tried = sets.iter().rev().map(|&set| Some(set));
             let mut tried = Vec::from_iter(tried.chain(sets.is_empty().then_some(None)));
@@ -97,7 +138,7 @@ impl History {
                     None => None,
                 };
                 let positions = wanted.iter().map(|(&page, it)| (page, it.position));
-                let search = timeline.find(manifest.as_deref(), positions.collect());
+                let search = timeline.find(manifest.as_deref(), positions.collect(), &logs);
                 let (images, has_stopped) = search.await?;
                 is_cut_short |= has_stopped;
                 for (page, image) in images {
@@ -176,6 +217,7 @@ impl Timeline {
         &self,
         manifest: Option<&Manifest>,
         wanted: BTreeMap<PageId, Position>,
+        logs: &Logs<'_>,
     ) -> Result<(Images, bool)> {
         let mut images = match manifest {
             Some(manifest) => self.bases(manifest, &wanted).await?,
@@ -196,7 +238,7 @@ impl Timeline {
         }
         let (mut change_bytes, mut read_twice, mut ended) = (0, 0, Vec::new());
         while !walks.is_empty() && read_twice < MAX_READ_TWICE {
-            let read = async |(position, pages)| (self.record(position).await, pages);
+            let read = async |(position, pages)| (logs.record(position).await, pages);
             let reads = Vec::from_iter(std::mem::take(&mut walks).into_iter().map(read));
             let mut reads = stream::iter(reads).buffer_unordered(REQUESTS_IN_FLIGHT);
             while let Some((record, mut pages)) = reads.next().await {
@@ -227,7 +269,11 @@ impl Timeline {
             }
             // Not while reads are under way, since this may need a block that one has claimed.
             for (page, image, trail) in ended.drain(..) {
-                images.extend(self.redo(page, image, trail).await?.map(|it| (page, it)));
+                images.extend(
+                    self.redo(page, image, trail, logs)
+                        .await?
+                        .map(|it| (page, it)),
+                );
             }
         }
         Ok((images, !walks.is_empty()))
@@ -238,10 +284,11 @@ impl Timeline {
         page: PageId,
         mut image: VerifiedPage,
         trail: Trail,
+        logs: &Logs<'_>,
     ) -> Result<Option<VerifiedPage>> {
         let redo = |image, change: &PageChange| change.redo(Some(&image), self.identity);
         for &position in trail.earlier.iter().rev() {
-            let record = self.record(position).await?;
+            let record = logs.record(position).await?;
             let change = record.and_then(|it| it.page_changes().find(|it| it.page() == page));
             match change.and_then(|it| redo(image, &it)) {
                 Some(next) => image = next,

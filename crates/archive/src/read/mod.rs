@@ -12,6 +12,7 @@ pub use audit::Audit;
 pub(crate) use audit::Defects;
 pub(crate) use caches::Caches;
 pub(crate) use choice::{Served, When};
+pub use find::OwnLog;
 pub use restore::Restored;
 #[cfg(test)]
 pub(crate) use restore::new_timeline;

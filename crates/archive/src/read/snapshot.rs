@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use candor_disk::DatabaseId;
 use candor_store::{Epoch, Identity, Lsn, PageId, VerifiedPage};
 
+use super::find::Logs;
 use super::point::Point;
 use crate::format::{Manifest, RANGE_PAGES};
 use crate::timeline::Timeline;
@@ -26,6 +27,7 @@ impl History {
         identity: Identity,
         at: UnixMs,
     ) -> Result<Snapshot> {
+        self.refuse_other_files().await?;
         (self.with_point(database, identity, at, Snapshot::open)).await
     }
 }
@@ -75,7 +77,10 @@ impl Snapshot {
         }
         let mut images = BTreeMap::from_iter(pages.iter().map(|&page| (page, None)));
         let positions = wanted.iter().map(|&(page, it)| (page, it.position));
-        let (mut found, _) = timeline.find(Some(manifest), positions.collect()).await?;
+        let logs = Logs::of(timeline);
+        let (mut found, _) = timeline
+            .find(Some(manifest), positions.collect(), &logs)
+            .await?;
         let mut settle = |found: &mut super::find::Images, wanted: &mut Vec<(PageId, Lsn)>| {
             wanted.retain(|&(page, version)| {
                 let image = found.remove(&page).filter(|it| it.version() == version);

@@ -134,7 +134,7 @@ async fn an_emptied_archive_does_not_prove_that_a_page_is_lost() {
     let mut rig = archived().await;
     let is_conclusive = async |rig: &Rig| {
         tokio::time::sleep(Duration::from_secs(2)).await;
-        let search = rig.history.find_own_pages(DATABASE, IDENTITY, &[]);
+        let search = rig.history.find_own_pages(DATABASE, IDENTITY, &[], None);
         search.await.unwrap().1
     };
     assert!(is_conclusive(&rig).await);
@@ -169,7 +169,7 @@ async fn an_emptied_archive_proves_nothing_after_a_restart_either() {
         let last = *kept.borrow();
         kept = restarted.recall(last);
         restarted.join().await.unwrap();
-        let search = restarted.find_own_pages(DATABASE, IDENTITY, &[]);
+        let search = restarted.find_own_pages(DATABASE, IDENTITY, &[], None);
         assert!(!search.await.unwrap().1);
     }
 }

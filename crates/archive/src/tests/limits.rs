@@ -105,7 +105,7 @@ async fn a_search_that_meets_too_many_changes_proves_no_loss() {
     let (reader, wanted) = (rig.reader(), rig.copy.versions());
     let (page, version) = wanted[0];
     for (wanted, is_found) in [(&wanted[..], false), (&wanted[..1], true)] {
-        let search = reader.find_own_pages(DATABASE, IDENTITY, wanted);
+        let search = reader.find_own_pages(DATABASE, IDENTITY, wanted, None);
         let (found, is_conclusive) = search.await.unwrap();
         assert_eq!(found[&page].version() == version, is_found);
         assert_eq!(is_conclusive, is_found);

@@ -1,6 +1,7 @@
 mod damage;
 mod doubt;
 mod histories;
+mod joints;
 mod limits;
 mod mounts;
 mod rig;
@@ -287,7 +288,7 @@ async fn a_copy_of_the_cluster_uses_the_archive_only_once_it_has_claimed_it() {
     let wanted = rig.copy.versions();
     let found = rig
         .history
-        .find_own_pages(DATABASE, IDENTITY, &wanted)
+        .find_own_pages(DATABASE, IDENTITY, &wanted, None)
         .await;
     assert!(matches!(found, Err(ArchiveError::OtherOwner(_))));
 

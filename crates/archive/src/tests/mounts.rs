@@ -126,6 +126,22 @@ async fn the_files_that_a_move_left_under_the_mount_point_do_not_pass_for_the_ar
 }
 
 #[tokio::test]
+async fn no_user_is_restored_from_the_files_that_a_move_left() {
+    let volumes = Volumes::new();
+    let node = volumes.node();
+    node.join().await.unwrap();
+    volumes.run("cp -a old new");
+    for (found, is_real) in [("new", true), ("old", false)] {
+        volumes.mount(found);
+        let error = node
+            .snapshot(DATABASE, IDENTITY, UnixMs::LATEST)
+            .await
+            .err();
+        assert_eq!(matches!(error, Some(ArchiveError::NotAsKnown(_))), !is_real);
+    }
+}
+
+#[tokio::test]
 async fn a_backup_by_hard_links_does_not_make_the_old_files_pass_for_the_later_copy() {
     let volumes = Volumes::new();
     let node = volumes.node();

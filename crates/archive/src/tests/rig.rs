@@ -183,6 +183,11 @@ impl Lone {
         }
     }
 
+    pub fn record(&self, at: Position) -> Option<Record> {
+        let step = self.store.lock().export_record(at);
+        step.finish(&self.disk)
+    }
+
     pub fn versions(&self) -> Vec<(PageId, Lsn)> {
         let store = self.store.lock();
         (store

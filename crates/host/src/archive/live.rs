@@ -58,6 +58,11 @@ impl Live {
         self.finish(self.inspect(export)??).await
     }
 
+    pub async fn own_record(&self, at: Position) -> Option<Record> {
+        self.finish(self.inspect(|it| it.export_record(at))?)
+            .await?
+    }
+
     pub async fn lend_log(&self, timeline: Epoch, from: Position) -> Vec<Bytes> {
         let records = self.own_log(timeline, from, LENT_LOG_BYTES).await;
         (records.iter().flatten().map(|it| it.bytes().clone())).collect()

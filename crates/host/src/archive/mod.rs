@@ -13,11 +13,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use candor_archive::{
-    ArchiveError, Archiver, History, Settings, Status, Timings, UnixMs, Verification,
+    ArchiveError, Archiver, History, OwnLog, Settings, Status, Timings, UnixMs, Verification,
 };
 use candor_disk::DatabaseId;
 use candor_replica::{Input, NodeId};
 use candor_store::{Epoch, Identity, Lsn, PageId, Position, ReadId, Store};
+use futures_util::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle};
@@ -265,7 +266,10 @@ impl Host {
             let Ok(_room) = room else {
                 return answer(Vec::new(), Vec::new());
             };
-            let search = history.find_own_pages(copy.id, host.identity(copy.id), &wanted);
+            let live = Live::new(&host, copy.id);
+            let read = |at| live.own_record(at).boxed();
+            let own = (host.0.pacer.settings().log_rebuilds).then_some::<OwnLog>(&read);
+            let search = history.find_own_pages(copy.id, host.identity(copy.id), &wanted, own);
             let mut search = std::pin::pin!(search);
             let found = match tokio::time::timeout(SEARCH_ANSWER_TIMEOUT, &mut search).await {
                 Ok(found) => found,

@@ -38,6 +38,20 @@ impl Store {
         })
     }
 
+    /// One applied record, from a segment if need be. The caller does the I/O.
+    pub fn export_record(&self, at: Position) -> Step<Option<Record>> {
+        if !(Position::START..self.applied().position).contains(&at) {
+            return Step::Done(None);
+        }
+        if let Some(record) = self.recent_records(at).into_iter().flatten().next() {
+            return Step::Done(Some(record.clone()));
+        }
+        let (config, segments) = (self.config, self.segments.of_log().collect());
+        let epochs = self.log.epochs.clone();
+        let mut history = log::History::new(self.rebuild_start(), epochs, segments, Vec::new());
+        Routine::start(move |io| async move { history.record(&io, &config, at).await })
+    }
+
     /// Reads pages, in rising order, straight from the disk, so that they do not fill the cache.
     /// The caller does the I/O. Where the disk lacks the applied version, [`Store::read_images`]
     /// may have it.

@@ -1,0 +1,10 @@
+# `user restore` read the old files under the mount point
+
+**Found by** the tester of the operator's tools, in session 4. The archive had been moved, and the node that got the command lacked the mount. It put back mail that
+was expunged long before, left out what was asked for, and succeeded.
+
+**Cause.** Only uploads and repair asked whether the folder was the known one. Another node did the flush, so the old log looked complete.
+
+**Fix.** A user's restore refuses a folder that [a copy has replaced](chown-hid-a-moved-archive.md), or that holds another archive. A node that never saw the copy cannot tell.
+
+**Test.** `no_user_is_restored_from_the_files_that_a_move_left`.
