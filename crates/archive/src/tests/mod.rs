@@ -8,10 +8,12 @@ mod rig;
 mod rules;
 mod times;
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use candor_store::{Epoch, PAGE_BYTES, PageId};
+use object_store::memory::InMemory;
 
 use crate::format::SetKind;
 use crate::{ArchiveError, Archiver, Bucket, History, Key, Settings, UnixMs};
@@ -307,6 +309,22 @@ async fn a_history_without_an_owner_is_read_and_taken_over() {
     let rig = Rig::beside(early.objects.clone(), rig::description(1, 1));
     rig.flush().await;
     assert!(early.history.join().await.is_err());
+}
+
+// Known issue, expected to fail: nothing in such a history or in a data folder tells the copy from its original.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy took it over")]
+async fn a_copy_of_the_cluster_does_not_take_over_a_history_without_an_owner() {
+    let bucket = Bucket::new("memory", Arc::new(InMemory::new()), None);
+    let cluster = |owner| {
+        let mut description = description(1, 1);
+        description.owner = owner;
+        History::new(bucket.clone(), KEY, description)
+    };
+    cluster(None).join().await.unwrap();
+    _ = cluster(Some([2; 16])).join().await;
+    let original = cluster(Some([1; 16])).join().await;
+    assert!(original.is_ok(), "the copy took it over");
 }
 
 #[tokio::test(start_paused = true)]
