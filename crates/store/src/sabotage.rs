@@ -89,6 +89,8 @@ pub enum Sabotage {
     DeleteOnOldRecord,
     /// A copy that has moved is deleted before the others have read their pages.
     DeleteLastSource,
+    /// A new timeline leaves the placement's number as it was, like the release before.
+    KeepPlacementNumber,
 }
 
 #[cfg(not(feature = "sabotage"))]

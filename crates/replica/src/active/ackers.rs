@@ -195,7 +195,7 @@ impl Active {
             ..self.assignment.successor()
         };
         next.enrol(cx.me, cx.instance, cx.folder);
-        if !self.is_published() && !cx.was_restored {
+        if !self.is_published() && (!cx.was_restored || next.was_forced_onto(cx.store.timeline())) {
             next.outnumber_placements_before(cx.store.timeline());
         }
         // The log keeps every published epoch, so this rises even if the coordinator forgets it.

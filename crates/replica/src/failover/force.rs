@@ -7,6 +7,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, Position, Run};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ use crate::{Assignment, Move, NodeId, NotedCommit};
 const ORDER_LIFETIME: Duration = Duration::from_secs(15);
 /// Each skipped epoch stands for this many skipped versions of the assignment, and placements.
 const VERSIONS_PER_EPOCH: u64 = 1 << 10;
+/// No placement reaches this number unless a timeline has raised it.
+const LEAST_RAISED: u64 = Epoch::TIMELINE_GAP as u64 * VERSIONS_PER_EPOCH;
 /// Leaves room for over a hundred timelines.
 const MAX_FLOOR: Epoch = Epoch(7 << 29);
 
@@ -195,7 +198,10 @@ pub(crate) fn claim_timeline(claim: Assignment, unix_seconds: u64) -> Option<Ass
     Some(Assignment {
         epoch,
         version: claim.version.max(least),
-        placement_number: claim.placement_number.max(least),
+        placement_number: match Sabotage::KeepPlacementNumber.is_on() {
+            true => claim.placement_number,
+            false => claim.placement_number.max(least),
+        },
         ..claim
     })
 }
@@ -206,11 +212,16 @@ impl Assignment {
     pub(crate) fn outnumber_placements_before(&mut self, timeline: Epoch) {
         let least = u64::from(timeline.0) * VERSIONS_PER_EPOCH;
         // A claim that had to be repeated has raised it by an epoch just below the timeline's.
-        let is_raised =
-            self.placement_number >= u64::from(Epoch::TIMELINE_GAP) * VERSIONS_PER_EPOCH;
-        if !is_raised && self.closing.is_none() {
+        let is_raised = self.placement_number >= LEAST_RAISED;
+        if !is_raised && self.closing.is_none() && !Sabotage::KeepPlacementNumber.is_on() {
             self.placement_number += least;
         }
+    }
+
+    /// Every release has raised the version for a forcing, and none for a restore from the archive.
+    pub(crate) fn was_forced_onto(&self, timeline: Epoch) -> bool {
+        let skipped = u32::try_from(self.version / VERSIONS_PER_EPOCH).unwrap_or(u32::MAX);
+        !timeline.starts_timeline(Epoch(skipped))
     }
 }
 
@@ -230,6 +241,13 @@ impl Context {
             claimed: None,
         });
         self.valid_force().is_some()
+    }
+
+    /// Whether `epoch` is on a later timeline than this copy's log. Its placement is void then,
+    /// though an earlier release did not outnumber it.
+    pub fn is_placement_given_up_in(&self, epoch: Epoch) -> bool {
+        let own = self.store.end().last.epoch;
+        own > Epoch(0) && epoch.starts_timeline(own) && self.placement.number < LEAST_RAISED
     }
 
     pub(super) fn valid_force(&self) -> Option<Force> {

@@ -43,7 +43,11 @@ impl Replica {
                     && !cx.placement.has_voter(from)
                     && !cx.is_peer(from) =>
             {
-                cx.send(from, Message::Replaced(cx.placement.clone()));
+                // The record may be about to say so.
+                let may_be_void = cx.is_placement_given_up_in(standing.timeline);
+                if cx.coordinator.known.is_some() || !may_be_void {
+                    cx.send(from, Message::Replaced(cx.placement.clone()));
+                }
             }
             // Before the coordinator has answered, nobody is a peer: the epoch on disk may be old.
             _ if !cx.is_peer(from) => {}

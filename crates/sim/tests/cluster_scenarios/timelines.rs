@@ -1,6 +1,7 @@
 //! Copies are forced on, and others return that know what the coordinator has forgotten.
 
 use candor_replica::WaitReason;
+use candor_sim::cluster::MACHINES;
 
 use super::moves::{NEW, OTHER_NEW, move_copy, moving_in};
 use super::*;
@@ -17,23 +18,75 @@ fn force_after_a_restore(cluster: &mut Cluster, nodes: [NodeId; 2]) {
     cluster.run_for(3 * SECOND);
 }
 
+/// Returns the nodes that are missing.
+fn force_the_copies_that_were_rebuilt(cluster: &mut Cluster, nodes: [NodeId; 3]) -> [NodeId; 3] {
+    let [active, one, other] = nodes;
+    cluster.back_up_coordinator();
+    for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
+        cluster.kill(leaving);
+        move_copy(cluster, leaving, joining);
+    }
+    let missing = [active, NEW, OTHER_NEW];
+    missing.into_iter().for_each(|node| cluster.kill(node));
+    force_after_a_restore(cluster, [one, other]);
+    missing
+}
+
 #[test]
 fn copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back() {
     let start = Cluster::calm_with_spare_nodes_and_operator;
-    moving_in(start, |cluster, [active, one, other]| {
-        cluster.back_up_coordinator();
-        for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
-            cluster.kill(leaving);
-            move_copy(cluster, leaving, joining);
-        }
-        let missing = [active, NEW, OTHER_NEW];
-        missing.into_iter().for_each(|node| cluster.kill(node));
-        force_after_a_restore(cluster, [one, other]);
+    moving_in(start, |cluster, nodes @ [_, one, _]| {
+        let missing = force_the_copies_that_were_rebuilt(cluster, nodes);
         missing.into_iter().for_each(|node| cluster.start(node));
         cluster.run_for(30 * SECOND);
         assert_delivers_within(cluster, one, 3 * SECOND);
         assert!(cluster.assignment().copies.contains(&one));
     });
+}
+
+/// If `is_late`, the missing copy that the record names hears the others before the coordinator.
+fn upgrade_after_a_forcing(cluster: &mut Cluster, nodes: [NodeId; 3], is_late: bool) {
+    let [named, one, other] = nodes;
+    Sabotage::set(Some(Sabotage::KeepPlacementNumber));
+    let missing = force_the_copies_that_were_rebuilt(cluster, nodes);
+    [one, other].into_iter().for_each(|node| cluster.kill(node));
+    Sabotage::set(None);
+    if is_late {
+        cluster.cut_off_coordinator(named);
+    }
+    missing.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(SECOND);
+    [one, other].into_iter().for_each(|it| cluster.start(it));
+    cluster.run_for(SECOND);
+    cluster.reconnect_coordinator();
+    cluster.run_for(15 * SECOND);
+    assert!(cluster.assignment().copies.contains(&one), "taken back");
+    MACHINES.into_iter().for_each(|node| cluster.kill(node));
+    MACHINES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND);
+    assert_delivers_within(cluster, one, 3 * SECOND);
+    assert!(cluster.assignment().copies.contains(&one), "taken back");
+}
+
+#[test]
+fn copies_that_an_earlier_releases_forcing_left_out_do_not_take_over_at_the_upgrade() {
+    let start = Cluster::calm_with_spare_nodes_and_operator;
+    for late in [false, true] {
+        moving_in(start, |it, nodes| upgrade_after_a_forcing(it, nodes, late));
+    }
+}
+
+#[test]
+fn a_cluster_from_an_archive_keeps_an_earlier_releases_forcing_at_the_upgrade() {
+    let start = |seed| {
+        let mut cluster = Cluster::calm_with_spare_nodes_and_operator(seed);
+        cluster.restore_from_archive(0);
+        MACHINES.into_iter().for_each(|node| cluster.start(node));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.assignment().placement_number, 0);
+        cluster
+    };
+    moving_in(start, |it, nodes| upgrade_after_a_forcing(it, nodes, false));
 }
 
 #[test]
