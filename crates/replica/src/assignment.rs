@@ -29,6 +29,9 @@ pub struct Assignment {
     /// The last epoch in which mail was taken, and the copy that took it.
     pub published_epoch: Epoch,
     pub active: NodeId,
+    /// That of `published_epoch`. An earlier release wrote none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<Epoch>,
     /// The passives whose acknowledgements may have counted towards a commit.
     pub ackers: Vec<NodeId>,
     /// What was committed when an acker was last dropped. A failover no longer waits for that copy,
@@ -84,6 +87,7 @@ impl Assignment {
             claimant: InstanceId::default(),
             published_epoch: Epoch(0),
             active: copies[0],
+            timeline: None,
             ackers: copies[1..].to_vec(),
             commit_at_drop: None,
             skips: 0,

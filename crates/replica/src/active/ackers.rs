@@ -11,8 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use candor_store::Position;
 use candor_store::sabotage::Sabotage;
+use candor_store::{Epoch, Position};
 
 use super::{Active, Feed};
 use crate::context::Context;
@@ -190,6 +190,7 @@ impl Active {
         let mut next = Assignment {
             published_epoch: self.assignment.epoch,
             active: cx.me,
+            timeline: Some(cx.store.timeline()).filter(|&it| it > Epoch(0)),
             ackers,
             doubted: false,
             ..self.assignment.successor()
@@ -305,8 +306,6 @@ impl Active {
 
 #[cfg(test)]
 mod tests {
-    use candor_store::Epoch;
-
     use super::*;
     use crate::Move;
     use crate::message::{Session, Witness};

@@ -146,7 +146,8 @@ pub fn judge(
     let chain = chain::best(heard, assignment.published_epoch);
     let noted_commit = assignment.known_commit(noted_commit);
     let published = assignment.published_epoch;
-    if let Some(holders) = unordered_timeline(&chain, published, noted_commit.timeline, heard) {
+    let timeline = assignment.timeline.unwrap_or(noted_commit.timeline);
+    if let Some(holders) = unordered_timeline(&chain, published, timeline, heard) {
         return wait(WaitReason::TwoTimelines, holders);
     }
     let (epoch, end) = end_of(&chain);

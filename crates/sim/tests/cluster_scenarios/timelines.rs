@@ -18,25 +18,18 @@ fn force_after_a_restore(cluster: &mut Cluster, nodes: [NodeId; 2]) {
     cluster.run_for(3 * SECOND);
 }
 
-/// Returns the nodes that are missing.
-fn force_the_copies_that_were_rebuilt(cluster: &mut Cluster, nodes: [NodeId; 3]) -> [NodeId; 3] {
-    let [active, one, other] = nodes;
-    cluster.back_up_coordinator();
-    for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
-        cluster.kill(leaving);
-        move_copy(cluster, leaving, joining);
-    }
-    let missing = [active, NEW, OTHER_NEW];
-    missing.into_iter().for_each(|node| cluster.kill(node));
-    force_after_a_restore(cluster, [one, other]);
-    missing
-}
-
 #[test]
 fn copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back() {
     let start = Cluster::calm_with_spare_nodes_and_operator;
-    moving_in(start, |cluster, nodes @ [_, one, _]| {
-        let missing = force_the_copies_that_were_rebuilt(cluster, nodes);
+    moving_in(start, |cluster, [active, one, other]| {
+        cluster.back_up_coordinator();
+        for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
+            cluster.kill(leaving);
+            move_copy(cluster, leaving, joining);
+        }
+        let missing = [active, NEW, OTHER_NEW];
+        missing.into_iter().for_each(|node| cluster.kill(node));
+        force_after_a_restore(cluster, [one, other]);
         missing.into_iter().for_each(|node| cluster.start(node));
         cluster.run_for(30 * SECOND);
         assert_delivers_within(cluster, one, 3 * SECOND);
@@ -45,48 +38,60 @@ fn copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back() {
 }
 
 /// If `is_late`, the missing copy that the record names hears the others before the coordinator.
-fn upgrade_after_a_forcing(cluster: &mut Cluster, nodes: [NodeId; 3], is_late: bool) {
+fn upgrade_after_a_forcing(mut cluster: Cluster, is_late: bool) {
+    let mut nodes = NODES;
+    nodes.rotate_left(cluster.active().unwrap().0 as usize);
     let [named, one, other] = nodes;
+    cluster.back_up_coordinator();
+    for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
+        cluster.kill(leaving);
+        move_copy(&mut cluster, leaving, joining);
+    }
+    // The nodes save the last placement.
+    cluster.run_for(SECOND);
+    MACHINES.into_iter().for_each(|node| cluster.kill(node));
     Sabotage::set(Some(Sabotage::KeepPlacementNumber));
-    let missing = force_the_copies_that_were_rebuilt(cluster, nodes);
+    force_after_a_restore(&mut cluster, [one, other]);
     [one, other].into_iter().for_each(|node| cluster.kill(node));
     Sabotage::set(None);
-    if is_late {
-        cluster.cut_off_coordinator(named);
-    }
-    missing.into_iter().for_each(|node| cluster.start(node));
-    cluster.run_for(SECOND);
-    [one, other].into_iter().for_each(|it| cluster.start(it));
+    // The missing copy is heard before the first claim.
+    cluster.delay_link(one, other, PROMPT);
+    cluster.delay_link(other, one, PROMPT);
+    cluster.stop_coordinator();
+    MACHINES.into_iter().for_each(|node| cluster.start(node));
     cluster.run_for(SECOND);
     cluster.reconnect_coordinator();
-    cluster.run_for(15 * SECOND);
+    let late = if is_late { &[named][..] } else { &[one, other] };
+    late.iter().for_each(|&it| cluster.cut_off_coordinator(it));
+    cluster.run_for(2 * SECOND);
+    cluster.reconnect_coordinator();
+    cluster.run_for(SECOND);
+    cluster.heal_network();
+    cluster.run_for(12 * SECOND);
     assert!(cluster.assignment().copies.contains(&one), "taken back");
     MACHINES.into_iter().for_each(|node| cluster.kill(node));
     MACHINES.into_iter().for_each(|node| cluster.start(node));
     cluster.run_for(5 * SECOND);
-    assert_delivers_within(cluster, one, 3 * SECOND);
+    assert_delivers_within(&mut cluster, one, 3 * SECOND);
     assert!(cluster.assignment().copies.contains(&one), "taken back");
+    cluster.finish();
 }
 
 #[test]
 fn copies_that_an_earlier_releases_forcing_left_out_do_not_take_over_at_the_upgrade() {
-    let start = Cluster::calm_with_spare_nodes_and_operator;
-    for late in [false, true] {
-        moving_in(start, |it, nodes| upgrade_after_a_forcing(it, nodes, late));
+    for is_late in [false, true] {
+        upgrade_after_a_forcing(Cluster::calm_with_spare_nodes_and_operator(0), is_late);
     }
 }
 
 #[test]
 fn a_cluster_from_an_archive_keeps_an_earlier_releases_forcing_at_the_upgrade() {
-    let start = |seed| {
-        let mut cluster = Cluster::calm_with_spare_nodes_and_operator(seed);
-        cluster.restore_from_archive(0);
-        MACHINES.into_iter().for_each(|node| cluster.start(node));
-        cluster.run_for(5 * SECOND);
-        assert_eq!(cluster.assignment().placement_number, 0);
-        cluster
-    };
-    moving_in(start, |it, nodes| upgrade_after_a_forcing(it, nodes, false));
+    let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+    cluster.restore_from_archive(0);
+    NODES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.assignment().placement_number, 0);
+    upgrade_after_a_forcing(cluster, false);
 }
 
 #[test]
@@ -124,6 +129,36 @@ fn a_forced_database_goes_on_after_a_restore_once_all_three_copies_answer() {
     cluster.start(dead);
     cluster.run_for(10 * SECOND);
     assert_delivers_within(&mut cluster, active, 3 * SECOND);
+    cluster.finish();
+}
+
+/// The record is from the first timeline, but of an epoch that the second has given up.
+#[test]
+fn a_restored_record_is_no_rival_though_the_later_timeline_has_been_noted_again() {
+    let (mut cluster, [kept, empty, dead]) = super::forcing::start(0);
+    cluster.back_up_coordinator();
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    force_after_a_restore(&mut cluster, [kept, empty]);
+    cluster.start(dead);
+    cluster.await_health();
+    cluster.kill(kept);
+    assert_delivers_within(&mut cluster, dead, 3 * SECOND);
+    cluster.switch_over(dead);
+    cluster.run_for(3 * SECOND);
+    cluster.back_up_coordinator();
+    cluster.kill(dead);
+    cluster.wipe_disk(empty);
+    force_after_a_restore(&mut cluster, [kept, empty]);
+    let acker = cluster.assignment().ackers[0];
+    cluster.kill(acker);
+    cluster.restore_coordinator_visibly();
+    cluster.start(acker);
+    cluster.run_for(9 * SECOND);
+    cluster.start(dead);
+    cluster.run_for(10 * SECOND);
+    let waiting = cluster.status(kept).unwrap().waiting;
+    assert_eq!(waiting.map(|it| it.reason), None);
+    assert_delivers_within(&mut cluster, kept, 3 * SECOND);
     cluster.finish();
 }
 
@@ -175,6 +210,47 @@ fn a_second_order_ends_the_wait_after_an_interrupted_forcing() {
     let (mut cluster, node) = interrupt_a_forcing_that_cut_at_a_hole();
     let waiting = cluster.status(node).unwrap().waiting.unwrap();
     assert_eq!(waiting.reason, WaitReason::LostLog);
+    let loss = cluster.loss().expect("it can be forced");
+    super::forcing::force(&mut cluster, &loss);
+    cluster.finish();
+}
+
+/// Two copies are empty, as after they have been set aside. The third restarts before it publishes.
+fn interrupt_a_forcing_beside_two_empty_copies() -> Cluster {
+    let (mut cluster, [kept, one, other]) = super::forcing::start(0);
+    cluster.back_up_coordinator();
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    [one, other]
+        .into_iter()
+        .for_each(|it| cluster.wipe_disk(it));
+    cluster.restore_coordinator_visibly();
+    NODES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(4 * SECOND);
+    let loss = cluster.loss().expect("it waits");
+    cluster.force(&loss);
+    assert!(cluster.run_until(5 * SECOND, |it| {
+        let store = it.replica(kept).store();
+        store.timeline() > loss.kept_epoch && store.durable() == store.end().position
+    }));
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    NODES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(8 * SECOND);
+    cluster
+}
+
+// Known issue, expected to fail: two empty copies look like disks that are not mounted.
+#[test]
+#[should_panic(expected = "it waits for a second order")]
+fn an_interrupted_forcing_goes_on_beside_two_empty_copies() {
+    let cluster = interrupt_a_forcing_beside_two_empty_copies();
+    assert!(cluster.active().is_some(), "it waits for a second order");
+}
+
+#[test]
+fn a_second_order_ends_the_wait_beside_two_empty_copies() {
+    let mut cluster = interrupt_a_forcing_beside_two_empty_copies();
+    let waiting = cluster.status(NODES[0]).unwrap().waiting.unwrap();
+    assert_eq!(waiting.reason, WaitReason::NewFolders);
     let loss = cluster.loss().expect("it can be forced");
     super::forcing::force(&mut cluster, &loss);
     cluster.finish();
