@@ -33,7 +33,7 @@ None of its failures lost mail.
 |---|---|---|---|---|
 | `cluster` | over 2,000 | 6,250 | | [28,101,169](bugs/two-stray-roots-close-an-empty-copy.md) |
 | `moving` | under 2,000 | 6,500 | [28,000,229](bugs/paused-active-finished-a-move-on-old-word.md) | [28,102,651](bugs/two-stray-roots-close-an-empty-copy.md) |
-| `forced` | under 2,000 | 10,750 | [28,001,633](bugs/diverged-copy-kept-an-active-in-doubt.md), [28,107,376](bugs/checker-did-not-know-a-selected-folder.md) | [28,103,401](bugs/diverged-copy-outlasted-the-search.md), [28,104,994](bugs/interrupted-forcing-needed-a-second-order.md), and 28,110,301, which also waits after an interrupted forcing, and was not traced further |
+| `forced` | under 2,000 | 10,750 | [28,001,633](bugs/diverged-copy-kept-an-active-in-doubt.md), [28,107,376](bugs/checker-did-not-know-a-selected-folder.md) | [28,103,401](bugs/diverged-copy-outlasted-the-search.md), [28,104,994 and 28,110,301](bugs/interrupted-forcing-needed-a-second-order.md) |
 
 A last 1,750 to 2,000 of each, from 28,200,000 on d95ee8a, found [one more](bugs/late-offer-kept-a-sound-copy-out.md), which is fixed.
 

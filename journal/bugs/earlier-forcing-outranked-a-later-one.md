@@ -11,7 +11,7 @@ unless the record names the best one's, or two copies have that and the record d
 
 **A miss,** found by the tester of this fix. If the earlier copies had moved since, the later ones had no voice, and lost without a wait. Now the record's own timeline counts as a rival.
 Only the earlier mail can be kept then, and forcing sets the later aside.
-That in turn stopped a database whose record was merely restored to an epoch that a later forcing had given up, as the next tester found. The noted commit now tells the record's timeline.
+That in turn stopped a database whose record was merely restored to an epoch that a later forcing had given up, as the next tester found. The record [now names its timeline](restored-record-passed-for-a-rival.md).
 
 **Another,** found by the second tester of the core, in session 3. The archive had the higher timeline, so it took no more log, and a restore gave the mail that had been given up.
 We had written that nothing knows of the earlier forcings, but the archive does. Now the order has its last timeline as a floor.

@@ -7,10 +7,9 @@ When the others returned they put their placement into etcd, and the database wa
 
 **Fix.** `claim_timeline` raises that too. The returning copies are dismissed, and set aside.
 
-**A miss,** found by the tester of upgrades. A database that an earlier release had forced kept its low number. Now an active raises it as it publishes, unless the cluster came from an archive
-or a move is closing (`the_placement_of_an_earlier_releases_forcing_is_raised_once`). The whole case needs an earlier build, so no test here has it.
-
-That doubled the number if a timeline's claim had to be repeated, as the next tester found. Now a number that was raised once stays. It is still too late if the missing nodes return at the upgrade's own start.
+**A miss,** found by the tester of upgrades. A database that an earlier release had forced kept its low number. Now an active raises it as it publishes, unless
+a move is closing (`the_placement_of_an_earlier_releases_forcing_is_raised_once`).
+That [doubled some numbers](repeated-claim-doubled-a-placement.md), and [came too late at the upgrade's own start](left-out-copies-took-over-at-the-upgrade.md).
 
 **Test.** The simulator's `copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back`. The model has no forcing.
 

@@ -6,4 +6,8 @@
 
 **Open.** No fix was tried: going on would give up commits without an order. Give it again. The log that was cut is in `set-aside/`, but a failover does not read it there. The search is unchanged, so this seed fails.
 
-**Tests.** `an_interrupted_forcing_goes_on_when_a_longer_log_with_a_hole_returns`, expected to fail, and `a_second_order_ends_the_wait_after_an_interrupted_forcing`.
+**A second form,** seed 28,110,301, traced in session 4. etcd was restored, and the forced copy had both others set aside. It lost power while it seeded them, before it had published. Two empty copies and a doubted record look like
+two disks that are not mounted, so it waits with that reason. Nothing is lost, and a second order ends it. The forced epoch in the third log does not show that the other disks are the ones that the operator saw.
+
+**Tests.** `an_interrupted_forcing_goes_on_when_a_longer_log_with_a_hole_returns` and `an_interrupted_forcing_goes_on_beside_two_empty_copies`, expected to fail.
+`a_second_order_ends_the_wait_after_an_interrupted_forcing` and `a_second_order_ends_the_wait_beside_two_empty_copies`.

@@ -21,5 +21,13 @@ if the epochs show where the two logs part.
 
 **Limits.** An entry is read only while its node runs a copy of that database, and not if its root or map is beyond use, or it has no epoch ids. An active that is
 reverted with its memory forks an epoch under one id, which only the last rule guards against.
-The wrong page is new with this fix. It was kept, since the loss that it mends needs no machine to go back with its memory. Not tried: keeping in the map the log's hash at the start of each epoch, which the entry's log could confirm.
 Expected to fail: `a_set_aside_copy_that_has_lost_its_root_supplies_its_pages`, and, since a forcing passes that rule, `a_copy_supplies_no_page_of_an_active_that_went_back_with_its_memory`.
+
+**The wrong page is new with this fix, which stays, since the old bug was worse.** That lost confirmed mail after a forcing and two lying disks. The new one needs the same, and also an active that went back with its memory,
+and two histories that changed the same page at the same position of the log. Without the fix that page would be lost instead.
+
+Session 4 looked for a proof that two copies share a history, by reading, and built none:
+
+- Taking nothing from the epoch that a forcing cut off is safe, but most often that epoch has all the mail. It would bring the old bug back.
+- The log's hash at the fork proves it, but the running copy has recycled that log. The id of its next epoch covers the hash, and also a random number that is gone.
+- The map could keep that hash. That changes the format, and the entry can confirm it only while its own log has that position. So it must either refuse good pages, or still let some wrong ones through. It is the fix left to try.

@@ -37,21 +37,52 @@ fn copies_of_a_forgotten_rebuild_do_not_take_a_forced_database_back() {
     });
 }
 
-/// If `is_late`, the missing copy that the record names hears the others before the coordinator.
-fn upgrade_after_a_forcing(mut cluster: Cluster, is_late: bool) {
+/// Returns the copy that the record names though it is missing, and the two that were forced on.
+fn force_the_copies_that_were_rebuilt(cluster: &mut Cluster) -> [NodeId; 3] {
     let mut nodes = NODES;
     nodes.rotate_left(cluster.active().unwrap().0 as usize);
-    let [named, one, other] = nodes;
+    let [_, one, other] = nodes;
     cluster.back_up_coordinator();
     for (leaving, joining) in [(one, NEW), (other, OTHER_NEW)] {
         cluster.kill(leaving);
-        move_copy(&mut cluster, leaving, joining);
+        move_copy(cluster, leaving, joining);
     }
     // The nodes save the last placement.
     cluster.run_for(SECOND);
     MACHINES.into_iter().for_each(|node| cluster.kill(node));
+    force_after_a_restore(cluster, [one, other]);
+    nodes
+}
+
+#[test]
+fn a_timeline_whose_claim_was_repeated_does_not_take_a_later_forcing_back() {
+    let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+    cluster.back_up_coordinator();
+    cluster.kill(cluster.active().unwrap());
+    cluster.restore_coordinator_visibly();
+    cluster.run_for(5 * SECOND);
+    let loss = cluster.loss().expect("it waits");
+    cluster.force(&loss);
+    let is_claimed = |it: &Cluster| it.assignment().epoch.starts_timeline(loss.kept_epoch);
+    assert!(cluster.run_until(SECOND, is_claimed));
+    let claimed = cluster.assignment().epoch;
+    NODES.into_iter().for_each(|node| cluster.kill(node));
+    NODES.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.replica(NODES[0]).store().timeline() > claimed);
+    let [named, one, _] = force_the_copies_that_were_rebuilt(&mut cluster);
+    let missing = [named, NEW, OTHER_NEW];
+    missing.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(15 * SECOND);
+    assert!(cluster.assignment().copies.contains(&one), "taken back");
+    assert_delivers_within(&mut cluster, one, 3 * SECOND);
+    cluster.finish();
+}
+
+/// If `is_late`, the missing copy that the record names hears the others before the coordinator.
+fn upgrade_after_a_forcing(mut cluster: Cluster, is_late: bool) {
     Sabotage::set(Some(Sabotage::KeepPlacementNumber));
-    force_after_a_restore(&mut cluster, [one, other]);
+    let [named, one, other] = force_the_copies_that_were_rebuilt(&mut cluster);
     [one, other].into_iter().for_each(|node| cluster.kill(node));
     Sabotage::set(None);
     // The missing copy is heard before the first claim.

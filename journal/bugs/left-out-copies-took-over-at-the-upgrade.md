@@ -1,0 +1,18 @@
+# Copies that a forcing had left out took over at the upgrade
+
+**Found by** the tester of the late fixes to the core, in session 3. An earlier release had forced a database on after [etcd had forgotten a rebuild](forgotten-rebuild-took-a-forced-database-back.md).
+The missing nodes returned at the upgrade's own start. The database waited, and forcing it again set the mail since the first forcing aside.
+
+**Cause.** The placement's number was raised only when an active published. Before that, the others heard of the missing copies' higher one. In a cluster from an archive it was never raised.
+
+**Fix.** A copy whose log is from an earlier timeline than the record's takes the record's placement, unless a timeline has raised its own. Until it has read the record, it tells no copy of a later timeline that it was replaced.
+A cluster from an archive is raised too if it was forced since, which the record's version shows.
+
+**Wrong guess.** That the copies which hear the old placement could ignore it. It reaches them in four ways, and its holders can put it into etcd themselves.
+
+**Tests.** The simulator's `copies_that_an_earlier_releases_forcing_left_out_do_not_take_over_at_the_upgrade` and `a_cluster_from_an_archive_keeps_an_earlier_releases_forcing_at_the_upgrade`.
+A sabotage stands for the earlier release. The model has no forcing.
+
+**Cost.** None seen.
+
+**Limits,** by reading. A copy whose files are gone has no log to tell its timeline, so its node's placement still counts. And a move that is closing at the upgrade puts the raise off until the next failover.
