@@ -110,3 +110,26 @@ class UploaderWithoutLog(ArchiveCase):
             return gauge in third.http("GET", "/metrics")[1]
 
         wait_until(stands_in, "another uploader", 50, pause=0.5)
+
+
+class UploaderWithAnOldRecord(ArchiveCase):
+    uses_etcd = True
+
+    def test_another_copy_uploads_for_one_that_missed_a_switchover(self):
+        self.start(databases=1, users=1).wait_healthy()
+        first, second, third = self.cluster.nodes
+        relay = Relay(self, self.etcd.url.removeprefix("http://"))
+        third.kill()
+        config = third.data.parent / "config.toml"
+        config.write_text(config.read_text().replace(self.etcd.url, f"http://{relay.address}"))
+        third.start()
+        self.cluster.wait_healthy()
+        self.flush()
+
+        relay.meddle = lambda answer: None
+        # By the new record it is the third's turn, and by the third's own it is the second's.
+        self.cluster.switch_over(0, second)
+        # The first also uploads for a moment, until the third is an acker again.
+        time.sleep(5)
+        gauge = b'archive_restorable{database="0"} 1'
+        wait_until(lambda: gauge in first.http("GET", "/metrics")[1], "another uploader", 60)
