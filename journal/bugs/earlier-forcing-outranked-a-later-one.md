@@ -16,6 +16,9 @@ That in turn stopped a database whose record was merely restored to an epoch tha
 **Another,** found by the second tester of the core, in session 3. The archive had the higher timeline, so it took no more log, and a restore gave the mail that had been given up.
 We had written that nothing knows of the earlier forcings, but the archive does. Now the order has its last timeline as a floor.
 
+**A third,** found by the tester of the core, in session 4. etcd was then restored from a backup of the earlier forcings. Its record named their timeline, so one returning copy won unasked.
+Now a doubted record that names a timeline counts only if two copies have it (`a_restored_record_does_not_show_that_the_timeline_of_one_copy_is_the_later`).
+
 **Tests.** `a_forcing_outranks_the_last_timeline_of_the_archive`, `a_forcing_learns_the_last_timeline_but_waits_for_no_hung_archive`,
 `two_forcings_that_know_nothing_of_each_other_get_different_timelines`, `a_higher_timeline_beats_one_that_it_never_knew_only_if_it_is_known_to_be_later`,
 the simulator's `a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover`, and `test_forcing.TwoTimelines`. The model has no forcing, and the simulator's orders have no floor.

@@ -145,9 +145,7 @@ pub fn judge(
 
     let chain = chain::best(heard, assignment.published_epoch);
     let noted_commit = assignment.known_commit(noted_commit);
-    let published = assignment.published_epoch;
-    let timeline = assignment.timeline.unwrap_or(noted_commit.timeline);
-    if let Some(holders) = unordered_timeline(&chain, published, timeline, heard) {
+    if let Some(holders) = unordered_timeline(&chain, assignment, noted_commit, heard) {
         return wait(WaitReason::TwoTimelines, holders);
     }
     let (epoch, end) = end_of(&chain);
@@ -173,10 +171,12 @@ pub fn judge(
 /// It is, if the record names it, or if two copies have it and the record does not name the other.
 fn unordered_timeline(
     chain: &[Run],
-    published: Epoch,
-    noted: Epoch,
+    record: &Assignment,
+    noted: NotedCommit,
     heard: &Heard,
 ) -> Option<Vec<NodeId>> {
+    let published = record.published_epoch;
+    let noted = record.timeline.unwrap_or(noted.timeline);
     let is_on_chain =
         |run: &Run| (chain.iter()).any(|it| [it.epoch, it.parent].contains(&run.epoch));
     let kept = heard
@@ -198,7 +198,12 @@ fn unordered_timeline(
     let recorded = if is_noted { noted } else { published };
     let is_passed_by = |run: &Run| run.parent < recorded && published < run.epoch;
     let is_record_rival = published.starts_timeline(Epoch(0)) && chain.iter().any(is_passed_by);
-    (published < timeline && (is_record_rival || heard.values().any(is_rival))).then_some(holders)
+    let is_unordered = match published < timeline {
+        true => is_record_rival || heard.values().any(is_rival),
+        // A backup that names this timeline may be from before the other began.
+        false => record.doubted && holders.len() < 2 && heard.values().any(is_rival),
+    };
+    is_unordered.then_some(holders)
 }
 
 /// Whether its last commit is not on `chain`, though no forced activation has given it up.
@@ -332,6 +337,28 @@ mod tests {
             assert_eq!(awaited(low, [&lower, &lower, &heir]), None);
         }
         assert_eq!(awaited_after(low, low + 1, [&heir, &heir, &heir]), None);
+    }
+
+    #[test]
+    fn a_restored_record_does_not_show_that_the_timeline_of_one_copy_is_the_later() {
+        let [low, high] = [1, 2].map(|gaps| 1 + gaps * Epoch::TIMELINE_GAP);
+        let [lower, higher] = [low, high].map(|epoch| Standing {
+            timeline: Epoch(epoch),
+            ..standing(&[(1, 1000), (epoch, 2000)])
+        });
+        let claim = Assignment {
+            published_epoch: Epoch(high),
+            timeline: Some(Epoch(high)),
+            doubted: true,
+            ..Assignment::new([0, 1, 2].map(NodeId).into())
+        };
+        let reason = |logs: [&Standing; 3]| {
+            let heard = (0..).map(NodeId).zip(logs.map(Standing::clone)).collect();
+            Some(judge(&claim, NotedCommit::default(), &heard).err()?.reason)
+        };
+        let waits = Some(WaitReason::TwoTimelines);
+        assert_eq!(reason([&lower, &lower, &higher]), waits);
+        assert_eq!(reason([&lower, &higher, &higher]), None);
     }
 
     #[test]
