@@ -322,10 +322,10 @@ impl Timeline {
     }
 
     async fn record(&self, position: Position) -> Result<Option<Record>> {
-        let log = match &self.sequel {
-            Some((start, sequel)) if position >= *start => sequel,
-            _ => self,
-        };
+        let mut log = self;
+        while let Some((_, sequel)) = log.sequel.as_ref().filter(|it| position >= it.0) {
+            log = sequel;
+        }
         let listed = log.recent_shard(shard_of(position)).await?;
         let holders = Vec::from_iter(listed.iter().copied().filter(|it| it.holds(position)));
         for name in holders {

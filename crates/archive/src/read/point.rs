@@ -1,7 +1,7 @@
 //! A *restore point*: a page set, and the log from its start to some record boundary.
 //!
 //! After a forcing, a new timeline has log long before it has a page set. Until then, the set and
-//! the first part of the log come from the timeline before. The hash chain proves the joint.
+//! the first part of the log come from those before. The hash chain proves each joint.
 
 use candor_disk::DatabaseId;
 use candor_store::{Identity, LogPoint, Position, Record};
@@ -27,8 +27,8 @@ pub(super) struct Point {
     /// A log that ends before this lacks what a later timeline has of that time.
     succeeded_at: Position,
     doubt: Option<Obstacle>,
-    /// The segments of [`Timeline::sequel`].
-    sequel: Vec<SegmentName>,
+    /// The segments of [`Timeline::sequel`], and of each sequel of that.
+    sequels: Vec<Vec<SegmentName>>,
 }
 
 /// How far a replay got.
@@ -89,22 +89,29 @@ impl History {
             earliest = sets.iter().map(|set| set.time).chain(earliest).min();
             let mut uploaded = sets.iter().map(|set| set.through).max().unwrap_or_default();
             sets.retain(|set| set.time <= at);
-            let (mut timeline, mut doubt, mut sequel) = (timeline.clone(), None, Vec::new());
+            let (mut timeline, mut doubt, mut sequels) = (timeline.clone(), None, Vec::new());
             if let Some(next) = begun.take()
                 && timeline.last_change().await?.is_none_or(|it| it.time <= at)
-                && let log = next.segments_from(Position(0)).await?
-                && let Some(start) = log.first().map(|it| it.start)
-                && sets.iter().any(|set| set.through <= start)
+                && let Some(start) = next.log_start().await?
+                && (sets.is_empty() || sets.iter().any(|set| set.through <= start))
             {
+                // It was forced on again before it had a set, so that must come from further back.
+                if sets.is_empty() {
+                    let is_needed = timeline.log_start().await?.is_some_and(|it| it < start);
+                    timeline.sequel = Some((start, Box::new(next.clone())));
+                    begun = Some(if is_needed { timeline } else { next });
+                    continue;
+                }
                 sets.retain(|set| set.through <= start);
-                let proved = next
-                    .sets()
-                    .await?
-                    .into_iter()
-                    .filter(|it| it.kind != SetKind::Partial);
-                uploaded = proved.map(|set| set.through).max().unwrap_or_default();
-                doubt = doubt_about(&log, at).filter(|_| at != UnixMs::LATEST);
-                (timeline.sequel, sequel) = (Some((start, Box::new(next))), log);
+                timeline.sequel = Some((start, Box::new(next)));
+                for later in Vec::from_iter(timeline.and_sequels().skip(1)) {
+                    let log = later.segments_from(Position(0)).await?;
+                    let mut proved = later.sets().await?;
+                    proved.retain(|it| it.kind != SetKind::Partial);
+                    uploaded = (proved.iter().map(|set| set.through).max()).unwrap_or_default();
+                    doubt = doubt.or(doubt_about(&log, at).filter(|_| at != UnixMs::LATEST));
+                    sequels.push(log);
+                }
             }
             if at != UnixMs::LATEST && !sets.is_empty() {
                 let log = timeline.segments_from(Position(0)).await?;
@@ -132,12 +139,12 @@ impl History {
                     segments,
                     at,
                     uploaded,
-                    succeeded_at: if sequel.is_empty() {
+                    succeeded_at: if sequels.is_empty() {
                         succeeded_at
                     } else {
                         after_sequel
                     },
-                    sequel: sequel.clone(),
+                    sequels: sequels.clone(),
                     doubt: doubt.clone(),
                 };
                 match damage(attempt(point).await)? {
@@ -160,6 +167,15 @@ impl History {
 }
 
 impl Timeline {
+    pub(super) fn and_sequels(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |it| Some(&it.sequel.as_ref()?.1))
+    }
+
+    async fn log_start(&self) -> Result<Option<Position>> {
+        let log = self.segments_from(Position(0)).await?;
+        Ok(log.first().map(|it| it.start))
+    }
+
     /// No later than the position of the first change that was clearly made after `at`.
     async fn first_change_after(&self, log: &[SegmentName], at: UnixMs) -> Result<Position> {
         let Some(&name) = log.iter().find(|it| is_clearly_after(it.time, at)) else {
@@ -201,11 +217,12 @@ impl Point {
             point: manifest.from,
             time: self.set.time,
             obstacle: None,
-            has_later_changes: (self.segments.iter().chain(&self.sequel))
+            has_later_changes: (self.segments.iter().chain(self.sequels.iter().flatten()))
                 .any(|it| it.time > self.at),
         };
         let (mut listed, mut unreadable) = (self.segments.clone(), Vec::new());
         let (mut log, mut held) = (&self.timeline, Held::default());
+        let mut sequels = self.sequels.iter().cloned();
         let obstacle = loop {
             let chain = Chain::new(&listed, reached.point.position);
             match self
@@ -215,7 +232,7 @@ impl Point {
                 Stop::AtTime => break None,
                 Stop::AtSequel => {
                     log = &log.sequel.as_ref().expect("it has been reached").1;
-                    (listed, unreadable) = (self.sequel.clone(), Vec::new());
+                    (listed, unreadable) = (sequels.next().unwrap_or_default(), Vec::new());
                 }
                 Stop::Blocked(obstacle) => break Some(obstacle),
                 Stop::Unreadable(name, damaged) => {

@@ -52,7 +52,7 @@ impl Snapshot {
     }
 
     pub fn timeline(&self) -> Epoch {
-        (self.timeline.sequel.as_ref()).map_or(self.timeline.epoch, |(_, it)| it.epoch)
+        (self.timeline.and_sequels().last()).map_or(self.timeline.epoch, |it| it.epoch)
     }
 
     /// If not, the archive may lack the last changes before the time that was asked for.

@@ -40,6 +40,8 @@ pub struct Lone {
     pub partners_up: AtomicUsize,
     pub timings_elsewhere: Mutex<Vec<Timings>>,
     pub partner: Mutex<Option<Arc<Archiver<Arc<Lone>>>>>,
+    /// Log that other copies still have.
+    pub lent: Mutex<Vec<Record>>,
     dice: Mutex<u64>,
 }
 
@@ -92,6 +94,7 @@ impl Lone {
             partners_up: AtomicUsize::new(2),
             timings_elsewhere: Mutex::default(),
             partner: Mutex::default(),
+            lent: Mutex::default(),
             dice: Mutex::new(1),
         }
     }
@@ -236,7 +239,12 @@ impl LiveCopy for Arc<Lone> {
 
     async fn read_log(&self, _: Epoch, from: Position, max_bytes: u64) -> Vec<Record> {
         let step = self.store.lock().export_log(from, max_bytes);
-        step.finish(&self.disk)
+        let mut records = step.finish(&self.disk);
+        if records.is_empty() {
+            let lent = self.lent.lock();
+            records.extend(lent.iter().find(|it| it.position() == from).cloned());
+        }
+        records
     }
 
     async fn read_pages(&self, pages: &[PageId]) -> Option<Vec<Option<VerifiedPage>>> {

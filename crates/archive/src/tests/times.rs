@@ -318,6 +318,51 @@ async fn the_time_between_a_forcing_and_the_next_page_set_is_restored() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_uploader_that_was_just_seeded_borrows_the_log_from_before_the_forcing() {
+    let mut rig = begun().await;
+    rig.stop();
+    let copy = rig.copy.clone();
+    let joint = copy.store.lock().end().position;
+    while copy.store.lock().log_start() <= joint {
+        let from = copy.store.lock().end().position;
+        copy.fill(8..16);
+        let records = copy.read_log(Epoch(0), from, 1 << 20).await;
+        copy.lent.lock().extend(records);
+    }
+    force(&mut rig).await;
+    rig.assert_restores(UnixMs::LATEST, &copy.contents()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn several_forcings_before_the_next_page_set_are_restored() {
+    let (mut rig, mut states) = (begun().await, Vec::new());
+    rig.copy.withheld.lock().push(PageId(7));
+    for (gaps, is_uploaded) in [(1, false), (2, true), (3, true), (4, true)] {
+        rig.stop();
+        rig.copy.edit(0..7, 3);
+        rig.copy.lead(Epoch(gaps * Epoch::TIMELINE_GAP + 1));
+        rig.copy.edit(0..7, 3);
+        states.push((moment().await, rig.copy.contents()));
+        if is_uploaded {
+            rig.start();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        } else {
+            let clock = format!("{}/clock", rig.timeline().prefix);
+            rig.replace(&clock, Some("".into())).await;
+        }
+    }
+    states.push((UnixMs::LATEST, rig.copy.contents()));
+    for (at, contents) in states {
+        rig.assert_restores(at, &contents).await;
+        let snapshot = rig.reader().snapshot(DATABASE, IDENTITY, at).await.unwrap();
+        let pages = Vec::from_iter(contents.keys().copied());
+        for (page, image) in snapshot.read(&pages).await.unwrap() {
+            assert!(image.unwrap().payload() == &*contents[&page]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn changes_that_a_forcing_gave_up_are_restored_only_for_their_own_time() {
     let mut lost = begun().await;
     lost.copy.fill(20..30);

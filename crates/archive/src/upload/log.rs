@@ -79,24 +79,32 @@ impl<C: LiveCopy> Archiver<C> {
         }
     }
 
-    /// Where a timeline's archived log is to start: if the ring allows, at its opening, or earlier
+    /// Where a timeline's archived log is to start: if a ring allows, at its opening, or earlier
     /// where that of the timeline before ends. Then the two join, and no page set is waited for.
     pub(super) async fn first_to_upload(&self, timeline: &Timeline) -> Result<Position> {
-        let mut earlier = self.history.timelines(self.database).await?.into_iter();
+        let earlier = self.history.timelines(self.database).await?.into_iter();
         let mut joint = None;
-        if let Some(before) = earlier
-            .find(|&it| it < timeline.epoch)
-            .map(|it| self.timeline(it))
-        {
+        for epoch in earlier.filter(|&it| it < timeline.epoch) {
+            let before = self.timeline(epoch);
             if let Some(last) = before.last_segment(|_| true).await? {
                 joint = before.usable(before.trailer(last).await)?.map(|it| it.end);
             } else if let Some(set) = before.sets().await?.pop() {
                 joint = before.usable(before.manifest(set).await)?.map(|it| it.from);
+            } else {
+                continue;
             }
+            break;
+        }
+        // A copy that has just been seeded has to borrow that log.
+        let mut is_lent = false;
+        if let Some(at) = joint.map(|it| it.position) {
+            let records = self.copy.read_log(timeline.epoch, at, 1).await;
+            is_lent = records.first().is_some_and(|it| it.position() == at);
         }
         self.inspect(timeline, |store| {
             let (oldest, mut openings) = (store.log_start(), store.applied_epochs().into_iter());
-            let joint = joint.filter(|it| store.has_applied(it.last) && it.position >= oldest);
+            let joint =
+                joint.filter(|it| store.has_applied(it.last) && (is_lent || it.position >= oldest));
             match (joint, openings.find(|it| it.epoch == timeline.epoch)) {
                 (Some(joint), Some(opening)) => joint.position.min(opening.position),
                 // A restored copy has the opening only in its map.

@@ -1,0 +1,14 @@
+# After a forcing, the archive had a gap until the next page set
+
+**Found by** the tester of the core, in session 4. A copy was forced on with an empty one. Until the new timeline's first page set was finished, a restore had none of the mail since, though its log was uploaded.
+So it was after two forcings within one first page set.
+
+**Cause.** The new timeline's log begins where the old one's ends, if the uploader's own ring reaches that far back. The uploader had just been seeded. And a restore joined only two timelines.
+
+**Fix.** The uploader borrows that log from the other copies (`first_to_upload`). A restore follows the log through every timeline that has no set (`read::point`). The hash chain proves each joint.
+
+**Tests.** `an_uploader_that_was_just_seeded_borrows_the_log_from_before_the_forcing` and `several_forcings_before_the_next_page_set_are_restored`.
+
+**Cost.** One more read of the log when a timeline begins.
+
+**Limits.** If no copy that answers has the log at the joint, the gap stays until the page set, and the status says so. A restore does not guess across a timeline that archived no log: it refuses, and says how far it gets.
