@@ -287,9 +287,12 @@ impl<T: Transport> Connection<T> {
 
     /// Before a call that may probe. Neither has the time to wait behind a download on a slow line.
     pub async fn drain(&mut self) -> Result<(), Refusal> {
-        let drained = Box::pin(within(self.settings.transfer_timeout, self.stream.drain())).await;
-        self.is_broken |= drained.is_err();
-        drained.map_err(|_| Refusal::Unavailable)
+        let bytes = self.held_bytes();
+        let mut drain = Box::pin(within(self.settings.transfer_timeout, self.stream.drain()));
+        let drained = (self.settings.outflow).watch(drain.as_mut(), self.reader.as_ref(), bytes);
+        let drained = drained.await.and_then(Result::ok);
+        self.is_broken |= drained.is_none();
+        drained.ok_or(Refusal::Unavailable)
     }
 
     /// Fails unless a client that has stopped sending still reads.

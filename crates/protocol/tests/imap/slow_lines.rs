@@ -6,15 +6,28 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use candor_protocol::Transport;
-use candor_protocol::imap::Settings;
+use candor_protocol::imap::{Outflow, Settings};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf};
 
 use crate::support::*;
 
-/// What is written waits that long for its acknowledgement.
+/// What is written waits that long for its acknowledgement. For ever, if it has closed its sending half.
 struct SlowLine(DuplexStream, Duration);
 
+const HALF_CLOSED: Duration = Duration::MAX;
+
 impl Transport for SlowLine {
+    fn has_hung_up(&self) -> bool {
+        self.1 == HALF_CLOSED
+    }
+
+    async fn drain(&mut self) -> io::Result<()> {
+        match self.has_hung_up() {
+            true => std::future::pending().await,
+            false => Ok(()),
+        }
+    }
+
     fn silence(&self) -> Duration {
         self.1
     }
@@ -75,4 +88,23 @@ async fn is_run_behind_a_queue_of(millis: u64) -> bool {
 async fn a_command_is_run_though_its_clients_line_queues_for_six_seconds() {
     assert!(is_run_behind_a_queue_of(2100).await);
     assert!(is_run_behind_a_queue_of(6000).await, "it was cut off");
+}
+
+#[tokio::test(start_paused = true)]
+async fn mail_that_waits_for_a_half_closed_client_before_it_is_marked_is_counted() {
+    let ((world, mut client), outflow) = (World::with_messages(0).await, Outflow::default());
+    // It is held packed.
+    let line = |it: u64| format!("{:x}\r\n", it.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let message = String::from_iter((0..10_000).map(line));
+    client.append("INBOX", &format!("\r\n{message}")).await;
+    let (mut near, far) = tokio::io::duplex(64 * 1024);
+    let settings = Settings {
+        outflow: outflow.clone(),
+        ..Settings::default()
+    };
+    world.serve(SlowLine(far, HALF_CLOSED), settings);
+    let commands = format!("a LOGIN {USER} secret\r\na SELECT INBOX\r\nb FETCH 1 BODY[]\r\n");
+    near.write_all(commands.as_bytes()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(outflow.held_bytes() >= 50_000, "{}", outflow.held_bytes());
 }

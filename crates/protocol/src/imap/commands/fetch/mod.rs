@@ -83,7 +83,11 @@ pub async fn fetch(
         }
         let mut queued_bytes: usize = messages.iter().map(held_bytes).sum();
         let newly_seen = match marks_seen {
-            true => mark_seen(selection, &messages).await?,
+            true => {
+                // This may wait for the client.
+                selection.hold(queued_bytes);
+                mark_seen(selection, &messages).await?
+            }
             false => UidSet::new(),
         };
         for message in messages {
