@@ -1,6 +1,7 @@
 //! Bounds the mail that a node holds for clients that are slow to read it.
 //!
-//! A session is counted only while it waits, for its socket or for its account's turn to read.
+//! A session is counted only while it waits, for its socket, for its account's turn to read, or
+//! long for a change.
 //! Past half of the limit, all sessions read ahead in small steps, which leaves room for thousands
 //! more. Past the limit, waiting sessions are dropped: first those of an account that holds more
 //! than its share, and otherwise whichever has taken nothing for longest.
@@ -26,6 +27,8 @@ const READS_PER_ACCOUNT: usize = 8;
 /// With this many reads under way on the node, an account has one at a time.
 const CROWDED_READS: usize = 64;
 const TURN_PATIENCE: Duration = Duration::from_secs(20);
+/// Most failovers are shorter, and should cost no client its connection.
+const UNCOUNTED_WAIT: Duration = Duration::from_secs(5);
 /// With more reads under way than this, the next ones bring only so much of any message. Nearly
 /// all mail still comes whole.
 const MAX_LARGE_READS: usize = 16;
@@ -205,6 +208,18 @@ impl Reader {
                     ..
                 }
         )
+    }
+
+    /// For work that may wait behind a long change. None if the session must give up `held_bytes`.
+    pub async fn count_if_long<T>(
+        self: &Arc<Self>,
+        mut work: Pin<&mut impl Future<Output = T>>,
+        held_bytes: usize,
+    ) -> Option<T> {
+        match timeout(UNCOUNTED_WAIT, work.as_mut()).await {
+            Ok(outcome) => Some(outcome),
+            Err(_) => self.outflow.watch(work, Some(self), held_bytes).await,
+        }
     }
 
     /// Waits for the account's turn, and makes the query a small one if memory is short.

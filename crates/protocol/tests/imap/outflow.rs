@@ -100,6 +100,34 @@ async fn a_search_result_that_waits_for_a_stalled_reader_is_counted() {
     assert!(outflow.held_bytes() >= size_of::<u32>() << 17);
 }
 
+#[tokio::test(start_paused = true)]
+async fn mail_that_waits_long_to_be_marked_as_seen_is_counted() {
+    // It is held packed, so it must not pack well.
+    let line = |it: u64| format!("{:x}\r\n", it.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let message = format!("\r\n{}", String::from_iter((0..3000).map(line)));
+    // The wait of a failover, which costs nobody a connection, and one behind a long change.
+    for (seconds, limit_bytes, is_served) in [(4, 1, true), (60, LIMIT_BYTES, true), (60, 1, false)]
+    {
+        let (mut world, mut other) = World::with_messages(0).await;
+        other.append("INBOX", &message).await;
+        world.delay = Duration::from_secs(seconds);
+        let outflow = Outflow::new(limit_bytes);
+        let settings = Settings {
+            outflow: outflow.clone(),
+            ..Settings::default()
+        };
+        let mut client = world.connect(settings).await;
+        client.log_in().await;
+        client.run("SELECT INBOX").await;
+        client.send("a FETCH 1 BODY[]\r\n").await;
+        tokio::time::sleep(2 * world.delay - Duration::from_millis(1)).await;
+        assert_eq!(outflow.held_bytes() > 0, limit_bytes > 1);
+        assert_eq!(client.session.is_finished(), !is_served);
+        assert!(!is_served || client.responses().await.contains("a OK"));
+        assert_eq!(outflow.held_bytes(), 0);
+    }
+}
+
 // Known issue, expected to fail: a session is not told that its read waits for a repair.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it waited behind the others")]

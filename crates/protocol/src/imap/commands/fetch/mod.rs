@@ -86,7 +86,10 @@ pub async fn fetch(
             true => {
                 // This may wait for the client.
                 selection.hold(queued_bytes);
-                mark_seen(selection, &messages).await?
+                let reader = selection.user.reader();
+                let mut marking = Box::pin(mark_seen(selection, &messages));
+                let marked = reader.count_if_long(marking.as_mut(), queued_bytes).await;
+                marked.ok_or(Failure::Broken)??
             }
             false => UidSet::new(),
         };
