@@ -147,14 +147,22 @@ async fn restore(
     let mut now = Reader::Now(host, &user);
     let present = now.inventory().await?;
 
-    let gone = find_gone((&mut then, &old), (&mut now, &present)).await?;
     let is_same_timeline = timeline == service.timeline();
+    let as_it_is_now =
+        |it| find_again(it, &old, &present, is_same_timeline).filter(|_| !is_made_anew);
+    let ids = BTreeMap::from_iter(present.folders.iter().map(|it| (&it.name, it.id.0)));
+    let homes = BTreeMap::from_iter(
+        old.folders
+            .iter()
+            .filter_map(|it| Some((it.id.0, *ids.get(&as_it_is_now(it).unwrap_or(it).name)?))),
+    );
+    let gone = find_gone((&mut then, &old), (&mut now, &present), &homes).await?;
     let budget = Budget::default();
     for folder in those_with_mail_first(&old.folders, &gone) {
         let messages = Vec::from_iter(gone.iter().filter(|it| it.folder == folder.id));
-        let name = match find_again(folder, &old, &present, is_same_timeline) {
-            Some(renamed) if !is_made_anew => &renamed.name,
-            _ => {
+        let name = match as_it_is_now(folder) {
+            Some(renamed) => &renamed.name,
+            None => {
                 let uses = uses_of(folder, &old, &present, is_made_anew);
                 let is_new_account = done.account_created;
                 let is_new = create_folder(&service, &user, folder, uses, &old, is_new_account);
@@ -257,31 +265,55 @@ fn is_in(other: &Inventory, message: &Message) -> bool {
     same_place.is_some_and(|found| outline(found) == outline(message))
 }
 
-/// By folder, then by UID.
+/// By folder, then by UID. `homes` has the present id of the folder into which each old one is restored.
 async fn find_gone<'i>(
     (then, old): (&mut Reader<'_>, &'i Inventory),
     (now, present): (&mut Reader<'_>, &Inventory),
+    homes: &BTreeMap<u32, u32>,
 ) -> Result<Vec<&'i Message>, ApiError> {
-    let mut unread = BTreeMap::<_, Vec<_>>::new();
+    let mut new = BTreeMap::<_, Vec<_>>::new();
     for message in present.messages.values().filter(|it| !is_in(old, it)) {
-        unread.entry(outline(message)).or_default().push(message);
+        new.entry(outline(message)).or_default().push(message);
     }
-    let (mut digests, mut gone) = (BTreeMap::<_, BTreeMap<_, u32>>::new(), Vec::new());
+    // How many new messages have each date and content, by folder.
+    let (mut twins, mut away) = (BTreeMap::<_, BTreeMap<u32, u32>>::new(), Vec::new());
     for message in old.messages.values().filter(|it| !is_in(present, it)) {
-        for alike in unread.remove(&outline(message)).unwrap_or_default() {
-            let digest = now.digest(alike).await?;
-            *(digests.entry(outline(message)).or_default().entry(digest)).or_default() += 1;
-        }
-        let unclaimed = match digests.get_mut(&outline(message)) {
-            Some(alike) => alike.get_mut(&then.digest(message).await?),
-            None => None,
+        let Some(unread) = new.get_mut(&outline(message)) else {
+            away.push((message, None));
+            continue;
         };
-        match unclaimed {
-            Some(count @ 1..) => *count -= 1,
-            _ => gone.push(message),
+        for alike in std::mem::take(unread) {
+            let key = (alike.date, now.digest(alike).await?);
+            *twins
+                .entry(key)
+                .or_default()
+                .entry(alike.folder.0)
+                .or_default() += 1;
+        }
+        // Its own folder goes first: an earlier run may have put back one of two copies.
+        let (key, home) = (
+            (message.date, then.digest(message).await?),
+            homes.get(&message.folder.0),
+        );
+        if !claim(
+            twins
+                .get_mut(&key)
+                .zip(home)
+                .and_then(|(it, home)| it.get_mut(home)),
+        ) {
+            away.push((message, Some(key)));
         }
     }
-    Ok(gone)
+    away.retain(|(_, key)| {
+        let anywhere = key.and_then(|it| twins.get_mut(&it));
+        !claim(anywhere.and_then(|it| it.values_mut().find(|count| **count > 0)))
+    });
+    Ok(away.into_iter().map(|it| it.0).collect())
+}
+
+/// Takes one, if any is left.
+fn claim(count: Option<&mut u32>) -> bool {
+    count.filter(|it| **it > 0).map(|it| *it -= 1).is_some()
 }
 
 /// Without those for which the user has since chosen another folder.

@@ -11,9 +11,13 @@ use candor_mail::{Uid, UidSet, Unanswered};
 
 use crate::admin::ApiError;
 
+const MAX_LISTING_ROUNDS: usize = 16;
+
 pub(super) enum Reader<'a> {
     Now(&'a Host, &'a Address),
     Then(Box<(Snapshot, Offline)>, &'a Address),
+    #[cfg(test)]
+    Local(&'a mut (dyn FnMut(Query) -> Answer + Send)),
 }
 
 #[derive(Clone)]
@@ -37,16 +41,17 @@ pub(super) fn unexpected() -> ApiError {
 
 impl Reader<'_> {
     pub async fn ask(&mut self, query: Query) -> Result<Answer, ApiError> {
-        let (Self::Now(_, address) | Self::Then(_, address)) = self;
-        let request = Request {
-            account: (*address).clone(),
+        let request = |address: &Address| Request {
+            account: address.clone(),
             incarnation: None,
             operation: Operation::Query(query.clone()),
             watch: None,
         };
-        let (snapshot, pages) = match self {
-            Self::Now(host, _) => return Ok(host.call(request).await?.answer),
-            Self::Then(then, _) => &mut **then,
+        let ((snapshot, pages), request) = match self {
+            Self::Now(host, address) => return Ok(host.call(request(address)).await?.answer),
+            Self::Then(then, address) => (&mut **then, request(address)),
+            #[cfg(test)]
+            Self::Local(answer) => return Ok(answer(query)),
         };
         loop {
             match pages.query(&request, &query) {
@@ -58,7 +63,33 @@ impl Reader<'_> {
         }
     }
 
+    /// A message that is moved meanwhile is in neither folder's list. So each further round lists the
+    /// UIDs that have been given out since, until one finds them all.
     pub async fn inventory(&mut self) -> Result<Inventory, ApiError> {
+        let (mut messages, mut listed_until) = (BTreeMap::new(), BTreeMap::new());
+        for _ in 0..MAX_LISTING_ROUNDS {
+            let (names, folders) = self.folders().await?;
+            let mut has_all = !listed_until.is_empty() && folders.len() == names.len();
+            for folder in &folders {
+                let from = (listed_until.insert(folder.id.0, folder.uid_next)).unwrap_or(Uid(1));
+                let before = messages.len();
+                self.list(folder, from, &mut messages).await?;
+                has_all &=
+                    messages.len() - before == folder.uid_next.0.saturating_sub(from.0) as usize;
+            }
+            if has_all || matches!(self, Self::Then(..)) {
+                return Ok(Inventory {
+                    names,
+                    folders,
+                    messages,
+                });
+            }
+        }
+        let why = "its mail keeps being moved or deleted, so nothing was put back. Run this again";
+        Err(ApiError::Archive(why.to_owned()))
+    }
+
+    async fn folders(&mut self) -> Result<(Vec<ListedName>, Vec<Folder>), ApiError> {
         let query = Query::Names {
             with_subscriptions: true,
             even_if_many: true,
@@ -67,7 +98,7 @@ impl Reader<'_> {
             return Err(unexpected());
         };
         names.retain(|listed| listed.is_folder);
-        let (mut folders, mut messages) = (Vec::new(), BTreeMap::new());
+        let mut folders = Vec::new();
         for some in names.chunks(MAX_DESCRIBED) {
             let names = some.iter().map(|listed| listed.name.clone()).collect();
             match self.ask(Query::Folders { names }).await? {
@@ -75,22 +106,16 @@ impl Reader<'_> {
                 _ => return Err(unexpected()),
             }
         }
-        for folder in &folders {
-            self.list(folder, &mut messages).await?;
-        }
-        Ok(Inventory {
-            names,
-            folders,
-            messages,
-        })
+        Ok((names, folders))
     }
 
     async fn list(
         &mut self,
         folder: &Folder,
+        from: Uid,
         all: &mut BTreeMap<(u32, Uid), Message>,
     ) -> Result<(), ApiError> {
-        let mut from = Some(Uid(1));
+        let mut from = Some(from).filter(|it| *it < folder.uid_next);
         while let Some(first) = from {
             let mut uids = UidSet::new();
             uids.insert_range(first.0..folder.uid_next.0);

@@ -1,4 +1,5 @@
-use candor_mail::{Flags, FolderId, ListedName, ModSeq, Uid, UidValidity};
+use candor_mail::{Flags, FolderId, INBOX, ListedName, LocalMail, ModSeq, NewMessage, Operation};
+use candor_mail::{Request, Uid, UidSet, UidValidity};
 
 use super::*;
 
@@ -102,4 +103,122 @@ fn a_folder_that_got_the_id_of_an_undone_one_is_not_taken_for_it() {
     assert!(!is_found(inventory("Rubbish", 200), false));
     assert!(is_found(inventory("Renamed", 100), false));
     assert!(is_found(inventory("Renamed", 200), true));
+}
+
+/// An account with these folders beside INBOX, and one message in that.
+struct Mailbox(LocalMail);
+
+impl Mailbox {
+    fn new(folders: &[&str]) -> Self {
+        let mailbox = Self(LocalMail::new());
+        let account = Account {
+            password_hash: "hash".into(),
+            quota_bytes: None,
+        };
+        mailbox.change(Change::CreateAccounts(vec![(Self::address(), account)]));
+        for &name in folders {
+            let (name, uses) = (name.into(), Uses::NONE);
+            mailbox.change(Change::CreateFolder { name, uses });
+        }
+        let message = NewMessage {
+            prefix: Bytes::new(),
+            uploaded: None,
+            last_piece: "mail".into(),
+            blocks: Vec::new(),
+            structure: Bytes::new(),
+            flags: Flags::default(),
+            date: InternalDate {
+                unix_seconds: 1,
+                zone_minutes: 0,
+            },
+        };
+        let folder = INBOX.into();
+        mailbox.change(Change::Append { folder, message });
+        mailbox
+    }
+
+    fn address() -> Address {
+        "ann@example.test".parse().unwrap()
+    }
+
+    fn ask(&self, operation: Operation) -> Answer {
+        let request = Request {
+            account: Self::address(),
+            incarnation: None,
+            operation,
+            watch: None,
+        };
+        self.0.call(request).unwrap().answer
+    }
+
+    fn change(&self, change: Change) {
+        self.ask(Operation::Change(change));
+    }
+
+    fn query(&self, query: Query) -> Answer {
+        self.ask(Operation::Query(query))
+    }
+
+    fn id(&self, name: &str) -> FolderId {
+        match self.query(Query::Folder { name: name.into() }) {
+            Answer::Folder(folder) => folder.id,
+            _ => panic!("no folder"),
+        }
+    }
+
+    fn copy(&self, from: &str, to: &str, remove: bool) {
+        let (folder, uids, to) = (self.id(from), UidSet::from_iter(1..100), to.into());
+        self.change(Change::Copy {
+            folder,
+            uids,
+            to,
+            remove,
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_message_that_is_moved_while_the_account_is_listed_is_found() {
+    let mailbox = Mailbox::new(&["A", "B", "C"]);
+    mailbox.copy(INBOX, "C", true);
+    let mut moves = vec![("B", "A"), ("C", "B")];
+    let mut answer = |query: Query| {
+        if let Query::Messages { folder, .. } = query
+            && let Some((from, to)) = moves.pop_if(|it| mailbox.id(it.0) == folder)
+        {
+            mailbox.copy(from, to, true);
+        }
+        mailbox.query(query)
+    };
+    let found = Reader::Local(&mut answer).inventory().await.unwrap();
+    assert!(found.messages.keys().eq([&(mailbox.id("A").0, Uid(1))]));
+}
+
+#[tokio::test]
+async fn of_two_copies_that_one_is_gone_which_an_earlier_run_did_not_put_back() {
+    for (put_back, gone) in [("Archive", "Work"), ("Work", "Archive")] {
+        let [then, now] = [(); 2].map(|()| Mailbox::new(&["Work", "Archive"]));
+        for folder in ["Work", "Archive"] {
+            then.copy(INBOX, folder, false);
+            now.copy(INBOX, folder, true);
+            now.copy(folder, INBOX, true);
+        }
+        now.copy(INBOX, put_back, true);
+        let (mut ask_then, mut ask_now) = (|it| then.query(it), |it| now.query(it));
+        let (mut past, mut live) = (Reader::Local(&mut ask_then), Reader::Local(&mut ask_now));
+        let (mut old, present) = (
+            past.inventory().await.unwrap(),
+            live.inventory().await.unwrap(),
+        );
+        old.messages.retain(|_, it| it.folder != then.id(INBOX));
+        let homes = BTreeMap::from_iter(old.folders.iter().map(|it| (it.id.0, it.id.0)));
+        let found = find_gone((&mut past, &old), (&mut live, &present), &homes).await;
+        assert!(
+            found
+                .unwrap()
+                .iter()
+                .map(|it| it.folder)
+                .eq([then.id(gone)])
+        );
+    }
 }

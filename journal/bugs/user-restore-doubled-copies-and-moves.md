@@ -1,0 +1,12 @@
+# `user restore` doubled a copy when it was run again, and a message that was being moved
+
+**Found by** the tester of the operator's tools, in session 4.
+
+**Copies.** A message was gone from two folders, and a run stopped after the first. The next put it there again, and never into the second. Any message that was new since counted as the
+moved original of the first missing one, by folder id, while folders are filled by name. Now a missing message first claims a new one in its own folder.
+Test: `of_two_copies_that_one_is_gone_which_an_earlier_run_did_not_put_back`.
+
+**Moves.** Folders were listed one by one, each up to a UIDNEXT from before. A message that was moved in between was in no list, and was put back. Now further rounds list the UIDs
+that have been given out since, until one finds them all. Test: `a_message_that_is_moved_while_the_account_is_listed_is_found`.
+
+**Cost.** The folders are described at least twice. If mail is moved twice or deleted at once in each of 16 rounds, the command fails, and says to run it again.
