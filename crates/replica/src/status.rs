@@ -67,7 +67,7 @@ pub struct PassiveStatus {
     pub node: NodeId,
     pub lag_bytes: u64,
     pub lag: Duration,
-    /// Trusted, answering, and listed in the coordinator's record.
+    /// Trusted, answering, listed in the coordinator's record, and not being taken off it.
     pub is_acker: bool,
 }
 

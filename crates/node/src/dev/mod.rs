@@ -173,6 +173,8 @@ async fn start(nodes: &mut Nodes, plan: &Plan, options: &Options) -> anyhow::Res
         ensure_users(&client, options).await?;
         await_health(&client).await;
         await_level_copies(&client).await;
+        // A copy that was slow to get level has been taken off the record meanwhile.
+        await_health(&client).await;
         anyhow::Ok(())
     };
     tokio::select! {

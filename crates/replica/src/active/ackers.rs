@@ -381,6 +381,21 @@ mod tests {
     }
 
     #[test]
+    fn a_passive_that_is_being_taken_off_the_record_is_not_shown_as_an_acker() {
+        let ((mut cx, mut active, _), node) = (with_proof(), NodeId(1));
+        let feed = active.feeds.get_mut(&node).unwrap();
+        feed.ack = Some(ack(Session(7), 0));
+        let without = active.assignment.successor();
+        active.assignment.ackers = vec![node];
+        (active.assignment).enrol(node, feed.follower.0, feed.follower.1);
+        for (proposal, is_acker) in [(active.assignment.successor(), true), (without, false)] {
+            cx.coordinator.withdraw();
+            cx.coordinator.propose(proposal);
+            assert_eq!(active.passives(&cx)[0].is_acker, is_acker);
+        }
+    }
+
+    #[test]
     fn the_same_old_record_needs_a_new_proof_after_the_own_one_was_put_back() {
         let (mut cx, mut active, old) = with_proof();
         assert!(puts_back(&mut cx, &mut active, &old));

@@ -418,7 +418,9 @@ impl Active {
                 node,
                 lag_bytes: cx.store.end().position - durable,
                 lag: self.lag.lag(durable, cx.now),
-                is_acker: feed.keeps_up(cx) && feed.is_listed_in(&self.assignment),
+                is_acker: feed.keeps_up(cx)
+                    && feed.is_listed_in(&self.assignment)
+                    && (cx.coordinator.proposal()).is_none_or(|it| feed.is_listed_in(it)),
             })
         };
         self.feeds.iter().filter_map(status).collect()
