@@ -8,7 +8,7 @@ mod spelling;
 mod tests;
 mod wire;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -111,8 +111,8 @@ pub struct Directory {
     turns: Semaphore,
     /// No server was ready for the last search. One that then fails may do so for its name alone.
     is_down: AtomicBool,
-    /// Accounts that were last seen to have no entry.
-    gone: Mutex<HashSet<String>>,
+    /// Accounts that were last seen to have no entry, and when.
+    gone: Mutex<HashMap<String, Instant>>,
     warnings: Warnings,
 }
 
@@ -209,7 +209,7 @@ impl Directory {
     /// anybody can cause those.
     pub async fn check_entry(&self, address: &str) -> Outcome {
         let (outcome, is_down) = self.ask_any(address, None, true).await;
-        match is_down && !self.gone.lock().contains(address) {
+        match is_down && !self.gone.lock().contains_key(address) {
             true => Outcome::Right,
             false => outcome,
         }
@@ -232,6 +232,7 @@ impl Directory {
             let is_down = self.is_down.load(Ordering::Relaxed);
             return (Outcome::Undecided { was_tried }, is_down);
         };
+        let asked = Instant::now();
         let mut question = Question {
             address,
             filter: wire::any_of(&filters),
@@ -239,10 +240,15 @@ impl Directory {
             password,
             was_tried,
             was_heard: false,
-            note_entry: &|has_entry| match has_entry {
-                true => _ = self.gone.lock().remove(address),
-                false if is_account => _ = self.gone.lock().insert(address.into()),
-                false => {}
+            note_entry: &|has_entry| {
+                let mut gone = self.gone.lock();
+                match has_entry {
+                    // What was noted since may be newer than this answer.
+                    true if gone.get(address).is_some_and(|&noted| noted >= asked) => {}
+                    true => _ = gone.remove(address),
+                    false if is_account => _ = gone.insert(address.into(), Instant::now()),
+                    false => {}
+                }
             },
         };
         let (first, mut failures) = (self.preferred.load(Ordering::Relaxed), Vec::new());

@@ -169,18 +169,28 @@ async fn a_slow_directory_that_takes_no_second_connection_is_no_outage() {
     }
 }
 
-/// Answers the bind and the search of a new connection.
-async fn answer_search(listener: &TcpListener, has_entry: bool) -> TcpStream {
+/// Answers the bind of a new connection, and reads its search.
+async fn await_search(listener: &TcpListener) -> TcpStream {
     let (mut socket, _) = listener.accept().await.unwrap();
-    for (id, tag) in [(1, 0x61), (2, 0x65)] {
-        assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
-        if id == 2 && has_entry {
-            let entry = [0x30, 10, 2, 1, id, 0x64, 5, 4, 1, b'a', 0x30, 0];
-            socket.write_all(&entry).await.unwrap();
-        }
-        let reply = [0x30, 12, 2, 1, id, tag, 7, 10, 1, 0, 4, 0, 4, 0];
-        socket.write_all(&reply).await.unwrap();
+    assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+    let bound = [0x30, 12, 2, 1, 1, 0x61, 7, 10, 1, 0, 4, 0, 4, 0];
+    socket.write_all(&bound).await.unwrap();
+    assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+    socket
+}
+
+async fn answer(socket: &mut TcpStream, has_entry: bool) {
+    if has_entry {
+        let entry = [0x30, 10, 2, 1, 2, 0x64, 5, 4, 1, b'a', 0x30, 0];
+        socket.write_all(&entry).await.unwrap();
     }
+    let done = [0x30, 12, 2, 1, 2, 0x65, 7, 10, 1, 0, 4, 0, 4, 0];
+    socket.write_all(&done).await.unwrap();
+}
+
+async fn answer_search(listener: &TcpListener, has_entry: bool) -> TcpStream {
+    let mut socket = await_search(listener).await;
+    answer(&mut socket, has_entry).await;
     socket
 }
 
@@ -198,5 +208,23 @@ async fn a_slow_bind_does_not_wipe_out_newer_word_that_the_entry_is_gone() {
         assert_eq!(outcome, Outcome::Wrong);
     };
     tokio::join!(directory.check("a@b", b"guess", true), meanwhile);
-    assert!(directory.gone.lock().contains("a@b"));
+    assert!(directory.gone.lock().contains_key("a@b"));
+}
+
+#[tokio::test]
+async fn a_slow_search_does_not_wipe_out_newer_word_that_the_entry_is_gone() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let directory = directory_at(&listener);
+    let meanwhile = async {
+        let mut slow = await_search(&listener).await;
+        let (outcome, _socket) = tokio::join!(
+            directory.check_entry("a@b"),
+            answer_search(&listener, false)
+        );
+        assert_eq!(outcome, Outcome::Wrong);
+        answer(&mut slow, true).await;
+    };
+    let (old, ()) = tokio::join!(directory.check_entry("a@b"), meanwhile);
+    assert_eq!(old, Outcome::Right);
+    assert!(directory.gone.lock().contains_key("a@b"));
 }
