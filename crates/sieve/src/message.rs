@@ -86,17 +86,17 @@ pub(crate) fn mailbox(text: &str) -> Option<String> {
 }
 
 impl AddressPart {
-    pub(crate) fn of<'a>(self, address: &'a str, delimiters: &str) -> Option<&'a str> {
+    pub(crate) fn of<'a>(self, address: &'a str, message: &Message) -> Option<&'a str> {
         if self == Self::All || address.is_empty() {
             return Some(address);
         }
         let (local, domain) = address.rsplit_once('@')?;
-        let split = local.split_once(|it| delimiters.contains(it));
+        let split = || message.split_detail(address, local);
         match self {
             Self::All | Self::LocalPart => Some(local),
             Self::Domain => Some(domain),
-            Self::User => Some(split.map_or(local, |(user, _)| user)),
-            Self::Detail => split.map(|(_, detail)| detail),
+            Self::User => Some(split().map_or(local, |(user, _)| user)),
+            Self::Detail => split().map(|(_, detail)| detail),
         }
     }
 }
@@ -104,6 +104,21 @@ impl AddressPart {
 impl<'a> Message<'a> {
     pub(crate) fn fields(&self) -> impl Iterator<Item = Field<'a>> + use<'a> {
         candor_mime::fields(self.trace).chain(candor_mime::fields(self.content))
+    }
+
+    /// At the first delimiter, unless that is part of the account's own name.
+    fn split_detail<'b>(&self, address: &str, local: &'b str) -> Option<(&'b str, &'b str)> {
+        let is_delimiter = |it| self.delimiters.contains(it);
+        let name = self.account.rsplit_once('@').map_or("", |(name, _)| name);
+        if name.contains(is_delimiter)
+            && let Some((user, rest)) = local.split_at_checked(name.len())
+            && user.eq_ignore_ascii_case(name)
+            && (rest.is_empty() || rest.starts_with(is_delimiter))
+            && self.is_for_account(address.as_bytes())
+        {
+            return Some((user, rest.strip_prefix(is_delimiter)?));
+        }
+        local.split_once(is_delimiter)
     }
 
     /// Whether the address is the account's, with any detail or none. The recipient may spell the domain otherwise.

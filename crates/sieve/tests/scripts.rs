@@ -82,6 +82,40 @@ fn a_redirect_neither_loops_nor_injects() {
     assert!(run(script, "", "Subject: =?utf-8?q?a@b>=0D=0ADATA?=\r\n\r\n").is_err());
 }
 
+// Known issue, expected to fail: a script is not told which other names are accounts.
+#[test]
+#[should_panic(expected = "in a loop")]
+fn a_redirect_from_an_account_that_is_named_like_a_detail_is_no_loop() {
+    let redirected = format!("Delivered-To: ann+team@a.test\r\n{LETTER}");
+    let outcome = run(r#"redirect "cy@c.test";"#, "", &redirected);
+    outcome.map_err(|it| it.to_string()).unwrap();
+}
+
+#[test]
+fn a_delimiter_in_the_accounts_own_name_begins_no_detail() {
+    let script = r#"require ["envelope", "subaddress", "variables", "fileinto"];
+        if envelope :user :matches "to" "*" { set "user" "${1}"; }
+        if envelope :detail :matches "to" "*" { set "detail" "/${1}"; }
+        fileinto "${user}${detail}";"#;
+    let script = Script::compile(script.as_bytes(), false).unwrap();
+    for (recipient, expected) in [
+        ("ann-marie@a.test", "ann-marie"),
+        ("Ann-Marie+lists-x@a.test", "Ann-Marie/lists-x"),
+        ("ann-marie-@a.test", "ann-marie/"),
+        ("ann-maries@a.test", "ann/maries"),
+        ("ann-mariä@a.test", "ann/mariä"),
+    ] {
+        let message = Message {
+            recipient,
+            account: "ann-marie@a.test",
+            delimiters: "+-",
+            ..Message::default()
+        };
+        let outcome = script.run(&message, 1_000_000).unwrap();
+        assert_eq!(outcome.filings[0].folder, expected);
+    }
+}
+
 #[test]
 fn the_mail_servers_own_note_of_this_delivery_is_no_loop() {
     let note = "Delivered-To: ann+x@a.test\r\n";

@@ -149,8 +149,7 @@ impl<'a> Run<'a> {
     ) -> Result<(), Problem> {
         let (message, fuel) = (self.message, &mut self.fuel);
         let owned = |text: &str| Cow::Owned(text.as_bytes().to_vec());
-        let part_of =
-            |part: AddressPart, address: &str| part.of(address, message.delimiters).map(owned);
+        let part_of = |part: AddressPart, address: &str| part.of(address, message).map(owned);
         fuel.spend(lookup_units(&self.fields, name))?;
         let fields = self.fields.iter().filter(|it| it.is(name));
         match source {
