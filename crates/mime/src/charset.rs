@@ -29,6 +29,22 @@ impl Charset {
     }
 }
 
+/// Some mail has names that the decoders know only in another form.
+pub(crate) fn usual_name(name: &[u8]) -> &[u8] {
+    const NAMES: [(&[u8], &[u8]); 7] = [
+        (b"cp874", b"windows-874"),
+        (b"cp932", b"shift_jis"),
+        (b"cp936", b"gbk"),
+        (b"cp949", b"euc-kr"),
+        (b"cp950", b"big5"),
+        (b"euc-cn", b"gbk"),
+        // Only its Japanese text, which is nearly all.
+        (b"iso-2022-jp-2", b"iso-2022-jp"),
+    ];
+    let found = NAMES.iter().find(|(it, _)| it.eq_ignore_ascii_case(name));
+    found.map_or(name, |(_, usual)| usual)
+}
+
 /// Decodes a text in pieces, which may be cut anywhere. It never fails.
 pub struct TextDecoder(Method);
 
@@ -44,6 +60,7 @@ enum Method {
 impl TextDecoder {
     /// Text in an unknown charset is taken for UTF-8.
     pub fn new(charset: &[u8]) -> Self {
+        let charset = usual_name(charset);
         Self(match (Charset::named(charset), charset_decoder(charset)) {
             (Some(Charset(encoding)), _) => Method::Streaming(encoding.new_decoder()),
             (None, Some(decode)) => Method::ByLines {

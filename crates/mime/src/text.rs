@@ -1,8 +1,12 @@
 //! Decoding for searches. It never fails: what can't be decoded is passed on as it is.
 
+use std::borrow::Cow;
+
 use mail_parser::DateTime;
 use mail_parser::parsers::MessageStream;
 use memchr::{memchr_iter, memmem};
+
+use crate::charset::usual_name;
 
 /// For a word with stray question marks. It keeps a value full of unfinished words from taking square time.
 const MAX_ODD_WORD_BYTES: usize = 1024;
@@ -42,10 +46,21 @@ fn decode_word(rest: &[u8]) -> Option<(String, usize)> {
     if rest[encoding].eq_ignore_ascii_case(&b'b') && rest[end..].starts_with(b"?=") {
         // The decoder drops the last bytes if padding is missing, and ignores any that is spare.
         let padded = [&rest[..end], b"=?="].concat();
-        return Some((MessageStream::new(&padded).decode_rfc2047()?, end + 2));
+        return Some((parse_word(&padded)?.0, end + 2));
     }
-    let mut stream = MessageStream::new(&rest[..rest.len().min(MAX_ODD_WORD_BYTES.max(end + 2))]);
-    Some((stream.decode_rfc2047()?, stream.offset()))
+    parse_word(&rest[..rest.len().min(MAX_ODD_WORD_BYTES.max(end + 2))])
+}
+
+fn parse_word(word: &[u8]) -> Option<(String, usize)> {
+    let given = word[1..].split(|it| b"?*".contains(it)).next()?;
+    let usual = usual_name(given);
+    let word = match usual == given {
+        true => Cow::from(word),
+        false => [b"?", usual, &word[1 + given.len()..]].concat().into(),
+    };
+    let mut stream = MessageStream::new(&word);
+    let text = stream.decode_rfc2047()?;
+    Some((text, stream.offset() + given.len() - usual.len()))
 }
 
 /// Reads the value of a `Date` field.

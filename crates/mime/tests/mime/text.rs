@@ -78,6 +78,36 @@ fn bodies_are_decoded_even_around_flaws_and_cuts() {
     }
 }
 
+fn is_decoded(charset: &str, base64: &str, text: &str) -> bool {
+    let header =
+        format!("Content-Type: text/plain; charset={charset}\nContent-Transfer-Encoding: base64");
+    let words = format!("=?{charset}?b?{base64}?= =?{charset}*en?q?a?=!");
+    decode_body(&scan(header).root.content, base64.as_bytes(), 1) == text
+        && decode_header(words.as_bytes()) == format!("{text}a!")
+}
+
+#[test]
+fn charsets_are_known_by_their_other_names_too() {
+    for (charset, base64, text) in [
+        ("CP932", "k/qWew==", "日本"),
+        ("iso-2022-jp-2", "GyRCRnxLXBsoQg==", "日本"),
+        ("cp936", "yNWxvg==", "日本"),
+        ("euc-cn", "yNWxvg==", "日本"),
+        ("cp950", "pOmluw==", "日本"),
+        ("cp949", "x9E=", "한"),
+        ("cp874", "oQ==", "ก"),
+    ] {
+        assert!(is_decoded(charset, base64, text), "{charset}");
+    }
+}
+
+// Known issue, expected to fail: neither library has a decoder for it.
+#[test]
+#[should_panic(expected = "it was taken for UTF-8")]
+fn text_in_ibm437_is_decoded() {
+    assert!(is_decoded("ibm437", "gQ==", "ü"), "it was taken for UTF-8");
+}
+
 #[test]
 fn dates_keep_their_zones() {
     for (value, unix_seconds, zone_minutes) in [
