@@ -55,7 +55,7 @@ class Bounds(ClusterCase):
         self.assertLess(max(peaks), PEAK_LIMIT_BYTES)
 
     def load_one_copy(self, cluster, rounds):
-        """Each round is a lap of the ring. Yields the active's memory at its peak in each, and after it."""
+        """Each round is at least a lap of the ring. Yields the active's memory at its peak in each, and after it."""
         cluster.start()
         # So that the hashing of the new passwords does not count.
         for node in cluster.nodes:
@@ -64,7 +64,8 @@ class Bounds(ClusterCase):
             cluster.wait_healthy()
         active = cluster.node(cluster.databases()[0]["active"])
         cluster.others(active)[0].kill()
-        message, sessions = mail.message("mail", 200_000), [active.lmtp() for _ in range(SENDERS)]
+        senders = range(cluster.options["users"])
+        message, sessions = mail.message("mail", 200_000), [active.lmtp() for _ in senders]
 
         def send(number):
             seen = []
@@ -74,10 +75,10 @@ class Bounds(ClusterCase):
             return max(seen)
 
         for _ in range(rounds):
-            yield max(in_parallel(send, range(SENDERS))), own_memory_mib(active)
+            yield max(in_parallel(send, senders)), own_memory_mib(active)
 
-    def one_copy_a_node(self):
-        return self.new_cluster(users=SENDERS, cache_mib=CACHE_MIB, databases=1)
+    def one_copy_a_node(self, senders=SENDERS):
+        return self.new_cluster(users=senders, cache_mib=CACHE_MIB, databases=1)
 
     def test_a_node_with_one_copy_gives_freed_memory_back(self):
         for _, after in self.load_one_copy(self.one_copy_a_node(), rounds=3):
@@ -89,15 +90,14 @@ class Bounds(ClusterCase):
         time.sleep(0.5)
         self.assertNotRegex(Path(f"/proc/{node.pid}/status").read_text(), r"THP_enabled:\s+1")
 
-    # Known issue: the allocator's gaps grow for some 40 rounds.
+    # Known issue: the allocator's gaps grow, and the sooner the more mail comes at once.
     @unittest.expectedFailure
     def test_a_node_with_one_copy_stays_within_its_cache_and_64_mib(self):
-        cluster = self.one_copy_a_node()
+        cluster = self.one_copy_a_node(4 * SENDERS)
         # Its gigabytes would slow the disk for tests that time failovers.
         small_disks.mount(self, cluster, [6144] * 3)
-        for seen in self.load_one_copy(cluster, rounds=60):
+        for seen in self.load_one_copy(cluster, rounds=15):
             self.assertLessEqual(max(seen), CACHE_MIB + MIB_FOR_A_COPY)
-        self.skipTest("the gaps depend on how the threads ran, so one run within the bound shows no fix")
 
     def test_expunged_mail_gives_its_space_back(self):
         node = self.start(databases=1).nodes[0]

@@ -26,4 +26,5 @@ These are single runs on a busy machine. The highest after the fix were 80 and 6
 **Left.** In a burst it passes the bound by up to 8 MiB, with 6 MB of the clients' messages in flight. Not tried: dropping the 8 MiB of log that are kept for a peer that is down.
 And the flush map alone passes the bound from 128 GiB of pages on.
 
-**Tests.** None fails without this fix and passes with it. `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is still expected to fail, now in about its 25th round, as is `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy`.
+**Tests.** None fails without this fix and passes with it. `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` is still expected to fail, as is `the_map_of_200_gb_fits_in_the_64_mib_of_a_copy`.
+With 32 senders it failed only in about its 25th round, and narrowly. It now has 128, which take the node to 84 to 92 MiB in the first round, and up to 106 in the fifth, with up to 25 MB of messages in flight.
