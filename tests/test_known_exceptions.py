@@ -169,6 +169,47 @@ class PutOffRedirect(test_sieve.SieveCase):
         self.assertTrue(self.relay.taken)
 
 
+class WrongClock(test_sieve.SieveCase):
+    def setUp(self):
+        super().setUp()
+        self.start_with(1, has_relay=True)
+        clock, wrong = Clock(self.folder), self.nodes[1]
+        wrong.entry["command"] = clock.prefix + wrong.entry["command"]
+        wrong.kill()
+        wrong.start()
+        self.cluster.wait_healthy()
+        clock.jump_wall(5 * HOUR)
+        ManageSieve(self.node, USER).install('redirect "far@away.test";')
+        self.relay.mood = "450"
+        self.assertEqual(self.codes(PRECIOUS), [451])
+        self.node = wrong
+        self.second = self.codes(PRECIOUS)
+
+    # Known issue: the notes of what was sent are dated by the node that takes the message.
+    @unittest.expectedFailure
+    def test_a_wrong_clock_gives_up_no_redirect(self):
+        self.assertEqual(self.second, [451])
+
+
+class HalfClosedScript(ClusterCase):
+    def setUp(self):
+        super().setUp()
+        node = self.start(databases=1, users=1).living()
+        session = ManageSieve(node, USER)
+        session.ok('PUTSCRIPT "a"', "keep;")
+        # So that the end of the input is there with the command.
+        node.pause()
+        session.socket.sendall(b'SETACTIVE "a"\r\n')
+        session.socket.shutdown(socket.SHUT_WR)
+        node.resume()
+        self.response = session.response()
+
+    # Known issue: ManageSieve has no line with which to tell it from a client that has gone.
+    @unittest.expectedFailure
+    def test_a_sieve_client_that_closes_its_sending_half_can_make_changes(self):
+        self.assertRegex(self.response, "^OK")
+
+
 class RestoredFolderIsRenamed(ArchiveCase):
     def setUp(self):
         super().setUp()
