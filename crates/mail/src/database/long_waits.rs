@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use candor_replica::NodeId;
 use candor_store::Position;
 
 use super::job::Job;
@@ -49,6 +50,18 @@ impl Database {
             }
         }
         for id in given_up {
+            self.finish(id, Err(Refusal::NotBegun));
+        }
+    }
+
+    /// The node's link is down. Each of these would hold its mailbox for a confirmation in vain.
+    pub(super) fn give_up_changes_of(&mut self, node: NodeId) {
+        let waiting = self.jobs.iter().filter(|(_, job)| {
+            job.call.id.origin == node
+                && !(job.has_begun || job.has_run || job.answer().is_some())
+                && matches!(&job.call.request.operation, Operation::Change(it) if it.is_destructive())
+        });
+        for id in Vec::from_iter(waiting.map(|(&id, _)| id)) {
             self.finish(id, Err(Refusal::NotBegun));
         }
     }

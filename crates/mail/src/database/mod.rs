@@ -154,6 +154,7 @@ impl Database {
         let is_tick = matches!(input, Input::Tick);
         if let Input::PeerDown(node) = input {
             self.late_changes.forget_sender(node);
+            self.give_up_changes_of(node);
         }
         self.served.advance(now.monotonic);
         if matches!(input, Input::Patrol) {

@@ -161,6 +161,25 @@ fn a_hold_ends_when_its_senders_link_goes_down() {
 }
 
 #[test]
+fn a_change_whose_senders_link_went_down_while_it_waited_starts_no_hold() {
+    let (mut trio, _) = with_a_folder();
+    let [before, mut first, mut second, after] = [
+        deliver(),
+        delete_folder(WORK),
+        delete_folder(WORK),
+        deliver(),
+    ]
+    .map(|it| prepare(&mut trio, it));
+    (first.id.origin, second.id.origin) = (NodeId(7), NodeId(7));
+    trio.submit_together(&[&before, &first, &second]);
+    trio.kill(second.id.origin);
+    trio.run_for(TICK);
+    trio.submit_together(&[&after]);
+    assert!(matches!(trio.take_answer(&after), Some(Ok(_))));
+    assert_eq!(trio.take_answer(&second), Some(Err(Refusal::NotBegun)));
+}
+
+#[test]
 fn racing_stores_need_one_more_round_trip_between_them_all() {
     let (mut trio, id) = with_a_folder();
     let stores = [Flags::SEEN, Flags::FLAGGED, Flags::DRAFT, Flags::ANSWERED];
