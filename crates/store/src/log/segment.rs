@@ -24,6 +24,8 @@ use crate::{envelope, page};
 
 /// Long enough to keep pace with the log on a slow disk, and short enough not to delay a commit.
 const CHUNK_BYTES: u64 = 2 << 20;
+/// Writers will soon wait for the whole segment, and a busy disk is slow to answer each request.
+const HURRIED_CHUNKS: usize = 4;
 /// Even one that lists all pages is shorter.
 const MAX_TRAILER_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_IMAGES: usize = 256;
@@ -48,7 +50,7 @@ pub(crate) struct Trailer {
     pub chunks: Vec<Chunk>,
 }
 
-/// The bytes of one write.
+/// The bytes of one write, or a part of a hurried one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     pub bytes: usize,
@@ -76,7 +78,11 @@ impl Chunk {
 
     pub async fn check(self, io: &Io, file: FileId, offset: u64) -> Result<(), Finding> {
         let (bytes, _) = io.read(file, offset, self.bytes).await?;
-        let (is_whole, damage) = (Self::of(&bytes).hash == self.hash, Damage::Corrupt);
+        self.compare(&bytes, file, offset)
+    }
+
+    fn compare(self, bytes: &[u8], file: FileId, offset: u64) -> Result<(), Finding> {
+        let (is_whole, damage) = (Self::of(bytes).hash == self.hash, Damage::Corrupt);
         is_whole.then_some(()).ok_or(Finding {
             file,
             offset,
@@ -123,15 +129,17 @@ impl Segment {
         config: &Config,
         pages: &RoaringBitmap,
         skips_bad_blocks: bool,
+        is_hurried: bool,
     ) -> Result<(), SegmentError> {
-        let mut writer = Writer::new(io, self.file(config));
+        let at_once = if is_hurried { HURRIED_CHUNKS } else { 1 };
+        let mut writer = Writer::new(io, self.file(config), at_once);
         let copy = async {
             let (ring, first) = (config.log_bytes, self.start().block_start());
             let file = config.file(FileKind::Log);
             while writer.length < self.log_bytes() {
                 let offset = (first + writer.length).0 % ring;
                 let left = self.log_bytes() - writer.length;
-                let bytes = left.min(CHUNK_BYTES).min(ring - offset) as usize;
+                let bytes = left.min(at_once as u64 * CHUNK_BYTES).min(ring - offset) as usize;
                 let chunk = match skips_bad_blocks {
                     true => read_around_bad_blocks(io, file, offset, bytes).await.bytes,
                     false => io.read(file, offset, bytes).await?.0,
@@ -159,7 +167,7 @@ impl Segment {
         images: &[(PageId, VerifiedPage)],
     ) -> Result<(), SegmentError> {
         let images: Vec<_> = images.iter().map(|(_, it)| &it.image()[..]).collect();
-        let mut writer = Writer::new(io, self.file(config));
+        let mut writer = Writer::new(io, self.file(config), HURRIED_CHUNKS);
         let result = writer.append(Buffer::padded(&images.concat())).await;
         writer.finish(result).await
     }
@@ -289,25 +297,28 @@ struct Writer<'a> {
     file: FileId,
     length: u64,
     chunks: Vec<Chunk>,
+    /// How many chunks one request reads back.
+    at_once: usize,
 }
 
 impl<'a> Writer<'a> {
-    fn new(io: &'a Io, file: FileId) -> Self {
+    fn new(io: &'a Io, file: FileId, at_once: usize) -> Self {
         Self {
             io,
             file,
             length: 0,
             chunks: Vec::new(),
+            at_once,
         }
     }
 
-    async fn append(&mut self, chunk: Buffer) -> Result<(), SegmentError> {
+    async fn append(&mut self, bytes: Buffer) -> Result<(), SegmentError> {
         let offset = self.length;
-        self.length += chunk.len() as u64;
-        self.chunks.push(Chunk::of(&chunk));
+        self.length += bytes.len() as u64;
+        (self.chunks).extend(bytes.chunks(CHUNK_BYTES as usize).map(Chunk::of));
         Ok(self
             .io
-            .write_buffer(self.file, offset, Arc::new(chunk))
+            .write_buffer(self.file, offset, Arc::new(bytes))
             .await?)
     }
 
@@ -325,8 +336,14 @@ impl<'a> Writer<'a> {
 
     async fn sync_and_check(&self) -> Result<(), SegmentError> {
         self.io.sync(self.file).await?;
-        for (offset, chunk) in Chunk::with_offsets(&self.chunks) {
-            chunk.check(self.io, self.file, offset).await?;
+        let mut offset = 0;
+        for chunks in self.chunks.chunks(self.at_once) {
+            let length = chunks.iter().map(|chunk| chunk.bytes).sum();
+            let (bytes, _) = self.io.read(self.file, offset, length).await?;
+            for (at, chunk) in Chunk::with_offsets(chunks) {
+                chunk.compare(&bytes[at as usize..][..chunk.bytes], self.file, offset + at)?;
+            }
+            offset += length as u64;
         }
         Ok(())
     }

@@ -106,7 +106,7 @@ impl Store {
     /// Whether the log is within that many sixteenths of the ring of making writers wait.
     ///
     /// The rest of the ring is for the tail, and for what a tail that was cut may have overwritten.
-    fn is_near_ring_limit(&self, sixteenths: u64) -> bool {
+    pub(super) fn is_near_ring_limit(&self, sixteenths: u64) -> bool {
         let limit = self.config.log_bytes - 5 * self.config.max_record_bytes();
         let ahead = (self.read_back.oldest()).map_or(0, |oldest| self.applied().position - oldest);
         ahead >= limit - self.config.log_bytes * sixteenths / 16

@@ -243,8 +243,9 @@ impl Store {
         assert!(log.start < log.end && log.end <= self.applied().position);
         let pages = self.pages_changed_by(&log);
         let segment = self.segments.name(log);
+        let is_hurried = self.is_near_ring_limit(3);
         self.start_segment_io(move |io, config| async move {
-            let written = segment.write_log(&io, &config, &pages, skips_bad_blocks);
+            let written = segment.write_log(&io, &config, &pages, skips_bad_blocks, is_hurried);
             SegmentIo::Written(segment, None, written.await)
         });
     }

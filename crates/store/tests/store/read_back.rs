@@ -84,3 +84,32 @@ fn without_read_back_the_ring_is_recycled_freely() {
     assert!(try_to_lap(&mut node));
     assert_eq!(node.begin_read_back(), None);
 }
+
+#[test]
+fn a_segment_that_writers_wait_for_takes_few_requests_and_scrubs_clean() {
+    let config = Config {
+        reads_back: true,
+        log_bytes: 32 << 20,
+        ..config(1)
+    };
+    let mut node = Node::leader_on(new_disk(0), config);
+    while try_to_lap(&mut node) {}
+    node.begin_read_back().unwrap();
+    let log = node.log_due_for_segment().unwrap();
+    assert!(log.end - log.start > 6 << 20);
+    node.write_segment(log, false);
+    let mut rounds = 0;
+    while let asked @ [_, ..] = &node.settle_but(|_| true)[..] {
+        node.release(asked.to_vec());
+        rounds += 1;
+    }
+    assert!(node.has_segments());
+    assert!(rounds <= 10, "{rounds} requests in a row");
+
+    node.begin_segment_scrub();
+    while node.segment_scrub_bytes().is_some() {
+        node.scrub_segment();
+        node.settle();
+    }
+    assert_eq!(node.damaged_segments(), 0);
+}
