@@ -30,7 +30,10 @@ These are a few noisy runs each. The priority halved the time of a commit agains
 **Cost.** Commits are slower while more pages are in flight, and the copying that was put off is done afterwards. Other programs on the disk wait behind commits.
 
 **Left.** On a sound machine the worst of 24 failovers now takes 1.6 to 2.3 s. With a quarter of the processor's time stolen and a disk of 600 MB/s, or at a load of 200 on 32 cores,
-it took 3.6 to 4.9 s, and the test failed: its senders never rest, so each message then takes over a second without any fault. Not tried: reading the ring once for both the read-back and the segment, and larger chunks.
+it took 3.6 to 4.9 s, and the test failed: its senders never rest, so each message then takes over a second without any fault. Not tried: reading the ring once for both the read-back and the segment.
+
+**Later** the test failed CI again, and a trace found three more causes: [the coordinator's file](failover-waited-for-the-coordinators-file.md),
+[a dead node's holds](dead-nodes-change-held-its-mailbox.md) and [slow segments](writers-waited-for-a-slow-segment.md).
 
 **Tests.** `the_mail_of_the_first_seconds_without_a_copy_goes_before_the_copying_of_log`, `a_backlog_has_more_pages_written_at_once`,
 `commits_go_first_where_that_is_allowed_and_work_where_it_is_not`. The test that showed it, and its runner, are unchanged.

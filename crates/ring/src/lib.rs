@@ -1,7 +1,7 @@
 //! Disk requests over io_uring, for those that have a [`Shortcut`].
 //!
-//! This crate holds the only unsafe statement of the product. The safe wrappers of io_uring cannot
-//! flag a transfer `RWF_NOWAIT` or `RWF_DSYNC`.
+//! This crate holds the two unsafe statements of the product. The safe wrappers of io_uring cannot
+//! flag a transfer `RWF_NOWAIT` or `RWF_DSYNC`, and `rustix` cannot set a thread's I/O priority.
 
 mod bell;
 mod flight;
@@ -18,6 +18,7 @@ use rustix::io::Errno;
 
 pub use bell::Bell;
 use flight::Flight;
+pub use priority::urgently;
 use priority::{Priorities, URGENT};
 
 /// The most requests that are in flight at once.

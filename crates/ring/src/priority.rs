@@ -3,6 +3,8 @@
 //! While any urgent request is unfinished, `mq-deadline` starts no other for up to 10 s, whoever it is from.
 //! So some commits wait their turn. A copy writes one at a time, so the urgent ones soon run out.
 
+use std::ffi::c_long;
+
 use candor_disk::Request;
 
 /// The lowest level of the real-time class, which the kernel's scheduler serves before the others.
@@ -28,6 +30,23 @@ impl Priorities {
     }
 }
 
+/// Gives the blocking I/O of `work` the priority of a commit, where that is allowed.
+/// It is for rare and short writes that commits wait for.
+pub fn urgently<T>(work: impl FnOnce() -> T) -> T {
+    set_for_this_thread(URGENT);
+    let result = work();
+    set_for_this_thread(ORDINARY);
+    result
+}
+
+#[expect(unsafe_code)]
+fn set_for_this_thread(priority: u16) {
+    let (by_thread_id, this_thread): (c_long, c_long) = (1, 0);
+    let priority = c_long::from(priority);
+    // SAFETY: the call takes three numbers, and touches no memory.
+    _ = unsafe { libc::syscall(libc::SYS_ioprio_set, by_thread_id, this_thread, priority) };
+}
+
 #[cfg(test)]
 mod tests {
     use candor_disk::{DatabaseId, FileId, FileKind};
@@ -42,6 +61,20 @@ mod tests {
             data: Vec::new(),
             sync,
         }
+    }
+
+    #[test]
+    fn a_thread_is_urgent_where_commits_are_and_only_for_its_work() {
+        let is_urgent = || {
+            let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
+            let mut ionice = std::process::Command::new("ionice");
+            let said = ionice.args(["-p", &thread]).output().unwrap().stdout;
+            said.starts_with(b"realtime")
+        };
+        if let Ok(ring) = crate::Ring::<()>::new() {
+            assert_eq!(urgently(is_urgent), ring.commits_go_first());
+        }
+        assert!(!is_urgent());
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! What only the built-in coordinator has: a file and a secret.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use candor_cluster::{
@@ -53,6 +54,7 @@ async fn a_swap_that_cannot_be_saved_is_never_acknowledged() {
     let (client, server) = serve(&file).await;
     let saved = advance(&client).await;
     let obstacle = folder.path().join("coordinator.new");
+    fs::remove_file(&obstacle).unwrap();
     fs::create_dir(&obstacle).unwrap();
     assert_unavailable(client.ask(FIRST, swap_request(&saved, &claimed(&saved, 9)))).await;
     assert!(matches!(
@@ -62,6 +64,35 @@ async fn a_swap_that_cannot_be_saved_is_never_acknowledged() {
     fs::remove_dir(&obstacle).unwrap();
     fs::write(&obstacle, "half of a draft").unwrap();
     assert_eq!(read(&serve(&file).await.0, FIRST).await, saved);
+}
+
+#[tokio::test]
+async fn a_swap_gives_the_file_systems_journal_nothing_to_do() {
+    let folder = Kind::BuiltIn.folder();
+    let file = folder.path().join("coordinator");
+    let (client, _server) = serve(&file).await;
+    advance(&client).await;
+    // Open, so that no other file can get its number.
+    let before = fs::File::open(&file).unwrap();
+    let bytes = before.metadata().unwrap().len();
+    advance(&client).await;
+    let after = fs::metadata(&file).unwrap();
+    assert_eq!(after.ino(), before.metadata().unwrap().ino());
+    assert_eq!(after.len(), bytes);
+}
+
+#[tokio::test]
+async fn a_write_that_a_crash_cuts_short_loses_no_swap() {
+    let folder = Kind::BuiltIn.folder();
+    let [file, crashed] = ["file", "crashed"].map(|name| folder.path().join(name));
+    let draft = |file: &Path| file.with_added_extension("new");
+    let (client, _server) = serve(&file).await;
+    let saved = advance(&client).await;
+    let whole = fs::read(&file).unwrap();
+    fs::write(&crashed, &whole[..whole.len() / 2]).unwrap();
+    fs::copy(draft(&file), draft(&crashed)).unwrap();
+    assert_eq!(read(&serve(&crashed).await.0, FIRST).await, saved);
+    assert_eq!(fs::read(&crashed).unwrap(), whole);
 }
 
 #[tokio::test]

@@ -1,9 +1,13 @@
 //! The built-in coordinator's file: a magic line, the BLAKE3 hash of the rest, and then all keys
-//! and values in postcard's encoding. It is only ever replaced whole.
+//! and values in postcard's encoding, padded with zeros.
+//!
+//! A draft beside it is overwritten first, so a crash leaves one of the two whole. A rename would
+//! wait for the file system's journal, and on a busy disk so would every failover.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -20,6 +24,7 @@ pub type Contents = BTreeMap<String, Bytes>;
 
 pub struct TableFile {
     path: PathBuf,
+    draft: PathBuf,
     _lock: File,
 }
 
@@ -27,36 +32,60 @@ impl TableFile {
     /// An absent file is created empty.
     pub fn open(path: PathBuf) -> Result<(Self, Contents), CoordinatorError> {
         let _lock = lock(&path)?;
-        let contents = match fs::read(&path) {
-            Ok(bytes) => decode(&bytes).map_err(|reason| {
-                let path = path.clone();
-                CoordinatorError::DamagedFile { path, reason }
-            })?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Contents::new(),
+        let draft = path.with_added_extension("new");
+        let (contents, source, other) = match fs::read(&path).map(|bytes| decode(&bytes)) {
+            Ok(Ok(contents)) => (contents, &path, &draft),
+            Ok(Err(reason)) => match fs::read(&draft).map(|bytes| decode(&bytes)) {
+                Ok(Ok(contents)) => (contents, &draft, &path),
+                _ => return Err(CoordinatorError::DamagedFile { path, reason }),
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                (Contents::new(), &path, &draft)
+            }
             Err(error) => return Err(failed(&path, error)),
         };
-        let file = Self { path, _lock };
-        // The last process may have died between its rename and the sync that makes it last.
-        file.replace(&encode(&contents))?;
-        Ok((file, contents))
+        // The last process may have died between a write and the sync that makes it last.
+        let rewrite = || {
+            if source.exists() {
+                File::open(source)?.sync_all()?;
+            }
+            let bytes = encode(&contents);
+            overwrite(other, &bytes)?;
+            overwrite(source, &bytes)?;
+            sync_folder(&path)
+        };
+        rewrite().map_err(|error| failed(&path, error))?;
+        Ok((Self { path, draft, _lock }, contents))
     }
 
     /// When it returns, the bytes are durable. A crash leaves either them or the old ones.
     pub fn replace(&self, bytes: &[u8]) -> Result<(), CoordinatorError> {
-        let replace = || {
-            let draft_path = self.path.with_added_extension("new");
-            let mut draft = File::create(&draft_path)?;
-            draft.write_all(bytes)?;
-            draft.sync_all()?;
-            fs::rename(draft_path, &self.path)?;
-            File::open(self.path.with_file_name("."))?.sync_all()
-        };
-        replace().map_err(|error| failed(&self.path, error))
+        let write = || overwrite(&self.draft, bytes).and_then(|()| overwrite(&self.path, bytes));
+        // A failover must not wait for the commits of the databases that go on.
+        candor_ring::urgently(write).map_err(|error| failed(&self.path, error))
     }
 }
 
+fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let file = (File::options().write(true).create(true).truncate(false)).open(path)?;
+    let was_bytes = file.metadata()?.len();
+    file.write_all_at(bytes, 0)?;
+    if was_bytes == bytes.len() as u64 {
+        return file.sync_data();
+    }
+    file.set_len(bytes.len() as u64)?;
+    file.sync_all()?;
+    sync_folder(path)
+}
+
+fn sync_folder(file: &Path) -> io::Result<()> {
+    File::open(file.with_file_name("."))?.sync_all()
+}
+
+/// Its length seldom changes, since that too is a matter for the journal.
 pub fn encode(contents: &Contents) -> Vec<u8> {
-    let body = postcard::to_stdvec(contents).expect("the table is plain data");
+    let mut body = postcard::to_stdvec(contents).expect("the table is plain data");
+    body.resize(body.len().next_power_of_two(), 0);
     [MAGIC, blake3::hash(&body).as_bytes(), &body].concat()
 }
 
