@@ -25,3 +25,5 @@ It tells nodes that have forgotten, which then begin none either. Nodes that beg
 **Cost.** A folder that was really emptied is not filled again until the operator [says so](../../docs/archive.md#beginning-anew). So it is with going back from a copy to its original. Each look at the description takes one more `stat`. If the nodes of a new cluster describe it
 at the same moment, on a share without hard links and with times that are over a second apart, some may need that word too. Nodes that have never seen the real archive under this release cannot know of it.
 Expected to fail: `a_node_that_has_noted_no_archive_begins_none_in_its_mount_point`.
+A folder that an earlier release has filled again needs that word too, as the tester of upgrades found in session 3: that release filled a bare mount point in the same way, and noted neither.
+Expected to fail: `an_emptied_folder_that_an_earlier_release_filled_again_is_written_to`.

@@ -79,6 +79,16 @@ async fn a_node_that_has_noted_no_archive_begins_none_in_its_mount_point() {
     assert!(node(&mount).join().await.is_err(), "it began another");
 }
 
+// Known issue, expected to fail: an earlier release filled a bare mount point in just the same way.
+#[tokio::test]
+#[should_panic(expected = "it is refused")]
+async fn an_emptied_folder_that_an_earlier_release_filled_again_is_written_to() {
+    let folder = tempfile::tempdir().unwrap();
+    node(folder.path()).join().await.unwrap();
+    let upgraded = old_node(folder.path());
+    assert!(upgraded.join().await.is_ok(), "it is refused");
+}
+
 fn restart(node: &History) {
     let kept = postcard::to_allocvec(&*node.0.beginning.borrow()).unwrap();
     node.recall(postcard::from_bytes(&kept).unwrap());
