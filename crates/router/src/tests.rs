@@ -215,3 +215,19 @@ fn a_call_waits_behind_a_long_change_for_minutes_and_is_then_refused_outright() 
     }
     assert_eq!(sender.refuse(Refusal::Behind), TRY_AGAIN);
 }
+
+// Known issue, expected to fail: `Behind` does not say what became of an earlier sending.
+#[test]
+#[should_panic(expected = "its session ends")]
+fn a_change_that_only_waited_is_refused_outright_after_a_switchover_too() {
+    let mut sender = Sender::new();
+    sent_to(1, sender.refuse(Refusal::Behind));
+    sender.route.heard_of(Epoch(2), Some(NodeId(2)));
+    sent_to(2, sender.step(Event::ActiveChanged));
+    while sender.now < MAX_WAIT_BEHIND {
+        sent_to(2, sender.refuse(Refusal::Behind));
+        sender.now += CALL_TIMEOUT / 2;
+    }
+    let outcome = sender.refuse(Refusal::Behind);
+    assert_eq!(outcome, TRY_AGAIN, "its session ends");
+}
