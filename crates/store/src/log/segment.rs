@@ -25,7 +25,7 @@ use crate::{envelope, page};
 /// Long enough to keep pace with the log on a slow disk, and short enough not to delay a commit.
 const CHUNK_BYTES: u64 = 2 << 20;
 /// Writers will soon wait for the whole segment, and a busy disk is slow to answer each request.
-const HURRIED_CHUNKS: usize = 4;
+const HURRIED_CHUNKS: usize = 2;
 /// Even one that lists all pages is shorter.
 const MAX_TRAILER_BYTES: u64 = 32 << 20;
 pub(crate) const MAX_IMAGES: usize = 256;
@@ -275,12 +275,16 @@ struct PartialRead {
 
 /// One bad block fails a whole read, so a read that fails is tried again in halves.
 async fn read_around_bad_blocks(io: &Io, file: FileId, offset: u64, length: usize) -> PartialRead {
-    let (mut bytes, mut error) = (Buffer::zeroed(length), None);
+    let (mut bytes, mut error, whole) = (None, None, length);
+    let zeros = || Buffer::zeroed(whole);
     let mut parts = vec![(0, length / BLOCK_BYTES)];
     while let Some((first, blocks)) = parts.pop() {
         let (at, length) = (first * BLOCK_BYTES, blocks * BLOCK_BYTES);
         match io.read(file, offset + at as u64, length).await {
-            Ok((part, _)) => bytes[at..at + length].copy_from_slice(&part),
+            Ok((part, _)) if length == whole => bytes = Some(part),
+            Ok((part, _)) => {
+                bytes.get_or_insert_with(zeros)[at..at + length].copy_from_slice(&part)
+            }
             Err(finding) if blocks == 1 => error = Some(finding),
             Err(_) => {
                 let half = blocks / 2;
@@ -288,6 +292,7 @@ async fn read_around_bad_blocks(io: &Io, file: FileId, offset: u64, length: usiz
             }
         }
     }
+    let bytes = bytes.unwrap_or_else(zeros);
     PartialRead { bytes, error }
 }
 

@@ -104,7 +104,7 @@ fn a_segment_that_writers_wait_for_takes_few_requests_and_scrubs_clean() {
         rounds += 1;
     }
     assert!(node.has_segments());
-    assert!(rounds <= 10, "{rounds} requests in a row");
+    assert!(rounds <= 13, "{rounds} requests in a row");
 
     node.begin_segment_scrub();
     while node.segment_scrub_bytes().is_some() {
