@@ -7,7 +7,7 @@ had failed over were 1.3 s behind those that had not. A trace of each node's I/O
 synced it, renamed it and synced the folder. All of that had ordinary priority, so it also stood behind [every commit on that disk](urgent-commits-starved-the-disk.md).
 With the disk at 30 ms a request, the new active served after up to 2.4 s.
 
-**Fix.** It overwrites a draft and then the file, both in place, with the priority of a commit. A start takes the draft only if the file is damaged.
+**Fix.** It overwrites a draft and then the file, both in place, with the priority of a commit. A start takes the newer of those that are whole.
 
 | one write of 8 KB, beside four such tests | mean | nine in ten |
 |---|--:|--:|
@@ -22,7 +22,11 @@ At 57 to 100 ms a request both builds missed the 3 s: by up to 4.7 s before, and
 **Wrong guesses.** That writing in place would be enough: failovers were no faster until it had the priority too. That the activation was
 [always done within 0.8 s](failover-was-slow-on-a-saturated-disk.md).
 
-**Cost.** A second unsafe statement, to set the priority, which takes `CAP_SYS_NICE`. `coordinator.new` now stays beside the file. The file is padded with zeros, which
-earlier builds read too. A copy that is made in the midst of a write can be damaged, and is then refused. Nothing changes for etcd.
+That a whole file is the newest: the tester of this fix showed that one lost write then took back a `node drain`. Hence the count of writes.
 
-**Tests.** `a_swap_gives_the_file_systems_journal_nothing_to_do`, `a_write_that_a_crash_cuts_short_loses_no_swap`, `a_thread_is_urgent_where_commits_are_and_only_for_its_work`.
+**Cost.** A second unsafe statement, to set the priority, which takes `CAP_SYS_NICE`. `coordinator.new` now stays beside the file. The file is padded with zeros, which
+earlier builds read too. A copy that is made in the midst of a write can be damaged, and is then refused. A disk that loses the last write to both files takes them back unseen, where a lost write used to leave
+the file damaged. Nothing changes for etcd.
+
+**Tests.** `a_swap_gives_the_file_systems_journal_nothing_to_do`, `a_write_that_a_crash_cuts_short_loses_no_swap`, `a_lost_write_to_the_file_or_its_draft_loses_no_swap`,
+`a_thread_is_urgent_where_commits_are_and_only_for_its_work`.

@@ -96,6 +96,23 @@ async fn a_write_that_a_crash_cuts_short_loses_no_swap() {
 }
 
 #[tokio::test]
+async fn a_lost_write_to_the_file_or_its_draft_loses_no_swap() {
+    let folder = Kind::BuiltIn.folder();
+    let file = folder.path().join("coordinator");
+    let (client, _server) = serve(&file).await;
+    advance(&client).await;
+    let old = fs::read(&file).unwrap();
+    let saved = advance(&client).await;
+    let new = fs::read(&file).unwrap();
+    for (name, in_file, in_draft) in [("file", &old, &new), ("draft", &new, &old)] {
+        let lost = folder.path().join(name);
+        fs::write(&lost, in_file).unwrap();
+        fs::write(lost.with_added_extension("new"), in_draft).unwrap();
+        assert_eq!(read(&serve(&lost).await.0, FIRST).await, saved, "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_file_has_one_server() {
     let folder = Kind::BuiltIn.folder();
     let file = folder.path().join("coordinator");

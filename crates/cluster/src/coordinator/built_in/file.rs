@@ -1,5 +1,5 @@
 //! The built-in coordinator's file: a magic line, the BLAKE3 hash of the rest, and then all keys
-//! and values in postcard's encoding, padded with zeros.
+//! and values and a count of the writes in postcard's encoding, padded with zeros.
 //!
 //! A draft beside it is overwritten first, so a crash leaves one of the two whole. A rename would
 //! wait for the file system's journal, and on a busy disk so would every failover.
@@ -29,33 +29,34 @@ pub struct TableFile {
 }
 
 impl TableFile {
-    /// An absent file is created empty.
-    pub fn open(path: PathBuf) -> Result<(Self, Contents), CoordinatorError> {
+    /// An absent file is created empty. The number is that of the writes so far.
+    pub fn open(path: PathBuf) -> Result<(Self, Contents, u64), CoordinatorError> {
         let _lock = lock(&path)?;
         let draft = path.with_added_extension("new");
-        let (contents, source, other) = match fs::read(&path).map(|bytes| decode(&bytes)) {
-            Ok(Ok(contents)) => (contents, &path, &draft),
-            Ok(Err(reason)) => match fs::read(&draft).map(|bytes| decode(&bytes)) {
-                Ok(Ok(contents)) => (contents, &draft, &path),
-                _ => return Err(CoordinatorError::DamagedFile { path, reason }),
-            },
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                (Contents::new(), &path, &draft)
+        let read = |path| fs::read(path).map(|bytes| decode(&bytes));
+        let ((contents, writes), source, other) = match (read(&path), read(&draft)) {
+            // The disk may have lost the last write to the file.
+            (Ok(Ok(old)), Ok(Ok(new))) if new.1 > old.1 => (new, &draft, &path),
+            (Ok(Ok(table)), _) => (table, &path, &draft),
+            (Ok(Err(_)), Ok(Ok(table))) => (table, &draft, &path),
+            (Ok(Err(reason)), _) => return Err(CoordinatorError::DamagedFile { path, reason }),
+            (Err(error), _) if error.kind() == io::ErrorKind::NotFound => {
+                ((Contents::new(), 0), &path, &draft)
             }
-            Err(error) => return Err(failed(&path, error)),
+            (Err(error), _) => return Err(failed(&path, error)),
         };
         // The last process may have died between a write and the sync that makes it last.
         let rewrite = || {
             if source.exists() {
                 File::open(source)?.sync_all()?;
             }
-            let bytes = encode(&contents);
+            let bytes = encode(&contents, writes);
             overwrite(other, &bytes)?;
             overwrite(source, &bytes)?;
             sync_folder(&path)
         };
         rewrite().map_err(|error| failed(&path, error))?;
-        Ok((Self { path, draft, _lock }, contents))
+        Ok((Self { path, draft, _lock }, contents, writes))
     }
 
     /// When it returns, the bytes are durable. A crash leaves either them or the old ones.
@@ -83,19 +84,22 @@ fn sync_folder(file: &Path) -> io::Result<()> {
 }
 
 /// Its length seldom changes, since that too is a matter for the journal.
-pub fn encode(contents: &Contents) -> Vec<u8> {
-    let mut body = postcard::to_stdvec(contents).expect("the table is plain data");
+pub fn encode(contents: &Contents, writes: u64) -> Vec<u8> {
+    let mut body = postcard::to_stdvec(&(contents, writes)).expect("the table is plain data");
     body.resize(body.len().next_power_of_two(), 0);
     [MAGIC, blake3::hash(&body).as_bytes(), &body].concat()
 }
 
-fn decode(bytes: &[u8]) -> Result<Contents, &'static str> {
+fn decode(bytes: &[u8]) -> Result<(Contents, u64), &'static str> {
     let rest = bytes.strip_prefix(MAGIC).ok_or("its header is unknown")?;
     let (hash, body) = rest.split_first_chunk::<32>().ok_or("it is cut short")?;
     if blake3::hash(body) != *hash {
         return Err("its checksum does not match");
     }
-    postcard::from_bytes(body).map_err(|_| "its contents do not parse")
+    let (contents, rest) =
+        postcard::take_from_bytes(body).map_err(|_| "its contents do not parse")?;
+    // An earlier release did not count.
+    Ok((contents, postcard::from_bytes(rest).unwrap_or(0)))
 }
 
 /// The lock has a file of its own, since it would not follow the table through a rename.

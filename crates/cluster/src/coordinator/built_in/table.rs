@@ -32,16 +32,18 @@ pub struct Listing {
 pub struct Table {
     file: Arc<TableFile>,
     contents: Contents,
+    writes: u64,
     changes: broadcast::Sender<Entry>,
 }
 
 impl Table {
     pub async fn open(path: PathBuf) -> Result<Self, CoordinatorError> {
         let opened = spawn_blocking(|| TableFile::open(path)).await;
-        let (file, contents) = opened.map_err(CoordinatorError::unavailable)??;
+        let (file, contents, writes) = opened.map_err(CoordinatorError::unavailable)??;
         Ok(Self {
             file: Arc::new(file),
             contents,
+            writes,
             changes: broadcast::Sender::new(WATCH_BACKLOG),
         })
     }
@@ -71,7 +73,8 @@ impl Table {
             }
         }
         if !changed.is_empty() {
-            let (file, bytes) = (self.file.clone(), file::encode(&self.contents));
+            self.writes += 1;
+            let (file, bytes) = (self.file.clone(), file::encode(&self.contents, self.writes));
             let replaced = spawn_blocking(move || file.replace(&bytes)).await;
             replaced.map_err(CoordinatorError::unavailable)??;
         }
