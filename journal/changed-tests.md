@@ -181,4 +181,4 @@ These four mends were made by the one who checked. A third person has since chec
 | † 99500a8: `copies_move_under_every_fault` counts `PageLostToLies` and `PageLostBeyondHelp` together against its limit of one run in twenty, where it counted only the second | This is the second of the "two mends by the one who checked" above. Checked by another: stricter. The seeds and the limit are the same, and the sum is never less than the old count |
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 15 rounds of 128 senders, not 60 of 32, and no longer skips itself | The same bound, messages and bytes in all. It used to pass the bound narrowly and late. It now does so by 12 to 20 MiB in the first round, on one core or many, so it fails every time, and a pass fails CI again. The test of 3 rounds keeps its 32. Not yet checked by another |
 | `a_slow_bind_does_not_wipe_out…` and the tests of `slow_lines.rs` share their rigs with new tests | The same steps and assertions. Not yet checked by another |
-| `a_swap_that_cannot_be_saved_is_never_acknowledged` deletes the draft before it puts a folder in its place | The draft now [stays beside the file](bugs/failover-waited-for-the-coordinators-file.md). The same fault and assertions. Not yet checked by another |
+| `a_swap_that_cannot_be_saved_is_never_acknowledged` deletes the draft before it puts a folder in its place | The draft now [stays beside the file](bugs/failover-waited-for-the-coordinators-file.md). The same fault and assertions. Checked by another: as strict. No test obstructed the file itself, so one was added |

@@ -7,9 +7,11 @@ wrote nothing for 0.9 s though it had room, while its reads went on.
 holds that it had. But its changes that still waited, for room in the log or behind another hold, ran later and each started a new one.
 
 **Fix.** When a node's link goes down, its destructive changes that have not begun are given up, as they would be after 9 s. If the node lives, it sends them again.
+Those that wait behind a long change are left as they were.
 
-**Wrong guesses.** That the account was being held to its fair share, or that its client was being probed.
+**Wrong guesses.** That the account was being held to its fair share, or that its client was being probed. That sending again costs nothing: the tester of this fix
+flapped a link, and a `DELETE` behind a long change never waited long enough to be given more time.
 
-**Cost.** One more sending, if only the link failed. A change that is read from the link just after it went down can still start a hold.
+**Cost.** One more sending, if only the link failed. A change that is read from the link just after it went down, or whose long change ends just then, can still start a hold.
 
-**Test.** `a_change_whose_senders_link_went_down_while_it_waited_starts_no_hold`.
+**Tests.** `a_change_whose_senders_link_went_down_while_it_waited_starts_no_hold`, `a_change_behind_a_long_one_outlasts_its_senders_link`.

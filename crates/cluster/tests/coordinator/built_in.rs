@@ -67,6 +67,17 @@ async fn a_swap_that_cannot_be_saved_is_never_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_swap_that_only_the_draft_has_is_not_acknowledged() {
+    let folder = Kind::BuiltIn.folder();
+    let file = folder.path().join("coordinator");
+    let (client, _server) = serve(&file).await;
+    let saved = advance(&client).await;
+    fs::remove_file(&file).unwrap();
+    fs::create_dir(&file).unwrap();
+    assert_unavailable(client.ask(FIRST, swap_request(&saved, &claimed(&saved, 9)))).await;
+}
+
+#[tokio::test]
 async fn a_swap_gives_the_file_systems_journal_nothing_to_do() {
     let folder = Kind::BuiltIn.folder();
     let file = folder.path().join("coordinator");

@@ -55,9 +55,12 @@ impl Database {
     }
 
     /// The node's link is down. Each of these would hold its mailbox for a confirmation in vain.
+    /// Those behind a long change stay: their sender may live, and must get its `Behind`.
     pub(super) fn give_up_changes_of(&mut self, node: NodeId) {
+        let busy = self.accounts_in_long_changes();
         let waiting = self.jobs.iter().filter(|(_, job)| {
             job.call.id.origin == node
+                && !busy.contains(&job.call.request.account.key())
                 && !(job.has_begun || job.has_run || job.answer().is_some())
                 && matches!(&job.call.request.operation, Operation::Change(it) if it.is_destructive())
         });
@@ -66,14 +69,14 @@ impl Database {
         }
     }
 
+    fn accounts_in_long_changes(&self) -> BTreeSet<AccountKey> {
+        let long = self.jobs.values().filter(|it| it.is_resuming());
+        long.map(|it| it.call.request.account.key()).collect()
+    }
+
     pub(super) fn answer_those_behind(&mut self, now: Duration) {
         let account = |job: &Job| job.call.request.account.key();
-        let busy = BTreeSet::from_iter(
-            self.jobs
-                .values()
-                .filter(|it| it.is_resuming())
-                .map(account),
-        );
+        let busy = self.accounts_in_long_changes();
         if busy.is_empty() {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_replica::TICK;
+use candor_replica::{NodeId, TICK};
 
 use crate::model::tests::support::*;
 use crate::testing::trio::Trio;
@@ -83,6 +83,17 @@ fn a_flood_for_one_account_leaves_room_for_its_neighbour_and_its_operator() {
             assert!(matches!(trio.take_answer(call), Some(Ok(_))));
         }
     }
+}
+
+#[test]
+fn a_change_behind_a_long_one_outlasts_its_senders_link() {
+    let (mut trio, _) = with_a_long_change();
+    let mut behind = trio.new_call(ANN, Operation::Change(delete_folder("Work")));
+    behind.id.origin = NodeId(7);
+    trio.submit_together(&[&behind]);
+    trio.kill(behind.id.origin);
+    trio.run_for(TICK);
+    assert_eq!(trio.take_answer(&behind), None);
 }
 
 #[test]
