@@ -16,3 +16,7 @@ A sabotage stands for the earlier release. The model has no forcing.
 **Cost.** None seen.
 
 **Limits,** by reading. A copy whose files are gone has no log to tell its timeline, so its node's placement still counts. And a move that is closing at the upgrade puts the raise off until the next failover.
+
+**Open,** found by the tester of this fix, in session 4, too late to try one. If etcd is wiped or restored for the upgrade, no record tells of the forcing: the left-out copies go on, and the forced ones are set aside.
+And copies that were themselves on a forgotten timeline are not a gap below the record's, so the database waits as before. Left to try: each copy raises its saved placement by its log's timeline.
+Expected to fail: `an_earlier_releases_forcing_outlasts_an_upgrade_with_a_restored_coordinator` and `a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement`.

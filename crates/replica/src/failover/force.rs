@@ -331,6 +331,17 @@ mod tests {
         assert_eq!(forced(Epoch(u32::MAX)), forced(Epoch(0)));
     }
 
+    // Known issue, expected to fail: timelines that know nothing of each other are not a gap apart.
+    #[test]
+    #[should_panic(expected = "its placement counts")]
+    fn a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement() {
+        let forced_at = |time| Epoch(1).next_timeline(time).unwrap();
+        let mut cx = Context::of_new_copy();
+        cx.store.lead(forced_at(1_800_000_000)).unwrap();
+        let is_given_up = cx.is_placement_given_up_in(forced_at(1_800_000_020));
+        assert!(is_given_up, "its placement counts");
+    }
+
     // Known issue, expected to fail: without the archive, nothing that it can ask knows of the others.
     #[test]
     #[should_panic(expected = "is lower")]

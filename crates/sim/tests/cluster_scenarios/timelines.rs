@@ -125,6 +125,43 @@ fn a_cluster_from_an_archive_keeps_an_earlier_releases_forcing_at_the_upgrade() 
     upgrade_after_a_forcing(cluster, false);
 }
 
+/// The coordinator forgets the forcing, and the nodes notice that it has gone back.
+fn start_after_a_forgotten_forcing(release: Option<Sabotage>, starts_all: bool) {
+    let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+    Sabotage::set(release);
+    let [named, one, other] = force_the_copies_that_were_rebuilt(&mut cluster);
+    [one, other].into_iter().for_each(|node| cluster.kill(node));
+    Sabotage::set(None);
+    cluster.set_load(false);
+    cluster.restore_coordinator_visibly();
+    let nodes = &[named, NEW, OTHER_NEW, one, other][..if starts_all { 5 } else { 3 }];
+    nodes.iter().for_each(|&node| cluster.start(node));
+    let is_back = |it: &Cluster| {
+        let record = it.assignment();
+        !record.doubted && record.copies.contains(&NEW)
+    };
+    assert!(!cluster.run_until(15 * SECOND, is_back), "they go on");
+}
+
+#[test]
+fn copies_that_a_forgotten_forcing_left_out_yield_if_all_start_together() {
+    start_after_a_forgotten_forcing(None, true);
+}
+
+// Known issue, expected to fail: neither they nor the coordinator know of the forcing.
+#[test]
+#[should_panic(expected = "they go on")]
+fn copies_that_a_forgotten_forcing_left_out_do_not_go_on_by_themselves() {
+    start_after_a_forgotten_forcing(None, false);
+}
+
+// Known issue, expected to fail: only the record tells them that their placement is void.
+#[test]
+#[should_panic(expected = "they go on")]
+fn an_earlier_releases_forcing_outlasts_an_upgrade_with_a_restored_coordinator() {
+    start_after_a_forgotten_forcing(Some(Sabotage::KeepPlacementNumber), true);
+}
+
 #[test]
 fn a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover() {
     let (mut cluster, [one, other, last]) = super::forcing::start(0);
