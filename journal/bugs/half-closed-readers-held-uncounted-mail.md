@@ -10,4 +10,7 @@ The batch was declared only afterwards, and that wait was not among those that a
 
 **Cost.** Past the bound such a client is closed, like the others.
 
-**Test.** `mail_that_waits_for_a_half_closed_client_before_it_is_marked_is_counted`.
+**The fix caused a bug,** found by the tester who attacked it, in session 4. A timer wakes that wait, and each waking passed for progress. So past the bound,
+other accounts' steady readers were closed first. It now keeps its place in the queue, as does [a long wait for the change](fetch-behind-a-long-change-held-uncounted-mail.md).
+
+**Tests.** `mail_that_waits_for_a_half_closed_client_before_it_is_marked_is_counted`, `a_wait_that_only_a_timer_wakes_is_dropped_before_a_younger_one`.

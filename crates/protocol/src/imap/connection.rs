@@ -289,7 +289,8 @@ impl<T: Transport> Connection<T> {
     pub async fn drain(&mut self) -> Result<(), Refusal> {
         let bytes = self.held_bytes();
         let mut drain = Box::pin(within(self.settings.transfer_timeout, self.stream.drain()));
-        let drained = (self.settings.outflow).watch(drain.as_mut(), self.reader.as_ref(), bytes);
+        let outflow = &self.settings.outflow;
+        let drained = outflow.watch_as_one_wait(drain.as_mut(), self.reader.as_ref(), bytes);
         let drained = drained.await.and_then(Result::ok);
         self.is_broken |= drained.is_none();
         drained.ok_or(Refusal::Unavailable)

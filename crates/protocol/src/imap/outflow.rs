@@ -140,6 +140,25 @@ impl Outflow {
         .await
     }
 
+    /// Like [`Self::watch`], for an event whose waking does not show that the client took anything.
+    pub(super) async fn watch_as_one_wait<T>(
+        &self,
+        mut event: Pin<&mut impl Future<Output = T>>,
+        reader: Option<&Arc<Reader>>,
+        bytes: usize,
+    ) -> Option<T> {
+        let mut wait = None;
+        poll_fn(|context| {
+            let outcome = event.as_mut().poll(context);
+            if outcome.is_ready() || bytes < LEAST_COUNTED_BYTES {
+                return outcome.map(Some);
+            }
+            let wait = wait.get_or_insert_with(|| self.wait(reader.cloned(), bytes));
+            Pin::new(&mut wait.permission).poll(context).map(|_| None)
+        })
+        .await
+    }
+
     fn wait(&self, reader: Option<Arc<Reader>>, bytes: usize) -> Wait<'_> {
         let (shared, (sender, permission)) = (&*self.0, oneshot::channel());
         let mut waiting = shared.waiting.lock();
@@ -218,7 +237,10 @@ impl Reader {
     ) -> Option<T> {
         match timeout(UNCOUNTED_WAIT, work.as_mut()).await {
             Ok(outcome) => Some(outcome),
-            Err(_) => self.outflow.watch(work, Some(self), held_bytes).await,
+            Err(_) => {
+                let counted = self.outflow.watch_as_one_wait(work, Some(self), held_bytes);
+                counted.await
+            }
         }
     }
 
@@ -305,6 +327,20 @@ mod tests {
         assert!(!oldest.was_ended());
         let ended = Vec::from_iter(waits.into_iter().map(Wait::was_ended));
         assert_eq!(ended, [&[true; 25][..], &[false; 15]].concat());
+    }
+
+    #[tokio::test]
+    async fn a_wait_that_only_a_timer_wakes_is_dropped_before_a_younger_one() {
+        use futures_util::future::poll_immediate;
+        let (outflow, bytes) = (Outflow::new(2 * LEAST_COUNTED_BYTES), LEAST_COUNTED_BYTES);
+        let never = std::pin::pin!(std::future::pending::<()>());
+        let mut stalled = Box::pin(outflow.watch_as_one_wait(never, None, bytes));
+        assert_eq!(poll_immediate(&mut stalled).await, None);
+        let steady = outflow.wait(None, bytes);
+        assert_eq!(poll_immediate(&mut stalled).await, None);
+        let _third = outflow.wait(None, bytes);
+        assert!(!steady.was_ended());
+        assert_eq!(poll_immediate(&mut stalled).await, Some(None));
     }
 
     #[tokio::test]
