@@ -9,5 +9,6 @@
 **A gap in the first fix,** found by the tester who attacked it, in session 3. Any spelled number raised `*`: so `1:*` still destroyed the first message of a folder that had seemed empty, and `1:*,900` all new mail up to 900. Now only the `n` of `n:*` does, if it is above 1.
 
 **A second gap,** found by the tester of clients and connectors, in session 4. A set had one `*` for all its ranges, so `1:*,200:*` destroyed all new mail up to 200. Now each `n:*` reaches what it would alone.
+So does a lone `*` beside it, which `*,5:*` had left out, as the tester who attacked that fix found.
 
 **Test.** `a_star_by_uid_spares_mail_that_the_client_has_not_heard_of`, `a_star_by_uid_spares_the_first_message_of_a_folder_that_seemed_empty`. **Cost.** None.

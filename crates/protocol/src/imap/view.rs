@@ -206,8 +206,9 @@ impl View {
         let star = starts.clone().next().filter(is_untold).unwrap_or(last_told);
         // A higher `n:*` reaches its own `n`, and widens no other range.
         let untold = starts.filter(is_untold).map(|from| from..=from);
+        let lone = target.set.has_lone_star().then_some(last_told..=last_told);
         let ranges = target.set.within_with_star(1, last, star).chain(untold);
-        self.resolve_ranges(target, ranges)
+        self.resolve_ranges(target, ranges.chain(lone))
     }
 
     fn resolve_ranges(

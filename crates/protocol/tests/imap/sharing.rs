@@ -267,6 +267,8 @@ async fn a_star_by_uid_spares_mail_that_the_client_has_not_heard_of() {
         ("1:*,200:*", "* SEARCH 3 4 5"),
         ("200:*,*:4,2:*", "* SEARCH 1 3 5"),
         ("3:*,5:*", "* SEARCH 1 2 4"),
+        ("*,4:*", "* SEARCH 1 3 5"),
+        ("9:*,*:*", "* SEARCH 1 3 4 5"),
     ] {
         let (world, mut client) = World::with_messages(2).await;
         let mut other = world.logged_in().await;

@@ -39,6 +39,7 @@ pub struct SequenceSet {
     open_from: Option<u32>,
     /// Each `n` of an `n:*`, in order.
     open_starts: Vec<u32>,
+    has_lone_star: bool,
     /// It holds `$`, the result that a search has saved (RFC 5182). Only the view knows that.
     has_saved: bool,
 }
@@ -48,6 +49,7 @@ impl SequenceSet {
         closed: Vec::new(),
         open_from: Some(1),
         open_starts: Vec::new(),
+        has_lone_star: false,
         has_saved: false,
     };
 
@@ -85,6 +87,7 @@ impl SequenceSet {
             self.closed.push(first.min(second)..=first.max(second));
         } else {
             self.open_starts.extend(first.or(second));
+            self.has_lone_star |= first.or(second).is_none();
             let from = first.or(second).unwrap_or(u32::MAX);
             self.open_from = Some(self.open_from.map_or(from, |other| other.min(from)));
         }
@@ -107,6 +110,10 @@ impl SequenceSet {
     /// Each `n` that is spelled out in an `n:*`, in order.
     pub fn open_starts(&self) -> &[u32] {
         &self.open_starts
+    }
+
+    pub fn has_lone_star(&self) -> bool {
+        self.has_lone_star
     }
 
     /// The highest number that is spelled out, or zero.
