@@ -134,6 +134,25 @@ fn the_mail_servers_own_note_of_this_delivery_is_no_loop() {
     }
 }
 
+// Known issue, expected to fail: with `flags=D`, Postfix bounces this redirect.
+#[test]
+#[should_panic(expected = "it is not kept")]
+fn mail_is_not_redirected_to_where_it_has_been_delivered() {
+    let redirected = format!("Delivered-To: bob@a.test\r\n{LETTER}");
+    let outcome = run(r#"redirect "bob@a.test";"#, "", &redirected);
+    assert!(outcome.is_err(), "it is not kept");
+}
+
+// Known issue, expected to fail: the fields are counted, not the deliveries.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn a_delivery_that_the_mail_server_noted_too_counts_once() {
+    let fields = ["bob", "bob", "cy", "cy"].map(|it| format!("Delivered-To: {it}@a.test\r\n"));
+    let script = r#"redirect "a@c"; redirect "b@c";"#;
+    let outcome = run(script, "", &(fields.concat() + LETTER));
+    assert!(outcome.is_ok(), "it was refused");
+}
+
 #[test]
 fn redirects_do_not_multiply() {
     let after = |earlier: &[&str], script| {
