@@ -17,3 +17,7 @@ that only adds an object. Every node looks every 30 s.
 needs the operator's [word](../../docs/archive.md#beginning-anew). So does one that leaves those files out. A clone of the whole volume keeps its inodes, and is not told from the original.
 
 **Tests.** `a_backup_by_hard_links_does_not_make_the_old_files_pass_for_the_later_copy`, `a_copy_that_is_mounted_under_a_session_gets_the_log_that_it_lacks`.
+
+**What the fix missed.** Found by the tester who attacked it, in session 4. An object that was deleted, as by a clean-up of empty files, was not written again, so the next copy was refused.
+Now each look replaces it, for one more `stat`. Test: `a_copy_is_taken_though_the_folders_empty_files_were_once_deleted`.
+Earlier releases wrote none. So if the first start after an upgrade finds only the old files, it takes those, and then the real archive needs the operator's word. That is a known issue.

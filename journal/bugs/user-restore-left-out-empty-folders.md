@@ -21,5 +21,7 @@ It gave no wrong mailbox, but said that the archive had nothing from then. Now i
   Test: `a_folder_does_not_get_back_a_use_that_another_has_now`.
 - At first that dropped all of a folder's uses if one was shared, even if it always had been, as by Dovecot's "Sent" and "Sent Messages". Found by the tester of the last fixes, in session 3.
   Test: `a_folder_gets_back_a_use_that_another_had_all_along`.
+- It also took a use that had passed to another folder by its usual name for the user's choice. Found by the tester who attacked that fix, in session 4.
+  Test: `a_folder_gets_back_a_use_that_another_has_taken_over_by_its_name_alone`.
 - **Open.** If a restored folder is renamed, a second run makes it again, empty. It has a new id, and nothing records what it was made for, so it looks like any
   new folder. No mail is doubled. Test: `test_a_second_restore_does_not_make_a_renamed_folder_again`, expected to fail.

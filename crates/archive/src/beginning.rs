@@ -94,15 +94,25 @@ impl History {
         else {
             return Ok(false);
         };
-        Ok(damage(self.bucket().written_at(&self.visit_object(last)).await)?.is_err())
+        self.lacks(last).await
+    }
+
+    async fn lacks(&self, visit: Visit) -> Result<bool> {
+        Ok(damage(self.bucket().written_at(&self.visit_object(visit)).await)?.is_err())
     }
 
     /// `found` is from before the known description was read: the mount may change at any moment.
     pub(crate) async fn note_visit(&self, found: Option<FolderId>) -> Result<()> {
         let (bucket, last) = (self.bucket(), self.last_visit());
-        let Some(folder) = found.filter(|_| found != last.map(|it| it.folder)) else {
+        let Some(folder) = found else {
             return Ok(());
         };
+        // One that was deleted is replaced, or the next copy would be refused.
+        if let Some(last) = last.filter(|it| it.folder == folder)
+            && !self.lacks(last).await?
+        {
+            return Ok(());
+        }
         let name = u64::from_le_bytes(crate::random());
         let visit = Visit { folder, name };
         // A folder that is full or read-only can still be read. The next look tries again.

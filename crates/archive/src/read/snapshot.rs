@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity, Lsn, PageId, VerifiedPage};
+use candor_store::{Epoch, Identity, Lsn, PageId, Position, VerifiedPage};
 
 use super::find::Logs;
 use super::point::Point;
@@ -29,6 +29,22 @@ impl History {
     ) -> Result<Snapshot> {
         self.refuse_other_files().await?;
         (self.with_point(database, identity, at, Snapshot::open)).await
+    }
+
+    /// Whether the last timeline has log or a page set up to there.
+    pub async fn reaches(
+        &self,
+        database: DatabaseId,
+        identity: Identity,
+        end: Position,
+    ) -> Result<bool> {
+        let Some(&epoch) = self.timelines(database).await?.first() else {
+            return Ok(false);
+        };
+        let timeline = Timeline::new(self, database, identity, epoch);
+        let last = timeline.last_segment(|_| true).await?;
+        Ok(last.is_some_and(|it| it.end >= end)
+            || timeline.sets().await?.iter().any(|it| it.through >= end))
     }
 }
 

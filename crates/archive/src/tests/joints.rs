@@ -28,6 +28,17 @@ async fn is_found(rig: &Rig, own: Option<OwnLog<'_>>) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_archive_that_lacks_the_last_log_is_not_taken_to_reach_its_end() {
+    let rig = archived().await;
+    for is_whole in [true, false] {
+        let end = rig.copy.store.lock().applied().position;
+        let reaches = rig.history.reaches(DATABASE, IDENTITY, end).await;
+        assert_eq!(reaches.unwrap(), is_whole);
+        rig.copy.edit(0..1, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_page_is_found_that_the_first_set_after_a_forcing_lacks() {
     for is_changed_after in [false, true] {
         let mut rig = archived().await;

@@ -152,6 +152,18 @@ async fn no_user_is_restored_from_the_files_that_a_move_left() {
 }
 
 #[tokio::test]
+async fn a_copy_is_taken_though_the_folders_empty_files_were_once_deleted() {
+    let volumes = Volumes::new();
+    let node = volumes.node();
+    node.join().await.unwrap();
+    volumes.run("find old -empty -delete");
+    node.join().await.unwrap();
+    volumes.run("cp -a old new");
+    volumes.mount("new");
+    node.join().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_backup_by_hard_links_does_not_make_the_old_files_pass_for_the_later_copy() {
     let volumes = Volumes::new();
     let node = volumes.node();

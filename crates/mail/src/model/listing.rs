@@ -20,6 +20,14 @@ const USUAL_NAMES: [(Uses, &[&str]); 5] = [
     (Uses::TRASH, &["Trash", "Deleted Items", "Deleted Messages"]),
 ];
 
+impl Uses {
+    /// What a folder of that name is listed with, if no other has it.
+    pub fn usual_for(name: &str) -> Self {
+        let is_it = |names: &[&str]| names.iter().any(|it| it.eq_ignore_ascii_case(name));
+        (USUAL_NAMES.iter().find(|it| is_it(it.1))).map_or(Self::NONE, |it| it.0)
+    }
+}
+
 impl Mailbox<'_> {
     pub fn has_many_names(&self) -> bool {
         self.header.folders.is_large() || self.header.subscriptions.is_large()

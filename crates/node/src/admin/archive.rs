@@ -72,14 +72,16 @@ pub(super) async fn claim(State(admin): Shared) -> Result<Json<serde_json::Value
 pub(super) async fn flush(State(admin): Shared) -> Result<Json<serde_json::Value>, ApiError> {
     let host = admin.host();
     host.archive().ok_or(ApiError::NoArchive)?;
-    let flushes = stream::iter(host.layout().database_ids()).map(|id| flush_one(host, id));
+    let flushes = stream::iter(host.layout().database_ids())
+        .map(|id| async move { flush_one(host, id).await.map(drop) });
     let () = (flushes.buffer_unordered(DATABASES_AT_ONCE).try_collect()).await?;
     Ok(Json(
         serde_json::json!({ "databases": host.layout().databases }),
     ))
 }
 
-pub(super) async fn flush_one(host: &Host, database: DatabaseId) -> Result<(), ApiError> {
+/// Returns how far the archive now reaches.
+pub(super) async fn flush_one(host: &Host, database: DatabaseId) -> Result<Lsn, ApiError> {
     let deadline = Instant::now() + UPLOADER_TIMEOUT;
     let through = loop {
         // A call that is answered proves that the active still is one, and has all that was saved.
@@ -97,7 +99,8 @@ pub(super) async fn flush_one(host: &Host, database: DatabaseId) -> Result<(), A
     ask_uploader(host, database, |node| {
         host.flush_archive(node, database, through)
     })
-    .await
+    .await?;
+    Ok(through)
 }
 
 pub(super) async fn verify(

@@ -100,8 +100,15 @@ async fn restore(
         }
         snapshot => snapshot?,
     };
-    if !snapshot.has_later_changes() {
-        flushed?;
+    // Another node may have done the flush, into a folder of which this one has a stale copy.
+    if !snapshot.has_later_changes()
+        && !history
+            .reaches(database, host.identity(database), flushed?.position)
+            .await?
+    {
+        let why = "the archive that this node sees lacks the last uploads, so nothing was changed. \
+                   Is the folder the same on every node?";
+        return Err(ApiError::Archive(why.to_owned()));
     }
     let timeline = snapshot.timeline();
     let pages = Offline::new(timeline);
@@ -326,7 +333,11 @@ fn uses_of(folder: &Folder, old: &Inventory, present: &Inventory, is_made_anew: 
     for other in (present.names.iter()).filter(|it| !is_made_anew && it.uses != Uses::NONE) {
         let now = present.folders.iter().find(|it| it.name == other.name);
         let then = now.and_then(|now| old.folders.iter().find(|it| it.id == now.id));
-        let had = uses_then(then.map_or(&other.name, |it| &it.name));
+        let mut had = uses_then(then.map_or(&other.name, |it| &it.name));
+        // What its old name has brought it meanwhile was nobody's choice.
+        if then.is_some_and(|it| it.name == other.name) {
+            had = had.with(Uses::usual_for(&other.name));
+        }
         uses = uses.without(other.uses.without(had));
     }
     uses

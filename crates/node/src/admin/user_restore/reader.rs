@@ -32,8 +32,11 @@ pub(super) struct Message {
 pub(super) struct Inventory {
     pub names: Vec<ListedName>,
     pub folders: Vec<Folder>,
-    pub messages: BTreeMap<(u32, Uid), Message>,
+    pub messages: Messages,
 }
+
+/// By folder and UID.
+type Messages = BTreeMap<(u32, Uid), Message>;
 
 pub(super) fn unexpected() -> ApiError {
     ApiError::Archive("a database gave an answer that makes no sense".to_owned())
@@ -70,13 +73,17 @@ impl Reader<'_> {
         for _ in 0..MAX_LISTING_ROUNDS {
             let (names, folders) = self.folders().await?;
             let mut has_all = !listed_until.is_empty() && folders.len() == names.len();
+            let mut new = BTreeMap::new();
             for folder in &folders {
                 let from = (listed_until.insert(folder.id.0, folder.uid_next)).unwrap_or(Uid(1));
-                let before = messages.len();
-                self.list(folder, from, &mut messages).await?;
-                has_all &=
-                    messages.len() - before == folder.uid_next.0.saturating_sub(from.0) as usize;
+                let (mut uids, before) = (UidSet::new(), new.len());
+                uids.insert_range(from.0..folder.uid_next.0);
+                let given_out = uids.len();
+                self.list(folder.id, uids, &mut new).await?;
+                has_all &= (new.len() - before) as u64 == given_out;
             }
+            has_all &= self.forget_moved(&mut messages, &new, &folders).await?;
+            messages.append(&mut new);
             if has_all || matches!(self, Self::Then(..)) {
                 return Ok(Inventory {
                     names,
@@ -109,19 +116,46 @@ impl Reader<'_> {
         Ok((names, folders))
     }
 
+    /// Drops the places from which `new` messages may have come, if those are empty now.
+    /// Returns false if more have left than that.
+    async fn forget_moved(
+        &mut self,
+        all: &mut Messages,
+        new: &Messages,
+        folders: &[Folder],
+    ) -> Result<bool, ApiError> {
+        let mut spare = BTreeMap::<_, i64>::new();
+        (new.values()).for_each(|it| *spare.entry((it.date, it.bytes)).or_default() += 1);
+        let mut doubted = BTreeMap::<_, UidSet>::new();
+        for (&(folder, uid), it) in all.iter() {
+            if spare.contains_key(&(it.date, it.bytes)) {
+                doubted.entry(folder).or_default().insert(uid.0);
+            }
+        }
+        let mut stayed = BTreeMap::new();
+        for folder in folders {
+            let uids = doubted.get(&folder.id.0).cloned().unwrap_or_default();
+            self.list(folder.id, uids, &mut stayed).await?;
+        }
+        all.retain(|place, it| {
+            let left = spare
+                .get_mut(&(it.date, it.bytes))
+                .filter(|_| !stayed.contains_key(place));
+            left.map(|count| *count -= 1).is_none()
+        });
+        Ok(spare.values().all(|&count| count >= 0))
+    }
+
     async fn list(
         &mut self,
-        folder: &Folder,
-        from: Uid,
-        all: &mut BTreeMap<(u32, Uid), Message>,
+        folder: FolderId,
+        mut uids: UidSet,
+        all: &mut Messages,
     ) -> Result<(), ApiError> {
-        let mut from = Some(from).filter(|it| *it < folder.uid_next);
-        while let Some(first) = from {
-            let mut uids = UidSet::new();
-            uids.insert_range(first.0..folder.uid_next.0);
+        while !uids.is_empty() {
             let query = Query::Messages {
-                folder: folder.id,
-                uids,
+                folder,
+                uids: uids.clone(),
                 changed_since: ModSeq(0),
                 with_structure: false,
                 content_bytes: 0,
@@ -131,15 +165,15 @@ impl Reader<'_> {
             };
             for found in messages {
                 let message = Message {
-                    folder: folder.id,
+                    folder,
                     uid: found.uid,
                     flags: found.flags,
                     date: found.date,
                     bytes: found.bytes,
                 };
-                all.insert((folder.id.0, found.uid), message);
+                all.insert((folder.0, found.uid), message);
             }
-            from = next;
+            uids.remove_range(..next.map_or(u32::MAX, |next| next.0));
         }
         Ok(())
     }

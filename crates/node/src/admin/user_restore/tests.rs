@@ -95,6 +95,15 @@ fn a_folder_gets_back_a_use_that_another_had_all_along() {
 }
 
 #[test]
+fn a_folder_gets_back_a_use_that_another_has_taken_over_by_its_name_alone() {
+    for (name, uses) in [("Sent", Uses::SENT), ("Chosen", Uses::NONE)] {
+        let old = with_uses(&[(7, "Gesendet", Uses::SENT), (8, name, Uses::NONE)]);
+        let present = with_uses(&[(8, name, Uses::SENT)]);
+        assert_eq!(uses_of(&old.folders[0], &old, &present, false), uses);
+    }
+}
+
+#[test]
 fn a_folder_that_got_the_id_of_an_undone_one_is_not_taken_for_it() {
     let old = inventory("Contracts", 100);
     let is_found = |present, is_same_timeline| {
@@ -189,6 +198,21 @@ async fn a_message_that_is_moved_while_the_account_is_listed_is_found() {
             mailbox.copy(from, to, true);
         }
         mailbox.query(query)
+    };
+    let found = Reader::Local(&mut answer).inventory().await.unwrap();
+    assert!(found.messages.keys().eq([&(mailbox.id("A").0, Uid(1))]));
+}
+
+#[tokio::test]
+async fn a_message_that_is_moved_after_its_folder_was_listed_counts_once() {
+    let mailbox = Mailbox::new(&["A"]);
+    let mut is_moved = false;
+    let mut answer = |query: Query| {
+        let answer = mailbox.query(query);
+        if matches!(answer, Answer::Messages { .. }) && !std::mem::replace(&mut is_moved, true) {
+            mailbox.copy(INBOX, "A", true);
+        }
+        answer
     };
     let found = Reader::Local(&mut answer).inventory().await.unwrap();
     assert!(found.messages.keys().eq([&(mailbox.id("A").0, Uid(1))]));
