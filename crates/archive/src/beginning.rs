@@ -126,14 +126,13 @@ impl History {
         Ok(())
     }
 
-    /// Takes the other nodes' [`Self::began_for_others`], from when the description was there.
-    pub(crate) fn note_witnesses(&self, theirs: &[Option<UnixMs>]) {
+    /// Takes the other nodes' [`Self::began_for_others`], from when the description, with `own`, was there.
+    pub(crate) fn note_witnesses(&self, own: UnixMs, theirs: &[Option<UnixMs>]) {
         self.0.beginning.send_if_modified(|known| {
             let Some(known) = known.as_mut().filter(|_| self.bucket().is_folder()) else {
                 return false;
             };
-            let is_same = |it: &UnixMs| it.0.abs_diff(known.time.0) <= SETTLING_MS;
-            let is_seen = match theirs.iter().flatten().any(is_same) {
+            let is_seen = match theirs.contains(&Some(own)) {
                 true => Some(true),
                 false => known.is_seen.or(finds_none(theirs).then_some(false)),
             };
@@ -154,8 +153,8 @@ impl History {
             .filter(|it| **it != UnixMs::LATEST)
             .peekable();
         match self.bucket().is_folder() {
-            // The older may be the one in the mount point.
-            true => theirs.peek().is_none() || theirs.any(|it| it.0.abs_diff(own.0) <= SETTLING_MS),
+            // The older may be the one in the mount point, and one that is near may have been begun there at once.
+            true => theirs.peek().is_none() || theirs.any(|it| *it == own),
             false => theirs.all(|it| own <= *it),
         }
     }

@@ -4,6 +4,8 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering;
 
+use futures_util::FutureExt;
+
 use super::rig::*;
 use crate::{ArchiveError, Bucket, History, UnixMs};
 
@@ -215,6 +217,22 @@ async fn a_node_whose_archive_no_other_finds_uploads_nothing_until_one_does() {
 }
 
 #[tokio::test]
+async fn a_node_that_begins_an_archive_while_the_others_begin_another_uploads_nothing() {
+    let (volumes, mut rig) = (Volumes::new(), Rig::new());
+    rig.stop();
+    rig.history = volumes.node();
+    let (archiver, timeline) = (Rig::archiver(&rig.history, &rig.copy), rig.timeline());
+    let mut join = std::pin::pin!(archiver.join(&timeline));
+    // The partners have said that they find none, and it waits for the folder.
+    let early = (&mut join).now_or_never();
+    *rig.copy.began_elsewhere.lock() = Some(LONG_AGO);
+    assert!(match early {
+        Some(outcome) => outcome.is_err(),
+        None => join.await.is_err(),
+    });
+}
+
+#[tokio::test]
 async fn a_node_that_knows_no_archive_takes_none_that_the_others_do_not_find() {
     let (folder, mut rig) = (tempfile::tempdir().unwrap(), Rig::new());
     rig.stop();
@@ -224,6 +242,7 @@ async fn a_node_that_knows_no_archive_takes_none_that_the_others_do_not_find() {
     let archiver = Rig::archiver(&rig.history, &rig.copy);
     for (theirs, may_upload) in [
         (Some(UnixMs(began.0 + 5000)), false),
+        (Some(UnixMs(began.0 + 8)), false),
         (Some(began), true),
         (Some(UnixMs::LATEST), true),
         (None, false),

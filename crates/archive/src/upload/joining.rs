@@ -42,12 +42,15 @@ impl<C: LiveCopy> Archiver<C> {
         }
         self.history.join().await?;
         if bucket.is_folder() {
-            // If the others find nothing even now, it has described a folder that is this node's alone.
+            // If the others find nothing even now, or another archive, it has described a folder that is this node's alone.
             if finds_none(&theirs) {
                 theirs = self.copy.began_elsewhere().await;
             }
-            self.history.note_witnesses(&theirs);
-            if self.history.is_unseen() || (theirs.len() > 1 && finds_none(&theirs)) {
+            let own = self.history.began().await?;
+            let own = own.ok_or_else(|| ArchiveError::Empty(bucket.url()))?;
+            self.history.note_witnesses(own, &theirs);
+            let is_alone = self.history.is_unseen() || (theirs.len() > 1 && finds_none(&theirs));
+            if is_alone || !self.history.is_shared(own, &theirs) {
                 return Err(ArchiveError::NotShared(bucket.url()));
             }
         }

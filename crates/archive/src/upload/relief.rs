@@ -82,7 +82,7 @@ impl<C: LiveCopy> Archiver<C> {
         }
         let (own, theirs) = tokio::join!(self.history.began(), self.copy.began_elsewhere());
         let own = own?.ok_or_else(|| ArchiveError::Empty(bucket.url()))?;
-        self.history.note_witnesses(&theirs);
+        self.history.note_witnesses(own, &theirs);
         if !self.history.is_shared(own, &theirs) {
             return Err(ArchiveError::NotShared(bucket.url()));
         }

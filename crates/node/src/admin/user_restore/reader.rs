@@ -1,6 +1,6 @@
 //! One account, as it is now or as the archive has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::body::Bytes;
 use candor_archive::Snapshot;
@@ -11,7 +11,7 @@ use candor_mail::{Uid, UidSet, Unanswered};
 
 use crate::admin::ApiError;
 
-const MAX_LISTING_ROUNDS: usize = 16;
+const MAX_LISTING_ROUNDS: usize = 64;
 
 pub(super) enum Reader<'a> {
     Now(&'a Host, &'a Address),
@@ -117,18 +117,18 @@ impl Reader<'_> {
     }
 
     /// Drops the places from which `new` messages may have come, if those are empty now.
-    /// Returns false if more have left than that.
+    /// Returns false if any was: its message may have gone to a UID that is not listed yet.
     async fn forget_moved(
         &mut self,
         all: &mut Messages,
         new: &Messages,
         folders: &[Folder],
     ) -> Result<bool, ApiError> {
-        let mut spare = BTreeMap::<_, i64>::new();
-        (new.values()).for_each(|it| *spare.entry((it.date, it.bytes)).or_default() += 1);
+        let outlines = BTreeSet::from_iter(new.values().map(|it| (it.date, it.bytes)));
+        let is_alike = |it: &Message| outlines.contains(&(it.date, it.bytes));
         let mut doubted = BTreeMap::<_, UidSet>::new();
         for (&(folder, uid), it) in all.iter() {
-            if spare.contains_key(&(it.date, it.bytes)) {
+            if is_alike(it) {
                 doubted.entry(folder).or_default().insert(uid.0);
             }
         }
@@ -137,13 +137,9 @@ impl Reader<'_> {
             let uids = doubted.get(&folder.id.0).cloned().unwrap_or_default();
             self.list(folder.id, uids, &mut stayed).await?;
         }
-        all.retain(|place, it| {
-            let left = spare
-                .get_mut(&(it.date, it.bytes))
-                .filter(|_| !stayed.contains_key(place));
-            left.map(|count| *count -= 1).is_none()
-        });
-        Ok(spare.values().all(|&count| count >= 0))
+        let before = all.len();
+        all.retain(|place, it| !is_alike(it) || stayed.contains_key(place));
+        Ok(all.len() == before)
     }
 
     async fn list(
