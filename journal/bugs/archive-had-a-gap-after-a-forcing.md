@@ -13,6 +13,7 @@ So it was after two forcings within one first page set.
 
 **Limits.** If no copy that answers has the log at the joint, the gap stays until the page set, and the status says so. A restore does not guess across a timeline that archived no log: it refuses, and says how far it gets.
 
-**Open,** found by the tester of this fix, in session 4. If a second forcing goes back to a copy that the first left out, the gap is there again, since only the last timeline's end is tried as a joint.
-Beginning at an earlier one's would make the new timeline look older than it is, so `restore --at` could pass over the one between. So that was not built.
-Expected to fail: `a_forcing_of_a_copy_that_the_last_left_out_is_restored_before_its_page_set`.
+**A sibling,** found by the tester of this fix, in session 4. If a second forcing went back to a copy that the first left out, the gap was there again, since only the last timeline's end was tried as a joint.
+Now the uploader passes over the timelines that are later than its log's last epoch before the forcing. That alone makes the new timeline look older than it is, and `restore --at` skip the one between.
+So a restore dates such a timeline by its opening, and skips the other only from then on (`passing_over`). It costs a restore one more read of a timeline's first segment, or of those up to its opening.
+Test: `a_forcing_of_a_copy_that_the_last_left_out_is_restored_before_its_page_set`.

@@ -4,7 +4,7 @@
 //! the first part of the log come from those before. The hash chain proves each joint.
 
 use candor_disk::DatabaseId;
-use candor_store::{Identity, LogPoint, Position, Record};
+use candor_store::{Epoch, Identity, LogPoint, Position, Record};
 use futures_util::{StreamExt, stream};
 
 use crate::error::damage;
@@ -84,6 +84,12 @@ impl History {
         let timelines =
             Vec::from_iter(epochs.map(|it| Timeline::new(self, database, identity, it)));
         for (number, timeline) in timelines.iter().enumerate() {
+            if let Some(next) = &begun
+                && number + 1 < timelines.len()
+                && next.passing_over(timeline.epoch).await?.is_some()
+            {
+                continue;
+            }
             let mut sets = timeline.sets().await?;
             sets.retain(|set| set.kind != SetKind::Partial);
             earliest = sets.iter().map(|set| set.time).chain(earliest).min();
@@ -158,8 +164,14 @@ impl History {
             }
             if number + 1 < timelines.len() && succeeded_at != ENDLESS {
                 after_sequel = succeeded_at;
-                succeeded_at = timeline.start_if_after(at).await?.unwrap_or(ENDLESS);
-                begun = (succeeded_at == ENDLESS).then_some(timeline);
+                let passing = timeline.passing_over(timelines[number + 1].epoch).await?;
+                let start = match passing {
+                    // Until it was opened, the mail was that of the timeline that it passes over.
+                    Some((opening, time)) => (time > at || opening == ENDLESS).then_some(opening),
+                    None => timeline.start_if_after(at).await?,
+                };
+                succeeded_at = start.unwrap_or(ENDLESS);
+                begun = start.is_none().then_some(timeline);
             }
         }
         Err(ArchiveError::NoRestorePoint { database, earliest })
@@ -187,6 +199,34 @@ impl Timeline {
             (records.find(|it| is_clearly_after(time(it), at))).map(Record::position)
         });
         Ok(late.unwrap_or(name.start))
+    }
+
+    /// Where and when it was opened, if its archived log starts before the timeline `other` and has
+    /// nothing of that. [`ENDLESS`] if its opening cannot be read.
+    async fn passing_over(&self, other: Epoch) -> Result<Option<(Position, UnixMs)>> {
+        let (mut starts_before, mut opening) = (false, None);
+        for name in self.segments_from(Position(0)).await? {
+            let Some(segment) = self.usable(self.segment(name).await)? else {
+                break;
+            };
+            let mut records = segment.records.iter();
+            if opening.is_none() {
+                starts_before |= records.clone().any(|it| it.lsn().epoch < other);
+                match records.clone().find(|it| it.lsn().epoch >= other) {
+                    None => continue,
+                    Some(it) if !starts_before || it.lsn().epoch < self.epoch => return Ok(None),
+                    Some(it) => opening = Some(it.position()),
+                }
+            }
+            let from = opening.unwrap_or(ENDLESS);
+            let changed =
+                records.find_map(|it| segment.time_of(it, name).filter(|_| it.position() >= from));
+            let marks = segment.marks.iter().filter(|it| it.position > from);
+            if let Some(time) = marks.map(|it| it.time).chain(changed).min() {
+                return Ok(Some((from, time)));
+            }
+        }
+        Ok(starts_before.then_some((ENDLESS, UnixMs::LATEST)))
     }
 
     /// Where its archived log starts, if all of that is known to be later than `at`.

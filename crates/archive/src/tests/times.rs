@@ -382,25 +382,37 @@ async fn changes_that_a_forcing_gave_up_are_restored_only_for_their_own_time() {
         .await;
 }
 
-// Known issue, expected to fail: its log begins at its opening, since it lacks the last timeline's end.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has a gap")]
 async fn a_forcing_of_a_copy_that_the_last_left_out_is_restored_before_its_page_set() {
-    let mut first = begun().await;
-    let mut second = Rig::beside(first.objects.clone(), description(1, 1));
-    second.stop();
-    let start = second.copy.store.lock().end().position;
-    let mut records = first.copy.read_log(Epoch(0), start, 1).await;
-    second.copy.append(records.remove(0));
-    second.copy.lead(Epoch(2));
-    second.copy.edit(0..7, 3);
-    force(&mut first).await;
-    first.stop();
-    second.copy.withheld.lock().push(PageId(7));
-    second.copy.lead(Epoch(Epoch::TIMELINE_GAP + 20));
-    second.start();
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert!(second.restore(UnixMs::LATEST).await.is_ok(), "it has a gap");
+    for first_has_set in [false, true] {
+        let mut first = begun().await;
+        let mut second = Rig::beside(first.objects.clone(), description(1, 1));
+        second.stop();
+        let start = second.copy.store.lock().end().position;
+        let mut records = first.copy.read_log(Epoch(0), start, 1).await;
+        second.copy.append(records.remove(0));
+        second.copy.lead(Epoch(2));
+        second.copy.edit(0..7, 3);
+        force(&mut first).await;
+        if first_has_set {
+            first.copy.withheld.lock().clear();
+            first.flush().await;
+        }
+        first.stop();
+        let between = moment().await;
+        second.copy.withheld.lock().push(PageId(7));
+        second.copy.lead(Epoch(Epoch::TIMELINE_GAP + 20));
+        second.copy.edit(0..7, 3);
+        second.start();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for at in [UnixMs::LATEST, moment().await] {
+            second.assert_restores(at, &second.copy.contents()).await;
+        }
+        // As without this log: the first forcing's mail, or a refusal. Never the second's.
+        if second.restore(between).await.is_ok() {
+            first.assert_restores(between, &first.copy.contents()).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

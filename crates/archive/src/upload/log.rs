@@ -83,8 +83,13 @@ impl<C: LiveCopy> Archiver<C> {
     /// where that of the timeline before ends. Then the two join, and no page set is waited for.
     pub(super) async fn first_to_upload(&self, timeline: &Timeline) -> Result<Position> {
         let earlier = self.history.timelines(self.database).await?.into_iter();
+        // A timeline after this epoch had left this copy out, so it is passed over.
+        let parent = self.inspect(timeline, |store| {
+            let epochs = store.applied_epochs().into_iter().map(|it| it.epoch);
+            epochs.filter(|&it| it < timeline.epoch).max()
+        })?;
         let mut joint = None;
-        for epoch in earlier.filter(|&it| it < timeline.epoch) {
+        for epoch in earlier.filter(|&it| it <= parent.unwrap_or(it) && it < timeline.epoch) {
             let before = self.timeline(epoch);
             if let Some(last) = before.last_segment(|_| true).await? {
                 joint = before.usable(before.trailer(last).await)?.map(|it| it.end);
