@@ -1,15 +1,17 @@
 # Search and Sieve missed text in some charsets
 
 **What broke.** Text labelled cp932, cp949, cp950, cp874, euc-cn, ISO-2022-JP-2, ISO-2022-KR, IBM437 or UTF-32 was not found, though Dovecot finds it.
-**Found by** the tester of clients and connectors, in session 4.
+Nor was UTF-8 in an encoded word labelled `us-ascii`. And `SEARCH FROM` missed a name in an encoded word with a bare `,` or `:`, which RFC 2047 forbids.
+**Found by** the tester of clients and connectors, in session 4. A later check added uhc, euckr, eucjp, big-5, tis620, latin9 and ISO-2022-JP-3.
 
-**Cause.** The two libraries that decode do not know those labels, and unknown text is taken for UTF-8.
+**Causes.** The two libraries that decode do not know those labels, and unknown text is taken for UTF-8. The stored envelope has such a word in two halves.
 
-**Fix** (`mime::charset`). The first six, and cp936, are read as the encodings that they are other names for. Of ISO-2022-JP-2 that is only the Japanese text.
+**Fix.** Most labels are read as the encodings that they are other names for (`mime::charset`). ISO-2022-KR, IBM437 and UTF-32 have decoders of their own (`mime::rare_charsets`).
+A word labelled `us-ascii` is read as UTF-8 if it is valid as that. A search also tries the address list with the halves joined again. Nothing stored changes.
 
-**Cost.** None.
+**Cost.** None was measured.
 
-**Left.** The last three need decoders of their own, which were not written. An encoded word labelled `us-ascii` that holds UTF-8 is missed too.
-And `SEARCH FROM` misses a name in an encoded word with a bare `,` or `:`, which RFC 2047 forbids: the stored envelope has it in two halves. `HEADER From` finds it.
+**Limits.** Of ISO-2022-JP-2 and -3, only what ISO-2022-JP has is decoded. A line of ISO-2022-KR beyond 16 KiB may be missed in part. `ENVELOPE` and `SORT` still see the two halves.
 
-**Tests.** `charsets_are_known_by_their_other_names_too`. `text_in_ibm437_is_decoded` and `a_name_is_found_in_an_encoded_word_with_a_bare_comma` are expected to fail.
+**Tests.** `charsets_are_known_by_their_other_names_too`, `charsets_that_the_libraries_lack_are_decoded`, `utf_32_is_decoded_in_either_order`
+and `a_name_is_found_in_an_encoded_word_with_a_bare_comma`. The tester's script now gets Dovecot's answer in all of its 17 cases.

@@ -6,6 +6,8 @@ use encoding_rs::{Decoder, Encoding, UTF_8};
 use mail_parser::decoders::charsets::DecoderFnc;
 use mail_parser::decoders::charsets::map::charset_decoder;
 
+use crate::rare_charsets::{Utf32, line_decoder};
+
 /// Far longer than the RFCs allow.
 const MAX_LINE_BYTES: usize = 16 * 1024;
 
@@ -31,15 +33,22 @@ impl Charset {
 
 /// Some mail has names that the decoders know only in another form.
 pub(crate) fn usual_name(name: &[u8]) -> &[u8] {
-    const NAMES: [(&[u8], &[u8]); 7] = [
+    const NAMES: [(&[u8], &[u8]); 14] = [
+        (b"big-5", b"big5"),
         (b"cp874", b"windows-874"),
         (b"cp932", b"shift_jis"),
         (b"cp936", b"gbk"),
         (b"cp949", b"euc-kr"),
         (b"cp950", b"big5"),
         (b"euc-cn", b"gbk"),
-        // Only its Japanese text, which is nearly all.
+        (b"eucjp", b"euc-jp"),
+        (b"euckr", b"euc-kr"),
+        // Of these two only the common Japanese text, which is nearly all.
         (b"iso-2022-jp-2", b"iso-2022-jp"),
+        (b"iso-2022-jp-3", b"iso-2022-jp"),
+        (b"latin9", b"iso-8859-15"),
+        (b"tis620", b"tis-620"),
+        (b"uhc", b"euc-kr"),
     ];
     let found = NAMES.iter().find(|(it, _)| it.eq_ignore_ascii_case(name));
     found.map_or(name, |(_, usual)| usual)
@@ -50,6 +59,7 @@ pub struct TextDecoder(Method);
 
 enum Method {
     Streaming(Decoder),
+    Utf32(Utf32),
     /// For UTF-7 and a few rare names, which only a decoder of whole texts knows.
     ByLines {
         decode: DecoderFnc,
@@ -61,7 +71,11 @@ impl TextDecoder {
     /// Text in an unknown charset is taken for UTF-8.
     pub fn new(charset: &[u8]) -> Self {
         let charset = usual_name(charset);
-        Self(match (Charset::named(charset), charset_decoder(charset)) {
+        if let Some(decoder) = Utf32::named(charset) {
+            return Self(Method::Utf32(decoder));
+        }
+        let by_lines = line_decoder(charset).or_else(|| charset_decoder(charset));
+        Self(match (Charset::named(charset), by_lines) {
             (Some(Charset(encoding)), _) => Method::Streaming(encoding.new_decoder()),
             (None, Some(decode)) => Method::ByLines {
                 decode,
@@ -81,6 +95,7 @@ impl TextDecoder {
                 _ = decoder.decode_to_string(piece, &mut text, is_last);
                 text
             }
+            Method::Utf32(decoder) => decoder.decode(piece, is_last),
             Method::ByLines { decode, held } => {
                 held.extend_from_slice(piece);
                 let mut end = memchr::memrchr(b'\n', held).map_or(0, |at| at + 1);

@@ -16,6 +16,7 @@ mod header;
 mod lexer;
 mod message_id;
 mod parameters;
+mod rare_charsets;
 mod scanner;
 mod structure;
 mod subject;

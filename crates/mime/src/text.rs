@@ -7,6 +7,7 @@ use mail_parser::parsers::MessageStream;
 use memchr::{memchr_iter, memmem};
 
 use crate::charset::usual_name;
+use crate::rare_charsets::{Utf32, line_decoder};
 
 /// For a word with stray question marks. It keeps a value full of unfinished words from taking square time.
 const MAX_ODD_WORD_BYTES: usize = 1024;
@@ -60,7 +61,27 @@ fn parse_word(word: &[u8]) -> Option<(String, usize)> {
     };
     let mut stream = MessageStream::new(&word);
     let text = stream.decode_rfc2047()?;
+    let text = decode_rare_word(usual, &word).unwrap_or(text);
     Some((text, stream.offset() + given.len() - usual.len()))
+}
+
+/// For a well-formed word. None if the library's reading of it stands.
+fn decode_rare_word(charset: &[u8], word: &[u8]) -> Option<String> {
+    let bytes = || {
+        let mut parts = word.splitn(4, |&byte| byte == b'?');
+        let (encoding, mut stream) = (parts.nth(2)?, MessageStream::new(parts.next()?));
+        match encoding.eq_ignore_ascii_case(b"b") {
+            true => stream.decode_base64_word(),
+            false => stream.decode_quoted_printable_word(),
+        }
+    };
+    if charset.eq_ignore_ascii_case(b"us-ascii") {
+        return String::from_utf8(bytes()?).ok();
+    }
+    match Utf32::named(charset) {
+        Some(mut decoder) => Some(decoder.decode(&bytes()?, true)),
+        None => Some(line_decoder(charset)?(&bytes()?)),
+    }
 }
 
 /// Reads the value of a `Date` field.

@@ -96,16 +96,42 @@ fn charsets_are_known_by_their_other_names_too() {
         ("cp950", "pOmluw==", "日本"),
         ("cp949", "x9E=", "한"),
         ("cp874", "oQ==", "ก"),
+        ("uhc", "x9E=", "한"),
+        ("euckr", "x9E=", "한"),
+        ("eucjp", "xvzL3A==", "日本"),
+        ("big-5", "pOmluw==", "日本"),
+        ("tis620", "oQ==", "ก"),
+        ("latin9", "pA==", "€"),
+        ("iso-2022-jp-3", "GyRCRnxLXBsoQg==", "日本"),
     ] {
         assert!(is_decoded(charset, base64, text), "{charset}");
     }
 }
 
-// Known issue, expected to fail: neither library has a decoder for it.
 #[test]
-#[should_panic(expected = "it was taken for UTF-8")]
-fn text_in_ibm437_is_decoded() {
-    assert!(is_decoded("ibm437", "gQ==", "ü"), "it was taken for UTF-8");
+fn charsets_that_the_libraries_lack_are_decoded() {
+    for (charset, base64, text) in [
+        ("IBM437", "gIGw4P7/", "Çü░α■\u{a0}"),
+        ("ISO-2022-KR", "YRskKUMOR1EPIA4xWw9iCg5HUQ8=", "a한 글b\n한"),
+        ("us-ascii", "w7w=", "ü"),
+    ] {
+        assert!(is_decoded(charset, base64, text), "{charset}");
+    }
+    assert_eq!(decode_header(b"=?us-ascii?q?=FC?="), "ü");
+    assert_eq!(decode_header(b"=?cp437*de?Q?=81_b?= c"), "ü b c");
+}
+
+#[test]
+fn utf_32_is_decoded_in_either_order() {
+    for (charset, base64, text) in [
+        ("UTF-32", "//4AAPwAAAAA9gEA", "ü😀"),
+        ("utf-32", "AAD+/wAAAPwAAfYA", "ü😀"),
+        ("utf-32be", "AAABAA==", "Ā"),
+        ("utf-32le", "AAEAAA==", "Ā"),
+        ("utf-32", "cGxhaW4=", "plain"),
+    ] {
+        assert!(is_decoded(charset, base64, text), "{charset} {base64}");
+    }
 }
 
 #[test]

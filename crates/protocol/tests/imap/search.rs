@@ -215,14 +215,18 @@ async fn a_long_search_ends_soon_after_its_client_has_gone() {
     assert!((1..=7).contains(&world.take_calls().len()));
 }
 
-// Known issue, expected to fail: the stored envelope has the word in two halves.
 #[tokio::test]
-#[should_panic(expected = "the name was missed")]
 async fn a_name_is_found_in_an_encoded_word_with_a_bare_comma() {
     let (_, mut client) = World::with_messages(0).await;
-    let message = "From: =?utf-8?q?M=65ier,_Hans?= <h@x.test>\r\n\r\nx";
-    client.append("INBOX", message).await;
-    finds(&mut client, "HEADER From Meier", "1").await;
-    let found = client.run("SEARCH FROM Meier").await;
-    assert!(found.contains("* SEARCH 1"), "the name was missed");
+    for name in [
+        "M=65ier,_Hans",
+        "Shop:_M=65ier",
+        "A,_M=65ier:_B,_C",
+        "Huber,_Hans",
+    ] {
+        let message = format!("From: a@x.test, =?utf-8?q?{name}?= <h@x.test>\r\n\r\nx");
+        client.append("INBOX", &message).await;
+    }
+    finds(&mut client, "FROM Meier", "1 2 3").await;
+    finds(&mut client, "FROM \"Meier, Hans <h@x.test>\"", "1").await;
 }

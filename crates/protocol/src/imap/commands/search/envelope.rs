@@ -40,7 +40,32 @@ pub fn spellings(envelope: &Envelope, field: EnvelopeField) -> Option<String> {
         bare.extend([&name, " <", &spec, ">, "]);
         quoted.extend(["\"", &name, "\" <", &spec, ">, "]);
     }
+    if let Some(rejoined) = rejoined(list) {
+        quoted.extend(["\n", &rejoined]);
+    }
     (!list.is_empty()).then(|| [bare, quoted].join("\n"))
+}
+
+/// A bare `,` or `:` cuts an encoded word in two, and its start is stored as an address with no host.
+/// None if the list has no such start.
+fn rejoined(list: &[Address]) -> Option<String> {
+    fn text(address: &Address) -> &[u8] {
+        (address.given_mailbox().or(address.name.as_deref())).unwrap_or_default()
+    }
+    let has_word = |address| text(address).windows(2).any(|pair| pair == b"=?");
+    (list.iter()).find(|&address| address.given_host().is_none() && has_word(address))?;
+    let mut value = Vec::new();
+    for address in list {
+        let name = address.name.as_deref().unwrap_or_default();
+        let mailbox = address.given_mailbox().unwrap_or_default();
+        value.extend(match (address.given_host(), &address.host) {
+            (Some(host), _) => [name, b" <", mailbox, b"@", host, b">, "].concat(),
+            (None, Some(_)) => [text(address), b","].concat(),
+            (None, None) if address.mailbox.is_some() => [mailbox, b":"].concat(),
+            (None, None) => continue,
+        });
+    }
+    Some(decode_header(&value))
 }
 
 pub fn display_name(address: &Address) -> String {
