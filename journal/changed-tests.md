@@ -179,6 +179,6 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_node_that_knows_no_archive_takes_no_older_one…` is now `…takes_none_that_the_others_do_not_find`, and goes through the whole joining. The archive's rig answers for two partners | Checked by another: the same three cases and verdicts, and one more |
 | `a_higher_timeline_beats_one_that_it_never_knew…` gives the rule a noted commit, which the rule now reads, and has one more case | Checked by another: the same verdicts, but the cases without a noted commit had gone. The one who checked put them back beside the new ones, which only demands more |
 | † 99500a8: `copies_move_under_every_fault` counts `PageLostToLies` and `PageLostBeyondHelp` together against its limit of one run in twenty, where it counted only the second | This is the second of the "two mends by the one who checked" above. Checked by another: stricter. The seeds and the limit are the same, and the sum is never less than the old count |
-| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 15 rounds of 128 senders, not 60 of 32, and no longer skips itself | The same bound, messages and bytes in all. It used to pass the bound narrowly and late. It now does so by 12 to 20 MiB in the first round, on one core or many, so it fails every time, and a pass fails CI again. The test of 3 rounds keeps its 32. Not yet checked by another |
-| `a_slow_bind_does_not_wipe_out…` and the tests of `slow_lines.rs` share their rigs with new tests | The same steps and assertions. Not yet checked by another |
+| `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 15 rounds of 128 senders, not 60 of 32, and no longer skips itself | The same bound, messages and bytes in all. It used to pass the bound narrowly and late. It now does so by 12 to 20 MiB in the first round, on one core or many, so it fails every time, and a pass fails CI again. The test of 3 rounds keeps its 32. Checked by another, by reading: as strict in its bound and its 19,200 messages, and stricter without the skip. But it is another load: its 25 MB in flight can alone explain the failure, and no test now shows the slow growth under 32 senders |
+| `a_slow_bind_does_not_wipe_out…` and the tests of `slow_lines.rs` share their rigs with new tests | The same steps and assertions. Checked by another: as strict. The directory sends the same bytes in the same order, `contains_key` only follows the set's change to a map, and for the old delays the line's two new methods do what the defaults did |
 | `a_swap_that_cannot_be_saved_is_never_acknowledged` deletes the draft before it puts a folder in its place | The draft now [stays beside the file](bugs/failover-waited-for-the-coordinators-file.md). The same fault and assertions. Checked by another: as strict. No test obstructed the file itself, so one was added |
