@@ -8,7 +8,11 @@ With `flags=D` on Postfix's `lmtp` transport, no Sieve redirect was ever sent. T
 
 **Test.** `the_mail_servers_own_note_of_this_delivery_is_no_loop`.
 
-**Cost.** A loop through a relay that removes our `Received` and adds none goes round once more. With `flags=D` each delivery counts twice towards the four after which a message goes on to one address only.
+**Cost.** A loop through a relay that removes our `Received` and adds none goes round once more.
 
-**Left,** found by the tester who attacked the fix, in session 4. With `flags=D` Postfix bounces the third hop of a ring of two redirects, so no mailbox keeps that message. No fix was tried for that, or for the double count.
-`mail_is_not_redirected_to_where_it_has_been_delivered` and `a_delivery_that_the_mail_server_noted_too_counts_once` are expected to fail.
+**The fix caused two bugs,** found by the tester who attacked it, in session 4. With `flags=D` Postfix bounced the third hop of a ring of two redirects, so no mailbox kept that message.
+And each delivery counted twice towards the four after which a message goes on to one address only. Now, where the mail server has noted the delivery, a redirect to an address that
+a `Delivered-To` names is a loop, and the message is kept. Equal neighbours count as one delivery.
+Tests: `mail_is_not_redirected_to_where_the_mail_server_would_bounce_it`, `a_delivery_that_the_mail_server_noted_too_counts_once`.
+
+**What the flag still does.** Postfix bounces a ring that an alias or another site closes. Candor can't know where such an address leads, and is not offered the message again. The sender is told.

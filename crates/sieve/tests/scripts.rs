@@ -134,23 +134,30 @@ fn the_mail_servers_own_note_of_this_delivery_is_no_loop() {
     }
 }
 
-// Known issue, expected to fail: with `flags=D`, Postfix bounces this redirect.
 #[test]
-#[should_panic(expected = "it is not kept")]
-fn mail_is_not_redirected_to_where_it_has_been_delivered() {
-    let redirected = format!("Delivered-To: bob@a.test\r\n{LETTER}");
-    let outcome = run(r#"redirect "bob@a.test";"#, "", &redirected);
-    assert!(outcome.is_err(), "it is not kept");
+fn mail_is_not_redirected_to_where_the_mail_server_would_bounce_it() {
+    let noted = "Delivered-To: ann@a.test\r\nReceived: by a (Postfix) with ESMTP\r\n";
+    let earlier = format!("Delivered-To: bob@a.test\r\n{LETTER}");
+    for (note, to, is_sent) in [
+        (noted, "Bob@a.test", false),
+        (noted, "ann@a.test", false),
+        (noted, "cy@a.test", true),
+        ("", "bob@a.test", true),
+    ] {
+        let outcome = run(&format!("redirect {to:?};"), "", &[note, &earlier].concat());
+        assert_eq!(outcome.is_ok(), is_sent, "{note}{to}");
+    }
 }
 
-// Known issue, expected to fail: the fields are counted, not the deliveries.
 #[test]
-#[should_panic(expected = "it was refused")]
 fn a_delivery_that_the_mail_server_noted_too_counts_once() {
-    let fields = ["bob", "bob", "cy", "cy"].map(|it| format!("Delivered-To: {it}@a.test\r\n"));
-    let script = r#"redirect "a@c"; redirect "b@c";"#;
-    let outcome = run(script, "", &(fields.concat() + LETTER));
-    assert!(outcome.is_ok(), "it was refused");
+    let after = |earlier: &[&str]| {
+        let fields = (earlier.iter()).map(|it| format!("Delivered-To: {it}@a.test\r\n").repeat(2));
+        let content = String::from_iter(fields) + LETTER;
+        run(r#"redirect "a@c"; redirect "b@c";"#, "", &content)
+    };
+    assert!(after(&["bob", "cy", "di"]).is_ok());
+    assert!(after(&["bob", "cy", "di", "ed"]).is_err());
 }
 
 #[test]

@@ -218,21 +218,27 @@ impl Run<'_> {
         }
         self.fuel.spend(Fuel::STEP * self.fields.len())?;
         let named = |name| self.fields.iter().filter(move |it| it.is(name));
-        let mut own_deliveries = 0;
+        let mut deliveries = Vec::new();
         for field in named("delivered-to") {
             self.fuel.spend(4 * field.raw.len())?;
-            own_deliveries += usize::from(self.message.is_for_account(&field.value()));
+            deliveries.push(field.value());
         }
-        if own_deliveries == 2 && self.message.is_noted_by_server(&mut self.fuel)? {
-            own_deliveries = 1;
-        }
+        let own = (deliveries.iter()).filter(|it| self.message.is_for_account(it));
         // The trace of this delivery names the account once.
-        if own_deliveries > 1 || named("received").count() > MAX_HOPS {
+        let is_loop = match own.count() {
+            0 | 1 => false,
+            // A server that notes deliveries bounces mail for an address that has had it.
+            2 if self.message.is_noted_by_server(&mut self.fuel)? => {
+                (deliveries.iter()).any(|it| it.eq_ignore_ascii_case(address.as_bytes()))
+            }
+            _ => true,
+        };
+        if is_loop || named("received").count() > MAX_HOPS {
             return Err(Problem::invalid("redirect: the message is in a loop"));
         }
-        if !self.outcome.redirects.is_empty()
-            && named("delivered-to").count() > MAX_BRANCHING_DELIVERIES
-        {
+        // Such a server's note and our trace are of one delivery.
+        deliveries.dedup_by(|one, other| one.eq_ignore_ascii_case(other));
+        if !self.outcome.redirects.is_empty() && deliveries.len() > MAX_BRANCHING_DELIVERIES {
             return Err(Problem::invalid(
                 "redirect: a message that was passed on so often goes to one address only",
             ));
