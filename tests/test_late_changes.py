@@ -60,6 +60,17 @@ class LateChanges(ClusterCase):
         time.sleep(3 * SETTLE_SECONDS)
         self.assertEqual(self.flags(), [["\\Flagged"], []])
 
+    def test_a_sieve_command_whose_connection_closed_while_its_node_was_paused(self):
+        owner, leaver = ManageSieve(self.bystander, USER), ManageSieve(self.sender, USER)
+        self.sender.pause()
+        leaver.socket.sendall(b'DELETESCRIPT "saved"\r\n')
+        leaver.input.close()
+        leaver.socket.close()
+        owner.ok('PUTSCRIPT "saved"', "keep;")
+        self.sender.resume()
+        time.sleep(3 * SETTLE_SECONDS)
+        self.assertIn('"saved"', owner.ok("LISTSCRIPTS"))
+
     def test_a_fetch_whose_connection_closed_while_its_node_was_paused(self):
         fetcher, witness = self.sessions(self.sender, 2)
         self.sender.pause()

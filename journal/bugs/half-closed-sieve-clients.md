@@ -11,4 +11,4 @@ The paused node then deleted it, in 5 tries of 5. A shorter time would not help:
 **What is missing.** IMAP [tells the two apart](half-closed-clients.md) by writing a line. ManageSieve has none before its verdict, and its keepalive is answered in both cases.
 A script can keep its input open until the answer has come.
 
-**Test.** `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` is expected to fail.
+**Test.** `test_a_sieve_client_that_closes_its_sending_half_can_make_changes` is expected to fail. `test_a_sieve_command_whose_connection_closed_while_its_node_was_paused` fails with the attempt.
