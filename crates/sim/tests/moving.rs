@@ -81,3 +81,12 @@ fn believing_a_restored_record_deletes_a_copy_that_is_needed() {
 fn deleting_a_copy_before_the_others_have_read_their_pages_loses_one() {
     assert_caught(Sabotage::DeleteLastSource, "last source deleted");
 }
+
+// Known issue, expected to fail: two empty copies look like two disks that are not mounted.
+#[test]
+#[should_panic(expected = "NewFolders")]
+fn two_whole_copies_go_on_beside_two_empty_ones_after_a_restore_in_a_move() {
+    if let Err(failure) = MOVING.run(29_001_801) {
+        panic!("{failure}");
+    }
+}
