@@ -258,6 +258,17 @@ class Sending(SieveCase):
         self.assertEqual(self.codes(numbered(1), recipients=details), [250] * 20)
         self.assertEqual([it[1] for it in self.relay.taken], ["far@away.test", "sender@client.test"])
 
+    def test_an_account_that_is_named_like_a_detail_makes_no_loop(self):
+        self.start_with(1, has_relay=True)
+        team = USER.replace("@", "+team@")
+        self.node.admin("POST", "/v1/users", {"address": team, "password": PASSWORD})
+        ManageSieve(self.node, USER).install('redirect "far@away.test";')
+        for number, details in enumerate((["+team"], ["+team+x"], ["+x"], ["+teams"], ["+team", ""])):
+            fields = "".join(f"Delivered-To: {USER.replace('@', it + '@')}\r\n" for it in details)
+            self.assertEqual(self.codes(fields.encode() + numbered(number)), [250])
+        self.assertEqual(len(self.relay.taken), 2)
+        self.assertEqual(filed(self.node.imap(USER)), [("INBOX", it, "") for it in "234"])
+
     def test_mail_is_kept_once_its_redirect_has_been_put_off_for_hours(self):
         self.start_with(1, has_relay=True)
         clock = Clock(self.folder)

@@ -9,7 +9,7 @@ is in a loop for `ann@`'s own redirect. So is one from an account `ann+team@`. *
 
 **Cost.** A script that relied on the wrong `:user` or `:detail` files differently.
 
-**Left.** The loop. A script is not told which other names are accounts, and counting only the very same address [let redirects multiply](redirects-multiplied.md).
-Looking up each `Delivered-To` was not tried. The message is kept in INBOX.
+**The loop** (`filter::namesakes`). Counting only the very same address [let redirects multiply](redirects-multiplied.md). So when a run ends in a loop, the longer names in `Delivered-To` are looked up,
+and if one is an account's, the script runs once more without counting it. That costs up to 16 queries, and `451` while such a name's database is down. Beyond four such fields it is still a loop.
 
-**Tests.** `a_delimiter_in_the_accounts_own_name_begins_no_detail`. `a_redirect_from_an_account_that_is_named_like_a_detail_is_no_loop` is expected to fail.
+**Tests.** `a_delimiter_in_the_accounts_own_name_begins_no_detail`, `test_an_account_that_is_named_like_a_detail_makes_no_loop`.

@@ -7,4 +7,4 @@
 **Fix.** Any detail of the account counts. A ring of accounts could do the same, so a message with four earlier deliveries
 may go on to one address only (`redirects_do_not_multiply`).
 
-**Cost.** An account passes a message on once: `a+x` to `a+y` to elsewhere now ends in INBOX. So does mail that an account named `a+x` redirects to `a`, if `a` redirects too.
+**Cost.** An account passes a message on once: `a+x` to `a+y` to elsewhere now ends in INBOX.

@@ -28,6 +28,8 @@ pub struct Message<'a> {
     pub bytes: u64,
     /// May be left empty unless the script needs them.
     pub folders: &'a [Folder],
+    /// Those of [`Self::earlier_deliveries`] that are known to be another account's.
+    pub namesakes: &'a [String],
 }
 
 #[derive(Clone, Debug)]
@@ -123,6 +125,7 @@ impl<'a> Message<'a> {
 
     /// Whether the address is the account's, with any detail or none. The recipient may spell the domain otherwise.
     pub(crate) fn is_for_account(&self, address: &[u8]) -> bool {
+        let is_namesake = self.namesakes.iter().any(|it| it.as_bytes() == address);
         // The trace quotes a name with a space.
         let unquoted = |it: &str| it.replace(['"', '\\'], "").to_ascii_lowercase();
         let address = unquoted(&String::from_utf8_lossy(address));
@@ -140,7 +143,16 @@ impl<'a> Message<'a> {
             })
         };
         address == recipient
-            || ([own, spelled].contains(&domain) && local.strip_prefix(user).is_some_and(is_detail))
+            || (!is_namesake
+                && [own, spelled].contains(&domain)
+                && local.strip_prefix(user).is_some_and(is_detail))
+    }
+
+    /// The addresses in `Delivered-To` that look like the account's.
+    pub fn earlier_deliveries(&self) -> impl Iterator<Item = String> {
+        candor_mime::fields(self.content)
+            .filter(|it| it.is("delivered-to") && self.is_for_account(&it.value()))
+            .map(|it| String::from_utf8_lossy(&it.value()).into())
     }
 
     /// Whether the mail server has named the account for this very delivery, as Postfix does with

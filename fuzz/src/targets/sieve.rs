@@ -21,6 +21,7 @@ pub fn run(input: &[u8]) {
             name: "Junk".into(),
             uses: vec!["\\Junk"],
         }],
+        namesakes: &[],
     };
     match Script::compile(source, true).and_then(|script| script.run(&message, 1_000_000)) {
         Err(error) => assert!(lines.contains(&error.line), "{error}"),

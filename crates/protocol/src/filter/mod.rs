@@ -19,7 +19,7 @@ use bytes::Bytes;
 use candor_mail::{
     Address, Answer, Filing, Flags, Operation, Query, Refusal, Uses, canonical_name,
 };
-use candor_sieve::{Folder, Message, Outcome, Problem};
+use candor_sieve::{Error, Folder, Message, Outcome, Problem};
 
 use crate::MailService;
 pub use candor_sieve::Script;
@@ -35,6 +35,8 @@ pub use turns::Turns;
 const INLINE_FUEL: usize = 200_000;
 /// Of the header, or of the whole message if the script needs its body.
 const INLINE_BYTES: usize = 64 << 10;
+/// Of addresses that may be another account's, and of the names in each. The rest count as a loop.
+const MAX_LOOKUPS: usize = 4;
 const MAX_FUEL: usize = 50_000_000;
 /// What a string takes beside its text.
 const STRING_BYTES: usize = 48;
@@ -144,8 +146,20 @@ impl Filtering {
             let Some(earlier_flags) = &mut keep else {
                 break;
             };
+            let run = |namesakes| self.run(&settings.turns, script, content, &folders, namesakes);
+            let mut result = run(Vec::new()).await?;
+            if matches!(&result, Some(Err(it)) if it.problem == Problem::InLoop) {
+                let namesakes = self.namesakes(service, content).await?;
+                if !namesakes.is_empty() {
+                    result = run(namesakes).await?;
+                }
+            }
+            if let Some(Err(error)) = &result {
+                let account = &self.account;
+                tracing::info!(%account, %error, "a script failed; the message is kept");
+            }
             // A script that fails counts as one that keeps the message.
-            let Some(outcome) = self.run(&settings.turns, script, content, &folders).await? else {
+            let Some(Ok(outcome)) = result else {
                 continue;
             };
             match outcome.rejection {
@@ -194,14 +208,49 @@ impl Filtering {
         Ok(Verdict::File(filings))
     }
 
-    /// `None` if the script has failed.
+    /// The earlier deliveries that only look like the account's: as in LMTP, a longer name wins.
+    async fn namesakes(
+        &self,
+        service: &impl MailService,
+        content: &Content,
+    ) -> Result<Vec<String>, Refusal> {
+        let message = Message {
+            recipient: &self.recipient,
+            account: self.account.as_str(),
+            delimiters: &self.delimiters,
+            content: &content.kept[..content.kept.len().min(INLINE_BYTES)],
+            ..Message::default()
+        };
+        let own_bytes = message.account.rfind('@').unwrap_or_default();
+        let mut namesakes = Vec::new();
+        for address in Vec::from_iter(message.earlier_deliveries().take(MAX_LOOKUPS)) {
+            let (local, domain) = address.rsplit_once('@').unwrap_or_default();
+            let cuts = local.match_indices(|it| self.delimiters.contains(it));
+            let ends = cuts.map(|it| it.0).chain([local.len()]);
+            for end in Vec::from_iter(ends.filter(|&it| it > own_bytes).take(MAX_LOOKUPS)) {
+                let name = format!("{}@{domain}", &local[..end]).parse().ok();
+                let Some(name) = name.filter(|it| *it != self.account) else {
+                    continue;
+                };
+                match service.ask(&name, Operation::Query(Query::Recipient)).await {
+                    Ok(_) => namesakes.push(address.clone()),
+                    Err(refusal) if refusal.is_temporary() => return Err(refusal),
+                    Err(_) => {}
+                }
+            }
+        }
+        Ok(namesakes)
+    }
+
+    /// `None` if the script could not be run.
     async fn run(
         self: &Arc<Self>,
         turns: &Turns,
         script: &Held,
         content: &Content,
         folders: &Arc<[Folder]>,
-    ) -> Result<Option<Outcome>, Refusal> {
+        namesakes: Vec<String>,
+    ) -> Result<Option<Result<Outcome, Error>>, Refusal> {
         let account = &self.account;
         let Some(header_bytes) = content.header_bytes else {
             tracing::info!(%account, "a header is too long for scripts; the message is kept");
@@ -224,6 +273,7 @@ impl Filtering {
                 content: &kept,
                 bytes: bytes + filtering.trace.len() as u64,
                 folders: &folders,
+                namesakes: &namesakes,
             };
             script.run(&message, fuel)
         };
@@ -238,10 +288,7 @@ impl Filtering {
         if result.is_none() {
             result = turn.long(move || run(MAX_FUEL)).await?;
         }
-        if let Some(Err(error)) = &result {
-            tracing::info!(%account, %error, "a script failed; the message is kept");
-        }
-        Ok(result.and_then(Result::ok))
+        Ok(result)
     }
 }
 

@@ -234,7 +234,7 @@ impl Run<'_> {
             _ => true,
         };
         if is_loop || named("received").count() > MAX_HOPS {
-            return Err(Problem::invalid("redirect: the message is in a loop"));
+            return Err(Problem::InLoop);
         }
         // Such a server's note and our trace are of one delivery.
         deliveries.dedup_by(|one, other| one.eq_ignore_ascii_case(other));
