@@ -5,7 +5,20 @@ response goes twice. With 8 days, a repeated redirect goes unmarked. **Found by*
 
 **Cause.** The account's notes of what was sent are dated by the node that takes the message, and compared by the next.
 
-**No fix was tried.** These notes must last for days, across failovers and restarts. The database's own monotonic time [counts only within an epoch](wall-clock-aged-uploads.md),
-and the active's wall clock would only move the fault. A clock that lasts is a new format.
+**Tried, and not kept,** in session 4. Where the model applies `NoteSending`, the time in `Begin` and `PutOff` was replaced with the active's, so that one clock dates all of an account's notes.
+Then one node's wall clock was stepped between two tries of a message, both through the same node, which was not the active:
+
+| The clock of | As it is | With the attempt |
+|---|---|---|
+| the node that takes the message, by 5 hours | given up | `451` |
+| the same, by 8 days | an unmarked repeat | a marked repeat |
+| the active, by 5 hours | `451` | given up |
+| the active, by 8 days | a marked repeat | an unmarked repeat |
+
+So it only moves the fault, and sends mail twice unmarked where today it is marked. A failover to a node with a wrong clock should do the same, but was not run.
+`test_mail_is_kept_once_its_redirect_has_been_put_off_for_hours` failed too: it steps only the clock of the node that takes the message.
+
+**What a fix needs.** These notes must last for days, across failovers and restarts. The database's own monotonic time [counts only within an epoch](wall-clock-aged-uploads.md).
+A clock that lasts, or notes that several clocks date, is a new format. Neither was built.
 
 **Test.** `test_a_wrong_clock_gives_up_no_redirect` is expected to fail.
