@@ -17,6 +17,16 @@ A sabotage stands for the earlier release. The model has no forcing.
 
 **Limits,** by reading. A copy whose files are gone has no log to tell its timeline, so its node's placement still counts. And a move that is closing at the upgrade puts the raise off until the next failover.
 
-**Open,** found by the tester of this fix, in session 4, too late to try one. If etcd is wiped or restored for the upgrade, no record tells of the forcing: the left-out copies go on, and the forced ones are set aside.
-And copies that were themselves on a forgotten timeline are not a gap below the record's, so the database waits as before. Left to try: each copy raises its saved placement by its log's timeline.
+**Open,** found by the tester of this fix, in session 4. If etcd is wiped or restored for the upgrade, no record tells of the forcing: the left-out copies go on, and the forced ones are set aside.
+And copies that were themselves on a forgotten timeline are not a gap below the record's, so the database waits as before.
+
+**Tried, and not kept.** Two changes, run together against the simulator's `timelines` scenarios.
+1. When the coordinator answers with a record whose epoch is a timeline below the copy's log, the copy adds that timeline to its placement's number, in memory, unless it is raised or closing, or the cluster came from an archive.
+2. `is_placement_given_up_in` also holds for any later epoch, if the copy's own log is on a forced timeline.
+
+The upgrade with a restored coordinator then kept the forced copies. But three scenarios of this release's own forcings failed, which pass without the two changes: `a_forced_database_goes_on_after_a_restore_once_all_three_copies_answer` took no mail,
+`a_restored_record_is_no_rival_though_the_later_timeline_has_been_noted_again` waited, and `a_copy_that_was_forced_on_more_often_but_earlier_wins_no_failover` did not wait where it should. Which change broke which was not traced.
+By reading, neither is safe. With the first, a copy that was moved away on the forced timeline can raise its old placement and record it before the present copies raise theirs, and so outnumber them.
+The second cannot tell another timeline from a later epoch of the copy's own, so it drops a placement that a restore has undone.
+
 Expected to fail: `an_earlier_releases_forcing_outlasts_an_upgrade_with_a_restored_coordinator` and `a_copy_on_a_forgotten_timeline_gives_up_an_earlier_releases_placement`.
