@@ -5,7 +5,13 @@ Later etcd was restored or wiped, and the three came up while the two were down.
 
 **Cause.** A doubted record waits for the three copies of the latest placement that they know. None of those saw the forcing, and etcd has forgotten it. Later the forced copies' placement wins.
 
-**Why it is open.** It was found in the last half hour, and no fix was tried. Left to try: asking the archive for its last timeline before a doubted failover, and a wait when a forced copy meets a record that was published since the restore.
+**Half fixed.** The setting aside now needs an order. A claim marks the record `forked` if that was published and not in doubt, is a timeline below a copy's log, and has two copies that the forced placement leaves out.
+Such a database waits until it is forced, which keeps the forced copies' mail and sets the others aside. Test: `mail_that_left_out_copies_took_after_a_restore_is_set_aside_only_on_an_order`.
+
+**Cost.** One more field in the record, written only during that wait. It also waits if the others took no mail, or if etcd went back unseen to before such a forcing.
+
+**Still open.** The three serve old mail until the two return: nothing that they can ask without the archive knows of the forcing. Asking the archive for its last timeline was not tried.
+The operator cannot choose their mail, and forcing's report does not count it. By reading, there is no wait if a forced copy has stayed active, or etcd is restored once more.
 
 **What to do.** After such a forcing, keep the nodes that were left out stopped until the database is online, or start all nodes together.
 

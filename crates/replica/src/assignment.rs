@@ -52,6 +52,9 @@ pub struct Assignment {
     pub preferred: Option<NodeId>,
     /// The coordinator was seen to go backwards, so `active`, `ackers` and `members` prove nothing.
     pub doubted: bool,
+    /// Copies that a forcing left out have taken mail since a restore. Only an operator can choose.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub forked: bool,
     /// Changes with each restore of the coordinator that is noticed. See [`Self::as_of`].
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u64,
@@ -95,6 +98,7 @@ impl Assignment {
             copies,
             preferred: None,
             doubted: false,
+            forked: false,
             generation: 0,
             moving: None,
             move_begun_in: 0,

@@ -194,11 +194,13 @@ pub fn claim<'a>(
     standings: impl Iterator<Item = &'a Standing>,
 ) -> Option<Assignment> {
     let (mut version, mut epoch) = (known.version, known.epoch);
+    let mut forked = known.forked;
     let mut recalled: Option<&Placement> = None;
     for standing in standings {
         if standing.placement.number > recalled.map_or(known.placement_number, |it| it.number) {
             recalled = Some(&standing.placement);
         }
+        forked |= known.may_have_gone_on_beside(standing);
         version = version.max(standing.version);
         epoch = epoch.max(standing.promised);
     }
@@ -207,6 +209,7 @@ pub fn claim<'a>(
         epoch: Epoch(epoch.0.checked_add(1)?),
         candidate: me,
         claimant,
+        forked,
         doubted: known.doubted || version > known.version || epoch > known.epoch,
         ..known.clone()
     };

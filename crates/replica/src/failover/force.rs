@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Heard, Permit, WaitReason, Waiting, chain, rule};
 use crate::context::Context;
 use crate::roles::Role;
+use crate::standing::Standing;
 use crate::{Assignment, Move, NodeId, NotedCommit};
 
 /// An order is good for a few attempts. After that the operator must look again.
@@ -178,6 +179,7 @@ impl Force {
 
     pub(super) fn raise(&self, mut claim: Assignment) -> Option<Assignment> {
         claim.reopen_move();
+        claim.forked = false;
         // A stray name in the archive must neither prevent forcing nor use up the epochs.
         if self.floor < MAX_FLOOR {
             claim.epoch = claim.epoch.max(self.floor);
@@ -216,6 +218,17 @@ impl Assignment {
         if !is_raised && self.closing.is_none() && !Sabotage::KeepPlacementNumber.is_on() {
             self.placement_number += least;
         }
+    }
+
+    /// Whether this record, which is not in doubt, knows nothing of a forcing that left out enough
+    /// of its copies to take mail.
+    pub(super) fn may_have_gone_on_beside(&self, forced: &Standing) -> bool {
+        let left_out = (self.copies.iter()).filter(|&&it| !forced.placement.has_voter(it));
+        !self.doubted
+            && self.published_epoch > Epoch(0)
+            && forced.timeline.starts_timeline(self.epoch)
+            && forced.placement.number > self.placement_number
+            && left_out.count() >= 2
     }
 
     /// Every release has raised the version for a forcing, and none for a restore from the archive.

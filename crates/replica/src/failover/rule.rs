@@ -100,6 +100,9 @@ pub fn judge(
     };
     let silent = unheard(copies);
     let wait = |reason, nodes| Err(Waiting { reason, nodes });
+    if assignment.forked {
+        return wait(WaitReason::Forked, silent);
+    }
     if assignment.doubted && !silent.is_empty() {
         return wait(WaitReason::CoordinatorRestored, silent);
     }

@@ -144,6 +144,33 @@ fn start_after_a_forgotten_forcing(release: Option<Sabotage>, starts_all: bool) 
 }
 
 #[test]
+fn mail_that_left_out_copies_took_after_a_restore_is_set_aside_only_on_an_order() {
+    let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
+    let [named, one, other] = force_the_copies_that_were_rebuilt(&mut cluster);
+    [one, other].into_iter().for_each(|node| cluster.kill(node));
+    cluster.set_load(false);
+    cluster.restore_coordinator_visibly();
+    [named, NEW, OTHER_NEW]
+        .into_iter()
+        .for_each(|node| cluster.start(node));
+    let serves = |it: &Cluster, node| {
+        let record = it.assignment();
+        !record.doubted && record.serving().is_some() && record.copies.contains(&node)
+    };
+    assert!(cluster.run_until(15 * SECOND, |it| serves(it, NEW)));
+    [one, other]
+        .into_iter()
+        .for_each(|node| cluster.start(node));
+    assert!(
+        !cluster.run_until(30 * SECOND, |it| serves(it, one)),
+        "set aside"
+    );
+    let loss = cluster.loss().expect("it waits");
+    cluster.force(&loss);
+    assert!(cluster.run_until(15 * SECOND, |it| serves(it, one)));
+}
+
+#[test]
 fn copies_that_a_forgotten_forcing_left_out_yield_if_all_start_together() {
     start_after_a_forgotten_forcing(None, true);
 }
