@@ -182,3 +182,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `test_a_node_with_one_copy_stays_within_its_cache_and_64_mib` has 15 rounds of 128 senders, not 60 of 32, and no longer skips itself | The same bound, messages and bytes in all. It used to pass the bound narrowly and late. It now does so by 12 to 20 MiB in the first round, on one core or many, so it fails every time, and a pass fails CI again. The test of 3 rounds keeps its 32. Checked by another, by reading: as strict in its bound and its 19,200 messages, and stricter without the skip. But it is another load: its 25 MB in flight can alone explain the failure, and no test now shows the slow growth under 32 senders |
 | `a_slow_bind_does_not_wipe_out…` and the tests of `slow_lines.rs` share their rigs with new tests | The same steps and assertions. Checked by another: as strict. The directory sends the same bytes in the same order, `contains_key` only follows the set's change to a map, and for the old delays the line's two new methods do what the defaults did |
 | `a_swap_that_cannot_be_saved_is_never_acknowledged` deletes the draft before it puts a folder in its place | The draft now [stays beside the file](bugs/failover-waited-for-the-coordinators-file.md). The same fault and assertions. Checked by another: as strict. No test obstructed the file itself, so one was added |
+| `a_segment_that_writers_wait_for_takes_few_requests…`, new in session 4, allows 13 requests where it first allowed 10 | Its fix [was halved to save memory](bugs/writers-waited-for-a-slow-segment.md). Checked by another: it is looser by that much. Without the fix there are 19 |

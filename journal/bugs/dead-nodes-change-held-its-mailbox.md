@@ -13,5 +13,6 @@ Those that wait behind a long change are left as they were.
 flapped a link, and a `DELETE` behind a long change never waited long enough to be given more time.
 
 **Cost.** One more sending, if only the link failed. A change that is read from the link just after it went down, or whose long change ends just then, can still start a hold.
+The second tester saw that: eight `DELETE`s of a dead node behind a long `COPY` held the mailbox for a second each, as they did before this fix.
 
 **Tests.** `a_change_whose_senders_link_went_down_while_it_waited_starts_no_hold`, `a_change_behind_a_long_one_outlasts_its_senders_link`.

@@ -11,7 +11,7 @@ Such a database waits until it is forced, which keeps the forced copies' mail an
 **Cost.** One more field in the record, written only during that wait. It also waits if the others took no mail, or if etcd went back unseen to before such a forcing.
 
 **Still open.** The three serve old mail until the two return: nothing that they can ask without the archive knows of the forcing. Asking the archive for its last timeline was not tried.
-The operator cannot choose their mail, and forcing's report does not count it. By reading, there is no wait if a forced copy has stayed active, or etcd is restored once more.
+The operator cannot choose their mail, and forcing's report does not count it, as the status says. By reading, there is no wait if a forced copy has stayed active, or etcd is restored once more.
 
 **What to do.** After such a forcing, keep the nodes that were left out stopped until the database is online, or start all nodes together.
 

@@ -64,6 +64,12 @@ pub enum WaitReason {
          nodes, move this database's folder out of their data folders, and start them"
     )]
     TwoTimelines,
+    #[error(
+        "copies that a forcing left out went on after the coordinator had forgotten it, and may \
+         have taken mail. Forcing again keeps the copies that were forced on. It sets the others \
+         aside with that mail, which its report does not count"
+    )]
+    LeftOutWentOn,
 }
 
 pub struct Permit {
@@ -101,7 +107,7 @@ pub fn judge(
     let silent = unheard(copies);
     let wait = |reason, nodes| Err(Waiting { reason, nodes });
     if assignment.forked {
-        return wait(WaitReason::Forked, silent);
+        return wait(WaitReason::LeftOutWentOn, silent);
     }
     if assignment.doubted && !silent.is_empty() {
         return wait(WaitReason::CoordinatorRestored, silent);
