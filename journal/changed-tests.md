@@ -183,3 +183,5 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_slow_bind_does_not_wipe_out…` and the tests of `slow_lines.rs` share their rigs with new tests | The same steps and assertions. Checked by another: as strict. The directory sends the same bytes in the same order, `contains_key` only follows the set's change to a map, and for the old delays the line's two new methods do what the defaults did |
 | `a_swap_that_cannot_be_saved_is_never_acknowledged` deletes the draft before it puts a folder in its place | The draft now [stays beside the file](bugs/failover-waited-for-the-coordinators-file.md). The same fault and assertions. Checked by another: as strict. No test obstructed the file itself, so one was added |
 | `a_segment_that_writers_wait_for_takes_few_requests…`, new in session 4, allows 13 requests where it first allowed 10 | Its fix [was halved to save memory](bugs/writers-waited-for-a-slow-segment.md). Checked by another: it is looser by that much. Without the fix there are 19 |
+| `the_files_that_a_move_left_under_the_mount_point…` no longer sleeps, and adds a node that sees the copy first. `a_node_that_knows_no_archive_takes_none…` also refuses a time 8 ms off | The archive is now told by a file in it, and by the very same time. Checked by another: both are stricter |
+| `a_folder_does_not_get_back_a_use_that_another_has_now` gives the folder two uses | Checked by another: stricter. Both old outcomes remain, and a partial overlap is added |

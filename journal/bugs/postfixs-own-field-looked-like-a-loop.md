@@ -16,3 +16,4 @@ a `Delivered-To` names is a loop, and the message is kept. Equal neighbours coun
 Tests: `mail_is_not_redirected_to_where_the_mail_server_would_bounce_it`, `a_delivery_that_the_mail_server_noted_too_counts_once`.
 
 **What the flag still does.** Postfix bounces a ring that an alias or another site closes. Candor can't know where such an address leads, and is not offered the message again. The sender is told.
+That was reasoned, and not run with Postfix. `mail_is_not_redirected_to_an_alias_for_which_the_mail_server_would_bounce_it` is expected to fail.

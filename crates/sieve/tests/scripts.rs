@@ -140,6 +140,16 @@ fn mail_is_not_redirected_to_where_the_mail_server_would_bounce_it() {
     }
 }
 
+// Known issue, expected to fail: only the mail server knows that this alias leads back to Bob.
+#[test]
+#[should_panic(expected = "it will bounce")]
+fn mail_is_not_redirected_to_an_alias_for_which_the_mail_server_would_bounce_it() {
+    let noted = "Delivered-To: ann@a.test\r\nReceived: by a (Postfix) with ESMTP\r\n";
+    let content = format!("{noted}Delivered-To: bob@a.test\r\n{LETTER}");
+    let outcome = run(r#"redirect "robert@a.test";"#, "", &content);
+    assert!(outcome.is_err(), "it will bounce");
+}
+
 #[test]
 fn a_delivery_that_the_mail_server_noted_too_counts_once() {
     let after = |earlier: &[&str]| {
