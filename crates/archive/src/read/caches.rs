@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +30,7 @@ type Listings<K, T> = Cache<(K, u64), Arc<Vec<T>>>;
 
 pub(crate) struct Caches {
     started: Instant,
+    periods_skipped: AtomicU64,
     /// The periods in which the history was found to be ours, with [`History::is_as_first_found`].
     owned: Cache<u64, bool>,
     timelines: Listings<DatabaseId, Epoch>,
@@ -46,6 +48,7 @@ impl Default for Caches {
     fn default() -> Self {
         Self {
             started: Instant::now(),
+            periods_skipped: AtomicU64::new(0),
             owned: Cache::new(MAX_LISTINGS),
             timelines: Cache::new(MAX_LISTINGS),
             sets: Cache::new(MAX_LISTINGS),
@@ -61,7 +64,13 @@ impl Default for Caches {
 
 impl Caches {
     fn period(&self) -> u64 {
-        (self.started.elapsed().as_millis() / LISTING_LIFETIME.as_millis()) as u64
+        let passed = (self.started.elapsed().as_millis() / LISTING_LIFETIME.as_millis()) as u64;
+        passed + self.periods_skipped.load(Ordering::SeqCst)
+    }
+
+    /// Those that are under way too.
+    pub(super) fn expire_listings(&self) {
+        self.periods_skipped.fetch_add(1, Ordering::SeqCst);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use candor_disk::DatabaseId;
-use candor_store::{Epoch, Identity, Lsn, PageId, Position, VerifiedPage};
+use candor_store::{Epoch, Identity, Lsn, PageId, VerifiedPage};
 
 use super::find::Logs;
 use super::point::Point;
@@ -28,20 +28,26 @@ impl History {
         at: UnixMs,
     ) -> Result<Snapshot> {
         self.refuse_other_files().await?;
-        (self.with_point(database, identity, at, Snapshot::open)).await
+        let snapshot = (self.with_point(database, identity, at, Snapshot::open)).await?;
+        // Its pages may need log that is newer than those.
+        self.0.caches.expire_listings();
+        Ok(snapshot)
     }
 
-    /// Whether the last timeline has log or a page set up to there.
+    /// Whether the last timeline is that of `end`, and has log or a page set up to there.
     pub async fn reaches(
         &self,
         database: DatabaseId,
         identity: Identity,
-        end: Position,
+        end: Lsn,
     ) -> Result<bool> {
         let Some(&epoch) = self.timelines(database).await?.first() else {
             return Ok(false);
         };
-        let timeline = Timeline::new(self, database, identity, epoch);
+        if epoch > end.epoch || end.epoch.starts_timeline(epoch) {
+            return Ok(false);
+        }
+        let (timeline, end) = (Timeline::new(self, database, identity, epoch), end.position);
         let last = timeline.last_segment(|_| true).await?;
         Ok(last.is_some_and(|it| it.end >= end)
             || timeline.sets().await?.iter().any(|it| it.through >= end))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use candor_store::{Epoch, PageId};
+use candor_store::{Epoch, Lsn, PageId};
 use futures_util::FutureExt;
 
 use super::rig::*;
@@ -27,15 +27,56 @@ async fn is_found(rig: &Rig, own: Option<OwnLog<'_>>) -> bool {
     found.unwrap().0[&PageId(0)].version() == wanted[0].1
 }
 
+async fn is_reached(rig: &Rig) -> bool {
+    let applied = rig.copy.store.lock().applied();
+    let (epoch, position) = (applied.last.epoch, applied.position);
+    let end = Lsn { epoch, position };
+    rig.history.reaches(DATABASE, IDENTITY, end).await.unwrap()
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_archive_that_lacks_the_last_log_is_not_taken_to_reach_its_end() {
     let rig = archived().await;
     for is_whole in [true, false] {
-        let end = rig.copy.store.lock().applied().position;
-        let reaches = rig.history.reaches(DATABASE, IDENTITY, end).await;
-        assert_eq!(reaches.unwrap(), is_whole);
+        assert_eq!(is_reached(&rig).await, is_whole);
         rig.copy.edit(0..1, 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_longer_log_of_an_undone_timeline_is_not_taken_to_reach_the_end() {
+    let (undone, mut forced) = (archived().await, Rig::new());
+    forced.stop();
+    forced.copy.fill(0..8);
+    forced.copy.lead(Epoch(Epoch::TIMELINE_GAP + 1));
+    forced.start();
+    forced.flush().await;
+    assert!(is_reached(&forced).await);
+    // A mere election begins no timeline.
+    forced.copy.lead(Epoch(Epoch::TIMELINE_GAP + 2));
+    forced.flush().await;
+    assert!(is_reached(&forced).await);
+    let ends = [&undone, &forced].map(|it| it.copy.store.lock().applied().position);
+    assert!(ends[0] > ends[1]);
+    forced.history = undone.reader();
+    assert!(!is_reached(&forced).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_has_the_log_that_came_just_after_the_last_was_read() {
+    let mut rig = archived().await;
+    rig.start();
+    let reader = rig.reader();
+    let began = tokio::time::Instant::now();
+    for _ in 0..2 {
+        rig.copy.edit(0..1, 1);
+        rig.flush().await;
+        let snapshot = reader.snapshot(DATABASE, IDENTITY, UnixMs::LATEST).await;
+        let pages = snapshot.unwrap().read(&[PageId(0)]).await.unwrap();
+        let version = pages[&PageId(0)].as_ref().unwrap().version();
+        assert_eq!(version, rig.copy.versions()[0].1);
+    }
+    assert!(began.elapsed() < Duration::from_secs(1), "listings expired");
 }
 
 #[tokio::test(start_paused = true)]

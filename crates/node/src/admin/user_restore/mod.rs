@@ -103,7 +103,7 @@ async fn restore(
     // Another node may have done the flush, into a folder of which this one has a stale copy.
     if !snapshot.has_later_changes()
         && !history
-            .reaches(database, host.identity(database), flushed?.position)
+            .reaches(database, host.identity(database), flushed?)
             .await?
     {
         let why = "the archive that this node sees lacks the last uploads, so nothing was changed. \
