@@ -219,7 +219,21 @@ impl History {
             return Err(ArchiveError::NotAsKnown(self.bucket().url()));
         }
         // Near enough for all nodes to go on uploading, yet not the same: more may have been lost.
-        Ok((self.known_in_folder()).map_or(oldest, |it| UnixMs(it.time.0 + 1)))
+        Ok((self.known_in_folder()).map_or(self.own_time(oldest), |it| UnixMs(it.time.0 + 1)))
+    }
+
+    /// Call it before any request. Each of the cluster's `nodes` has another `rank`, from 0.
+    pub fn set_rank(&self, rank: usize, nodes: usize) {
+        _ = self.0.rank.set((rank as u64, nodes.max(rank + 1) as u64));
+    }
+
+    /// The last millisecond up to `time` that is this node's. Only the time tells two folders'
+    /// archives apart, and nodes that start together often begin in the same millisecond.
+    fn own_time(&self, time: UnixMs) -> UnixMs {
+        match self.0.rank.get().filter(|_| self.bucket().is_folder()) {
+            Some((rank, nodes)) => UnixMs(time.0 - time.0.saturating_sub(*rank) % nodes),
+            None => time,
+        }
     }
 
     /// [`Self::began`], for another node. If the known archive is not mounted here, a time that

@@ -3,7 +3,7 @@
 //! the two share an archive.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use candor_disk::DatabaseId;
 use candor_store::Epoch;
@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     /// The histories that this process has seen in the archive, once it has looked.
     seen: Mutex<Option<BTreeSet<String>>>,
     pub beginning: watch::Sender<Option<Beginning>>,
+    /// This node's rank among the cluster's nodes, and their number.
+    pub rank: OnceLock<(u64, u64)>,
 }
 
 /// What the `histories` folder holds.
@@ -58,6 +60,7 @@ impl History {
             scrubs: Semaphore::new(MAX_SCRUBS),
             seen: Mutex::default(),
             beginning: watch::Sender::default(),
+            rank: OnceLock::new(),
         }))
     }
 

@@ -68,6 +68,25 @@ async fn nodes_that_begin_at_once_agree_on_the_time() {
     }
 }
 
+#[tokio::test]
+async fn nodes_that_begin_in_the_same_millisecond_take_no_other_folder_for_their_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let nodes = [0, 1, 2].map(|rank| {
+        let node = node(folder.path());
+        node.set_rank(rank, 3);
+        node
+    });
+    // Nor if one is a little later.
+    for (one, other) in [(0, 1), (1, 2), (2, 0)].map(|(a, b)| (&nodes[a], &nodes[b])) {
+        let own = one.begin_anew(LONG_AGO).await.unwrap();
+        assert!(own <= LONG_AGO && LONG_AGO.0 - own.0 < 3);
+        for now in (LONG_AGO.0..).take(4).map(UnixMs) {
+            let theirs = other.begin_anew(now).await.unwrap();
+            assert!(!one.is_shared(own, &[Some(theirs)]));
+        }
+    }
+}
+
 // Known issue, expected to fail: to such a node a bare mount point is a new archive.
 #[tokio::test]
 #[should_panic(expected = "it began another")]

@@ -95,6 +95,8 @@ async fn serve(
     let claim = move || DataFolder::claim(&path, node, &layout);
     let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
     if let Some((history, _)) = &archive {
+        let members = &config.cluster.members;
+        history.set_rank(members.range(..node).count(), members.len());
         known_archive::keep(history, folder.path.clone()).await?;
     }
     let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
