@@ -274,3 +274,25 @@ async fn a_node_that_knows_no_archive_takes_none_that_the_others_do_not_find() {
         );
     }
 }
+
+// Known issue, expected to fail: one partner's word does not tell which of two folders is the share.
+#[tokio::test]
+#[should_panic(expected = "nobody archives")]
+async fn an_archive_in_a_partners_mount_point_stops_no_upload_to_the_share() {
+    let (folder, mut rig) = (tempfile::tempdir().unwrap(), Rig::new());
+    rig.stop();
+    rig.history = node(folder.path());
+    rig.copy.partners_up.store(1, Ordering::Relaxed);
+    let (archiver, timeline) = (Rig::archiver(&rig.history, &rig.copy), rig.timeline());
+    let is_refused = async |theirs| {
+        *rig.copy.began_elsewhere.lock() = theirs;
+        let outcome = archiver.join(&timeline).await;
+        matches!(outcome, Err(ArchiveError::NotShared(_)))
+    };
+    let if_it_began_first = is_refused(Some(LONG_AGO)).await;
+    // The third node finds this one's archive, and then goes down.
+    rig.history.join().await.unwrap();
+    assert!(!is_refused(rig.history.began().await.unwrap()).await);
+    let in_an_outage = is_refused(Some(LONG_AGO)).await;
+    assert!(!(if_it_began_first && in_an_outage), "nobody archives");
+}
