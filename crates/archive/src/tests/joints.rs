@@ -6,7 +6,7 @@ use candor_store::{Epoch, Lsn, PageId};
 use futures_util::FutureExt;
 
 use super::rig::*;
-use crate::{OwnLog, UnixMs};
+use crate::{ArchiveError, LiveCopy, Obstacle, OwnLog, UnixMs};
 
 /// The archive has page 0 in a set, and changes to it in the log. Then uploading stops.
 async fn archived() -> Rig {
@@ -104,4 +104,42 @@ async fn a_page_is_found_whose_last_change_only_the_copys_own_log_has() {
     assert!(!is_found(&rig, None).await);
     let read = |at| std::future::ready(rig.copy.record(at)).boxed();
     assert!(is_found(&rig, Some(&read)).await);
+}
+
+// Known issue, expected to fail: a restore compares positions in two logs that have parted.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is refused, with 30 changes left out")]
+async fn a_time_between_two_forcings_is_restored_though_the_second_kept_a_longer_log() {
+    for left_out in [1, 30] {
+        let mut first = Rig::new();
+        first.copy.fill(0..8);
+        first.flush().await;
+        first.stop();
+        let mut second = Rig::beside(first.objects.clone(), description(1, 1));
+        second.stop();
+        let start = second.copy.store.lock().end().position;
+        let mut records = first.copy.read_log(Epoch(0), start, 1).await;
+        second.copy.append(records.remove(0));
+        second.copy.lead(Epoch(2));
+        second.copy.edit(0..7, left_out);
+        let mut times = Vec::new();
+        for (rig, epoch) in [(&mut first, 1), (&mut second, 20)] {
+            rig.copy.withheld.lock().push(PageId(7));
+            rig.copy.lead(Epoch(Epoch::TIMELINE_GAP + epoch));
+            rig.copy.edit(0..7, 3);
+            rig.start();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            rig.stop();
+            times.push(moment().await);
+            rig.assert_restores(UnixMs::LATEST, &rig.copy.contents())
+                .await;
+        }
+        match second.restore(times[0]).await {
+            Err(ArchiveError::LogEnds {
+                cause: Obstacle::Forced,
+                ..
+            }) => panic!("it is refused, with {left_out} changes left out"),
+            restored => assert!(restored.unwrap() == first.copy.contents()),
+        }
+    }
 }
