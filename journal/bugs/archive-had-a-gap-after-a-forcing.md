@@ -16,4 +16,5 @@ So it was after two forcings within one first page set.
 **A sibling,** found by the tester of this fix, in session 4. If a second forcing went back to a copy that the first left out, the gap was there again, since only the last timeline's end was tried as a joint.
 Now the uploader passes over the timelines that are later than its log's last epoch before the forcing. That alone makes the new timeline look older than it is, and `restore --at` skip the one between.
 So a restore dates such a timeline by its opening, and skips the other only from then on (`passing_over`). It costs a restore one more read of a timeline's first segment, or of those up to its opening.
+The next tester found that this missed the usual case, in which all of the old log was archived, so that the new one begins with its opening. Now the opening's parent counts too.
 Test: `a_forcing_of_a_copy_that_the_last_left_out_is_restored_before_its_page_set`.

@@ -211,7 +211,7 @@ impl Timeline {
             };
             let mut records = segment.records.iter();
             if opening.is_none() {
-                starts_before |= records.clone().any(|it| it.lsn().epoch < other);
+                starts_before |= records.clone().any(|it| it.parent() < other);
                 match records.clone().find(|it| it.lsn().epoch >= other) {
                     None => continue,
                     Some(it) if !starts_before || it.lsn().epoch < self.epoch => return Ok(None),

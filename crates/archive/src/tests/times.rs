@@ -384,15 +384,20 @@ async fn changes_that_a_forcing_gave_up_are_restored_only_for_their_own_time() {
 
 #[tokio::test(start_paused = true)]
 async fn a_forcing_of_a_copy_that_the_last_left_out_is_restored_before_its_page_set() {
-    for first_has_set in [false, true] {
+    for (first_has_set, has_own_log) in [false, true]
+        .into_iter()
+        .flat_map(|it| [(it, true), (it, false)])
+    {
         let mut first = begun().await;
         let mut second = Rig::beside(first.objects.clone(), description(1, 1));
         second.stop();
         let start = second.copy.store.lock().end().position;
         let mut records = first.copy.read_log(Epoch(0), start, 1).await;
         second.copy.append(records.remove(0));
-        second.copy.lead(Epoch(2));
-        second.copy.edit(0..7, 3);
+        if has_own_log {
+            second.copy.lead(Epoch(2));
+            second.copy.edit(0..7, 3);
+        }
         force(&mut first).await;
         if first_has_set {
             first.copy.withheld.lock().clear();
