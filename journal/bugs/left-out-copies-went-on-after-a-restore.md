@@ -16,3 +16,7 @@ The operator cannot choose their mail, and forcing's report does not count it, a
 **What to do.** After such a forcing, keep the nodes that were left out stopped until the database is online, or start all nodes together.
 
 **Test.** `copies_that_a_forgotten_forcing_left_out_do_not_go_on_by_themselves`, expected to fail. Its control is `copies_that_a_forgotten_forcing_left_out_yield_if_all_start_together`.
+
+**Open, and new with that wait.** Found by its tester, in session 4. A backup of etcd from during the wait brings `forked` back. And if etcd goes back unseen to before an ordinary forcing, copies that have moved since
+count as left out. Each needs a needless forcing, and loses no mail, so the fix stays. Dropping the mark once a copy is a timeline beyond the record was not tried, for lack of time.
+`a_backup_from_during_that_wait_does_not_bring_it_back` shows the first, and is expected to fail.

@@ -9,3 +9,5 @@
 **Cost.** A folder with just 26 is named too. A keyword beyond those that the user has removed since the last pass over IMAP stays.
 
 **Test.** `keywords_that_a_maildir_cannot_name_are_reported_and_not_removed`.
+
+**Open.** Those keywords still do not arrive from files alone, and the report's last word is `identical`. Reading Dovecot's index was not tried. `keywords_that_a_maildir_cannot_name_are_migrated` is expected to fail.

@@ -17,3 +17,6 @@ Tests: `mail_is_not_redirected_to_where_the_mail_server_would_bounce_it`, `a_del
 
 **What the flag still does.** Postfix bounces a ring that an alias or another site closes. Candor can't know where such an address leads, and is not offered the message again. The sender is told.
 That was reasoned, and not run with Postfix. `mail_is_not_redirected_to_an_alias_for_which_the_mail_server_would_bounce_it` is expected to fail.
+
+**Open, and new with that second fix.** Found by its tester, in session 4. A loop fails the whole script, so a team address that redirects to all members passes a member's own forwarded mail to none, and keeps it.
+Before, a ring's mail was bounced, which is worse, so the fix stays. Dropping only that redirect was not tried, for lack of time. `a_redirect_that_would_bounce_cancels_no_other` is expected to fail.

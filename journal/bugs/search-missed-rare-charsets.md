@@ -15,3 +15,5 @@ A word labelled `us-ascii` is read as UTF-8 if it is valid as that. A search als
 
 **Tests.** `charsets_are_known_by_their_other_names_too`, `charsets_that_the_libraries_lack_are_decoded`, `utf_32_is_decoded_in_either_order`
 and `a_name_is_found_in_an_encoded_word_with_a_bare_comma`. The tester's script now gets Dovecot's answer in all of its 17 cases.
+
+`korean_in_iso_2022_jp_2_is_decoded` is expected to fail. UTF-8 that is labelled as one of the newly known charsets was found before, and is now read by its label.

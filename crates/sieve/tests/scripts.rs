@@ -150,6 +150,20 @@ fn mail_is_not_redirected_to_an_alias_for_which_the_mail_server_would_bounce_it(
     assert!(outcome.is_err(), "it will bounce");
 }
 
+// Known issue, expected to fail: a loop fails the whole script, so the message is only kept.
+#[test]
+#[should_panic(expected = "Cy gets none")]
+fn a_redirect_that_would_bounce_cancels_no_other() {
+    let noted = "Delivered-To: ann@a.test\r\nReceived: by a (Postfix) with ESMTP\r\n";
+    let content = format!("{noted}Delivered-To: bob@a.test\r\n{LETTER}");
+    let outcome = run(
+        r#"redirect "bob@a.test"; redirect "cy@a.test";"#,
+        "",
+        &content,
+    );
+    assert!(outcome.is_ok(), "Cy gets none");
+}
+
 #[test]
 fn a_delivery_that_the_mail_server_noted_too_counts_once() {
     let after = |earlier: &[&str]| {

@@ -108,6 +108,16 @@ fn charsets_are_known_by_their_other_names_too() {
     }
 }
 
+// Known issue, expected to fail: only its Japanese text is decoded.
+#[test]
+#[should_panic(expected = "it is missed")]
+fn korean_in_iso_2022_jp_2_is_decoded() {
+    assert!(
+        is_decoded("ISO-2022-JP-2", "GyQoQ0dRGyhC", "한"),
+        "it is missed"
+    );
+}
+
 #[test]
 fn charsets_that_the_libraries_lack_are_decoded() {
     for (charset, base64, text) in [

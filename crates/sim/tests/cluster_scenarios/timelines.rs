@@ -143,8 +143,8 @@ fn start_after_a_forgotten_forcing(release: Option<Sabotage>, starts_all: bool) 
     assert!(!cluster.run_until(15 * SECOND, is_back), "they go on");
 }
 
-#[test]
-fn mail_that_left_out_copies_took_after_a_restore_is_set_aside_only_on_an_order() {
+/// The coordinator is backed up during the wait.
+fn force_after_left_out_copies_went_on() -> Cluster {
     let mut cluster = Cluster::calm_with_spare_nodes_and_operator(0);
     let [named, one, other] = force_the_copies_that_were_rebuilt(&mut cluster);
     [one, other].into_iter().for_each(|node| cluster.kill(node));
@@ -166,8 +166,28 @@ fn mail_that_left_out_copies_took_after_a_restore_is_set_aside_only_on_an_order(
         "set aside"
     );
     let loss = cluster.loss().expect("it waits");
+    cluster.back_up_coordinator();
     cluster.force(&loss);
     assert!(cluster.run_until(15 * SECOND, |it| serves(it, one)));
+    cluster
+}
+
+#[test]
+fn mail_that_left_out_copies_took_after_a_restore_is_set_aside_only_on_an_order() {
+    force_after_left_out_copies_went_on();
+}
+
+// Known issue, expected to fail: the backup brings the record's `forked` back.
+#[test]
+#[should_panic(expected = "it waits again")]
+fn a_backup_from_during_that_wait_does_not_bring_it_back() {
+    let mut cluster = force_after_left_out_copies_went_on();
+    cluster.run_for(10 * SECOND);
+    MACHINES.into_iter().for_each(|node| cluster.kill(node));
+    cluster.restore_coordinator_visibly();
+    MACHINES.into_iter().for_each(|node| cluster.start(node));
+    let serves = cluster.run_until(30 * SECOND, |it| it.active().is_some());
+    assert!(serves || !cluster.assignment().forked, "it waits again");
 }
 
 #[test]

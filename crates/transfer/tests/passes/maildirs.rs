@@ -220,6 +220,21 @@ async fn keywords_that_a_maildir_cannot_name_are_reported_and_not_removed() {
     }
 }
 
+// Known issue, expected to fail: Dovecot has the further ones in its index alone.
+#[tokio::test]
+#[should_panic(expected = "they were dropped")]
+async fn keywords_that_a_maildir_cannot_name_are_migrated() {
+    let (server, target) = (Store::new(), Store::new());
+    (0..30).for_each(|it| server.append(INBOX, 0, vec![format!("k{it}")]));
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("Maildir");
+    (export(&mut server.account(), &path, &Progress::default()).await).unwrap();
+    pass(&mut MaildirSource::new(path), &target).await.unwrap();
+    let messages = &target.listings().await[0].1.messages;
+    let has_all = messages.iter().all(|it| it.flags.keywords.len() == 1);
+    assert!(has_all, "they were dropped");
+}
+
 #[tokio::test]
 async fn a_pass_over_the_files_raises_the_modseqs_that_came_from_their_server() {
     let server = Store::new();
