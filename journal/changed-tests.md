@@ -185,4 +185,4 @@ These four mends were made by the one who checked. A third person has since chec
 | `a_segment_that_writers_wait_for_takes_few_requests…`, new in session 4, allows 13 requests where it first allowed 10 | Its fix [was halved to save memory](bugs/writers-waited-for-a-slow-segment.md). Checked by another: it is looser by that much. Without the fix there are 19 |
 | `the_files_that_a_move_left_under_the_mount_point…` no longer sleeps, and adds a node that sees the copy first. `a_node_that_knows_no_archive_takes_none…` also refuses a time 8 ms off | The archive is now told by a file in it, and by the very same time. Checked by another: both are stricter |
 | `a_folder_does_not_get_back_a_use_that_another_has_now` gives the folder two uses | Checked by another: stricter. Both old outcomes remain, and a partial overlap is added |
-| `mail_that_left_out_copies_took_after_a_restore…` shares its steps with a new test, and saves a backup of etcd among them. `a_forcing_of_a_copy_that_the_last_left_out…` has two more cases | The same faults and assertions. Not checked by another |
+| `mail_that_left_out_copies_took_after_a_restore…` shares its steps with a new test, and saves a backup of etcd among them. `a_forcing_of_a_copy_that_the_last_left_out…` has two more cases | The same faults and assertions. Checked by another: both are as strict |
