@@ -26,7 +26,7 @@ xxh3.restype, xxh3.argtypes = Hash, [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_
 
 
 def checksum(record):
-    """By crates/store/src/envelope.rs. It takes no secret."""
+    """By crates/storage/store/src/envelope.rs. It takes no secret."""
     format, seed = struct.unpack_from("<IQ", record, 20)
     digest = xxh3(record[16:], len(record) - 16, seed if format >= 3 else 0)
     return struct.pack("<QQ", digest.low, digest.high)

@@ -1,0 +1,168 @@
+//! `candor archive`, and the archive's part of `candor status`.
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use candor_admin_api::status::ClusterStatus;
+use candor_archive::{Bucket, History, UnixMs, Verification};
+use candor_cluster::StorageSecret;
+use candor_config::{check_archive_url, read_archive_key};
+use candor_disk::DatabaseId;
+use candor_process::say;
+use candor_store::Identity;
+
+use super::client::Target;
+use super::words::count;
+
+const LAG_WARNING_MS: u64 = 10_000;
+const EXIT_CODES: &str = "Exit codes:
+  0  every database's latest state can be restored, perhaps after replacements
+  1  the archive could not be read
+  2  bad usage
+  3  some database's latest state cannot be restored";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Wait until all that has been saved could be restored from the archive alone
+    Flush,
+    /// Go on archiving after the peer_secret has changed. Never run this in a copy of a cluster
+    Claim,
+    /// Read the whole archive back, name what is damaged, and replace that from the copies
+    #[command(after_help = EXIT_CODES)]
+    Verify {
+        /// Read this archive directly, with no cluster. Nothing is replaced
+        #[arg(long, value_name = "URL", value_parser = check_archive_url)]
+        from: Option<String>,
+        #[command(flatten)]
+        source: Source,
+    },
+}
+
+/// What it takes, beside its URL, to open an archive.
+#[derive(clap::Args)]
+pub struct Source {
+    /// The file with the archive's key
+    #[arg(long, value_name = "FILE", env = "CANDOR_ARCHIVE_KEY_FILE")]
+    #[arg(visible_alias = "key")]
+    archive_key: Option<PathBuf>,
+    /// The id of the cluster whose history is meant [default: the one that served at the time]
+    #[arg(long, value_name = "ID")]
+    history: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the latest state of {} cannot be restored from the archive", count(*.0, "database"))]
+pub struct ArchiveDamaged(u64);
+
+impl Source {
+    pub async fn open(&self, url: &str, at: UnixMs) -> anyhow::Result<History> {
+        let key = read_archive_key(self.archive_key.as_deref())?;
+        Ok(History::choose(Bucket::open(url)?, key, self.history.as_deref(), at).await?)
+    }
+}
+
+pub fn archived_identity(history: &History, database: DatabaseId) -> Identity {
+    let cluster = history.description();
+    StorageSecret(cluster.storage_secret).identity_in(cluster.cluster_id, database)
+}
+
+impl Command {
+    pub async fn run(self, target: &Target) -> anyhow::Result<()> {
+        let mut damaged = 0;
+        match self {
+            Self::Flush => {
+                let _: serde_json::Value =
+                    target.client()?.run_chore(&["archive", "flush"]).await?;
+                say("the archive has all that was saved");
+            }
+            Self::Claim => {
+                let _: serde_json::Value =
+                    target.client()?.run_chore(&["archive", "claim"]).await?;
+                say("the archive is now this cluster's");
+            }
+            Self::Verify {
+                from: Some(url),
+                source,
+            } => {
+                let history = source.open(&url, UnixMs::LATEST).await?;
+                for id in (0..history.description().databases).map(DatabaseId) {
+                    let found = history.audit(id, archived_identity(&history, id)).await?;
+                    let verification = Verification {
+                        is_latest_whole: found.is_latest_whole,
+                        found,
+                    };
+                    damaged += u64::from(!tell(id, &verification));
+                }
+            }
+            Self::Verify { from: None, .. } => {
+                let client = target.client()?;
+                let status: ClusterStatus = client.read(&["status"], &()).await?;
+                for id in status.databases.iter().map(|database| database.id) {
+                    let path = ["databases", &id.to_string(), "archive", "verify"];
+                    damaged += u64::from(!tell(id, &client.run_chore(&path).await?));
+                }
+            }
+        }
+        anyhow::ensure!(damaged == 0, ArchiveDamaged(damaged));
+        Ok(())
+    }
+}
+
+/// Returns whether the latest state can be restored.
+fn tell(database: DatabaseId, verification: &Verification) -> bool {
+    let Verification {
+        found,
+        is_latest_whole,
+    } = verification;
+    let verdict = match (
+        found.is_latest_whole,
+        is_latest_whole,
+        found.damaged_objects,
+    ) {
+        (true, true, 0) => "all are whole",
+        (true, true, _) => "the latest state is whole, but earlier ones may not be",
+        (false, true, _) => {
+            "the latest state has been uploaded again, but earlier ones may be lost"
+        }
+        (_, false, _) => "THE LATEST STATE CANNOT BE RESTORED",
+    };
+    say(format_args!(
+        "database {database}: {} of {}, {} damaged; {verdict}",
+        count(found.objects, "object"),
+        ByteSize(found.bytes),
+        found.damaged_objects
+    ));
+    (found.damaged.iter()).for_each(|damaged| say(format_args!("  {damaged}")));
+    *is_latest_whole
+}
+
+pub fn notes(status: &ClusterStatus) -> Vec<String> {
+    let Some(archive) = &status.archive else {
+        return Vec::new();
+    };
+    let lag_ms = archive.databases.iter().map(|it| it.status.lag_ms).max();
+    let seconds = |ms: u64| ms as f64 / 1000.0;
+    let mut notes = Vec::from_iter(lag_ms.map(|it| {
+        format!(
+            "The archive at {} is {:.1} s behind.",
+            archive.url,
+            seconds(it)
+        )
+    }));
+    for id in status.databases.iter().map(|database| database.id) {
+        let archived = archive.databases.iter().find(|it| it.id == id);
+        let trouble = match archived.map(|it| &it.status) {
+            None => "no copy uploads it".to_owned(),
+            Some(it) => match &it.problem {
+                Some(problem) => problem.clone(),
+                None if !it.is_restorable => "a page set must be finished first".to_owned(),
+                None if it.lag_ms > LAG_WARNING_MS => format!("{} to go", ByteSize(it.lag_bytes)),
+                None => continue,
+            },
+        };
+        notes.push(format!(
+            "Database {id} is NOT UP TO DATE IN THE ARCHIVE: {trouble}."
+        ));
+    }
+    notes
+}

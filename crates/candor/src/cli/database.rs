@@ -1,0 +1,208 @@
+//! `candor database`.
+
+use anyhow::{bail, ensure};
+use bytesize::ByteSize;
+use candor_admin_api::force::{ForceActivate, ForceReport};
+use candor_admin_api::status::{ClusterStatus, DatabaseState};
+use candor_process::say;
+use futures_util::{StreamExt, stream};
+use jiff::Timestamp;
+
+use super::client::Client;
+use super::words::{count, name_nodes};
+
+const FORCED_AT_ONCE: usize = 16;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Move one of a database's copies to another node, while mail flows
+    Move(super::moves::Arguments),
+    /// Bring a waiting database online without the copies that it waits for. Mail may be lost
+    ForceActivate {
+        /// The databases' numbers
+        #[arg(value_name = "DATABASE", required_unless_present = "all")]
+        databases: Vec<u32>,
+        /// Every database that waits
+        #[arg(long, conflicts_with = "databases")]
+        all: bool,
+        /// Do it. Without this, the command shows what would be given up, and exits with 1
+        // Brings a waiting database online. Off, since the missing copies may have newer mail. Give
+        // it once they are gone for good. The gain is the wait that it ends, and was not measured:
+        // journal/forced-activation.md.
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+    /// Say that no account is missing after a forced activation or a restore. Until then, mail for
+    /// unknown addresses gets "try again" and does not bounce
+    ConfirmAccounts {
+        /// The databases' numbers
+        #[arg(value_name = "DATABASE", required_unless_present = "all")]
+        databases: Vec<u32>,
+        /// Every database that awaits this
+        #[arg(long, conflicts_with = "databases")]
+        all: bool,
+    },
+    /// Give up the accounts that a lost page lists, with all their mail, so that they can be made again
+    GiveUpAccounts {
+        /// The database's number
+        database: u32,
+        /// Do it. Without this, the command shows their range of addresses, and exits with 1
+        // Lets those addresses be used again. Off, since a source of the lost page may still
+        // return. Give it once none can. Nothing was measured:
+        // journal/bugs/nothing-gave-up-a-lost-list-of-accounts.md.
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+impl Command {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        let (mut databases, all, accept_data_loss) = match self {
+            Self::Move(arguments) => return arguments.run(client).await,
+            Self::ConfirmAccounts { databases, .. } => {
+                return super::doubt::confirm(client, databases).await;
+            }
+            Self::GiveUpAccounts {
+                database,
+                accept_data_loss,
+            } => {
+                return super::quarantine::give_up_accounts(client, database, accept_data_loss)
+                    .await;
+            }
+            Self::ForceActivate {
+                databases,
+                all,
+                accept_data_loss,
+            } => (databases, all, accept_data_loss),
+        };
+        if all {
+            let status: ClusterStatus = client.read(&["status"], &()).await?;
+            databases = waiting(&status).collect();
+            ensure!(
+                !databases.is_empty(),
+                "no database waits. Nothing was changed"
+            );
+        }
+        let force = async |id: u32| {
+            let path = ["databases", &id.to_string(), "force-activate"];
+            (client.run_chore_with(&path, &ForceActivate { accept_data_loss })).await
+        };
+        let mut reports = stream::iter(databases).map(force).buffered(FORCED_AT_ONCE);
+        let mut failures = Vec::new();
+        while let Some(report) = reports.next().await {
+            match report {
+                Ok(report) => say(render(&report)),
+                Err(error) => failures.push(format!("{error:#}")),
+            }
+        }
+        if !failures.is_empty() {
+            bail!(failures.join("\n"));
+        }
+        ensure!(
+            accept_data_loss,
+            "nothing was changed. If the missing data cannot be brought back, run this again with \
+             --accept-data-loss"
+        );
+        Ok(())
+    }
+}
+
+fn waiting(status: &ClusterStatus) -> impl Iterator<Item = u32> {
+    let databases = status.databases.iter();
+    databases.filter_map(|it| (it.state == DatabaseState::Waiting).then_some(it.id.0))
+}
+
+fn render(report: &ForceReport) -> String {
+    let (id, loss) = (report.database, &report.loss);
+    let mut lines = vec![
+        format!("Database {id} waits: {}.", report.reason),
+        format!("  Answering: {}", name_nodes(&loss.answering)),
+    ];
+    if !loss.missing.is_empty() {
+        lines.push(format!("  Missing: {}", name_nodes(&loss.missing)));
+    }
+    lines.push(format!(
+        "  The best log ends at {}, in epoch {}.",
+        loss.kept, loss.kept_epoch
+    ));
+    if loss.published_epoch > loss.kept_epoch {
+        lines.push(format!(
+            "  All mail of later epochs, up to {}, is lost.",
+            loss.published_epoch
+        ));
+    }
+    lines.push(match loss.known_commit - loss.kept {
+        0 => "  No later commit is known, but there may be some.".to_owned(),
+        bytes => format!(
+            "  The highest known commit is at {}, so at least {} of committed log is lost.",
+            loss.known_commit,
+            ByteSize(bytes)
+        ),
+    });
+    let noted_at = i64::try_from(loss.noted.unix_seconds)
+        .ok()
+        .filter(|&at| at > 0);
+    lines.push(match noted_at.and_then(|at| Timestamp::from_second(at).ok()) {
+        Some(at) => format!(
+            "  The coordinator last noted a commit at {}, on {at}. It knows nothing of later mail.",
+            loss.noted.position
+        ),
+        None if loss.noted.position.0 > 0 => {
+            format!("  The coordinator last noted a commit at {}, long ago.", loss.noted.position)
+        }
+        None => "  The coordinator has no note of any commit.".to_owned(),
+    });
+    if let Some(swap) = loss.brings_in {
+        lines.push(format!(
+            "  The new copy on node {} has the best log, and replaces the one on node {}.",
+            swap.joining, swap.leaving
+        ));
+    }
+    if loss.lacks_pages {
+        lines.push(
+            "  The best copy lacks pages. Mailboxes that need them may stay read-only.".into(),
+        );
+    }
+    lines.push("  Every folder gets a new UIDVALIDITY, so mail apps download it again.".to_owned());
+    if let Some(done) = &report.activated {
+        let evidence = done.evidence.iter();
+        lines.extend(evidence.map(|(node, path)| format!("  Node {node} has kept {path}")));
+        lines.push(format!(
+            "Database {id} is online on node {}, in epoch {}.",
+            done.active, done.epoch
+        ));
+        lines.push(super::doubt::ADVICE.to_owned());
+    }
+    lines.join("\n") + "\n"
+}
+
+/// For `candor status`.
+pub fn notes(status: &ClusterStatus) -> Vec<String> {
+    let mut notes = Vec::new();
+    let waiting = waiting(status).count() as u64;
+    if waiting > 0 && status.coordinator_reachable {
+        notes.push(format!(
+            "If what is missing is gone for good, `candor database force-activate --all` shows \
+             what {} would give up to go on.",
+            count(waiting, "database")
+        ));
+    }
+    for database in &status.databases {
+        for copy in &database.copies {
+            let place = format!("ALARM: database {}, on node {}", database.id, copy.node);
+            if copy.diverged {
+                notes.push(format!(
+                    "{place}: the copy holds changes that the database does not. It is set aside \
+                     once it has no page that the active lacks, and the third copy agrees."
+                ));
+            }
+            notes.extend(copy.set_aside.iter().map(|path| {
+                format!(
+                    "{place}: {path} may hold mail that the database gave up. See `candor \
+                     incidents`, then move it elsewhere."
+                )
+            }));
+        }
+    }
+    notes
+}

@@ -1,0 +1,200 @@
+//! `candor init`.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use candor_config::certificates;
+use candor_config::{
+    COPIES, Cluster, Config, CoordinatorChoice, DEFAULT_CACHE_MIB, Delivery, Etcd, EtcdPaths,
+    FleetSettings, Keys, Limits, Listen, Logins, Member, Proxies, Security, check_etcd_url,
+    check_rack_name, number_racks,
+};
+use candor_process::files;
+use candor_process::say;
+use candor_replica::{NodeId, RepairSettings};
+use reqwest::Url;
+
+const DEFAULT_PORT: u16 = 11000;
+/// Where mail apps look for ManageSieve. Further nodes of the same host take the ports after it.
+const SIEVE_PORT: u16 = 4190;
+const LOG_MIB: u64 = 256;
+const DATABASES_PER_HOST: usize = 4;
+const EXAMPLE: &str = "Example:\n  \
+    candor init mail1 mail2 mail3 --etcd http://etcd1:2379 --lmtp-networks 10.0.1.0/24";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Options {
+    /// Three or more hosts. IMAP, LMTP, admin, peers and IMAPS get five ports, from PORT (11000) up.
+    /// ManageSieve gets 4190.
+    /// Give each a rack, or none: no two copies of a database share a rack
+    #[arg(required = true, value_name = "HOST[:PORT][=RACK]")]
+    #[arg(value_delimiter = ',', value_parser = parse_host)]
+    hosts: Vec<Host>,
+    /// The client URLs of etcd
+    #[arg(long, required = true, value_name = "URL,..")]
+    #[arg(value_delimiter = ',', value_parser = check_etcd_url)]
+    etcd: Vec<String>,
+    #[command(flatten)]
+    etcd_paths: EtcdPaths,
+    /// How many databases to spread the accounts over. It cannot change later [default: 4 a host]
+    #[arg(long)]
+    databases: Option<u32>,
+    /// Node N keeps its mail in this folder's `nodeN`
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/candor")]
+    data_dir: PathBuf,
+    /// Where to write the CA, admin.token, and node1.toml with its folder node1-tls, and so on
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+    #[command(flatten)]
+    security: Security,
+    #[command(flatten)]
+    fleet: FleetSettings,
+    #[command(flatten)]
+    archive: candor_config::ArchiveOptions,
+}
+
+#[derive(Clone)]
+pub struct Host {
+    name: String,
+    pub listen: Listen,
+    rack: Option<String>,
+}
+
+pub fn run(options: Options) -> anyhow::Result<()> {
+    let hosts: Vec<_> = (1..).map(NodeId).zip(&options.hosts).collect();
+    if hosts.len() < COPIES {
+        bail!("a cluster needs at least {COPIES} hosts, one for each copy of a database");
+    }
+    for (index, (_, host)) in hosts.iter().enumerate() {
+        if hosts[..index].iter().any(|(_, other)| host.overlaps(other)) {
+            bail!("{} is listed twice, with ports that overlap", host.name);
+        }
+    }
+    let racks: Vec<_> = (options.hosts.iter().filter_map(|it| it.rack.as_ref())).collect();
+    if ![0, hosts.len()].contains(&racks.len()) {
+        bail!("give every host a rack, or none");
+    }
+    let etcd = Etcd::new(options.etcd, &options.etcd_paths, &std::env::current_dir()?)?;
+    let archive = options.archive.table()?;
+    if archive.as_ref().is_some_and(|it| it.unencrypted) {
+        bail!("--archive needs --archive-key. Put that file at the same path on every host");
+    }
+    let cluster = Cluster {
+        keys: Keys::generate(),
+        token_hashes: Default::default(),
+        databases: (options.databases).unwrap_or((hosts.len() * DATABASES_PER_HOST) as u32),
+        log_mib: LOG_MIB,
+        first_racks: number_racks(racks),
+        fleet: options.fleet,
+        added: Default::default(),
+        coordinator: CoordinatorChoice::Etcd(etcd),
+        members: (hosts.iter().map(|(id, host)| (*id, host.member()))).collect(),
+    };
+    cluster.layout().validate()?;
+
+    let file_of = |node: NodeId| options.out.join(format!("node{node}.toml"));
+    let ca = certificates::authority_files(&options.out);
+    let files = hosts.iter().map(|(id, _)| file_of(*id));
+    let token = options.out.join("admin.token");
+    let mut files = files.chain([ca.key.clone(), ca.certificate.clone(), token.clone()]);
+    if let Some(file) = files.find(|file| file.exists()) {
+        let file = file.display();
+        bail!("{file} exists, and may hold a cluster's only keys; nothing was written");
+    }
+    std::fs::create_dir_all(&options.out)
+        .with_context(|| format!("cannot create {}", options.out.display()))?;
+    certificates::create_authority(&ca)?;
+    files::create_private(&token, &format!("{}\n", cluster.keys.admin_token))
+        .with_context(|| format!("cannot write {}", token.display()))?;
+    for (node, host) in hosts {
+        let folder = format!("node{node}-tls");
+        let earlier = options.hosts[..node.0 as usize - 1].iter();
+        let sieve_port = SIEVE_PORT + earlier.filter(|it| it.name == host.name).count() as u16;
+        let config = Config {
+            node,
+            data_dir: options.data_dir.join(format!("node{node}")),
+            cache_mib: DEFAULT_CACHE_MIB,
+            faulty_disks: false,
+            listen: Listen {
+                sieve: Some(SocketAddr::new(host.listen.imap.ip(), sieve_port)),
+                ..host.listen
+            },
+            tls: certificates::tls_files(Path::new(&folder)),
+            security: options.security.clone(),
+            limits: Limits::default(),
+            logins: Logins::default(),
+            auth: Default::default(),
+            delivery: Delivery::default(),
+            proxies: Proxies::default(),
+            repair: RepairSettings::default(),
+            archive: archive.clone(),
+            cluster: cluster.as_given_to(node),
+        };
+        certificates::equip(&config, &ca, &options.out.join(&folder), &[])?;
+        let file = file_of(node);
+        files::create_private(&file, &config.to_toml())
+            .with_context(|| format!("cannot write {}", file.display()))?;
+        say(format_args!(
+            "wrote {} and {folder} for {}",
+            file.display(),
+            host.name
+        ));
+    }
+    say(format_args!(
+        "\nCopy each file and its folder to its host, keeping them private, and run there:\n    \
+         candor node --config FILE\n\
+         Then, anywhere:\n    \
+         candor status --config FILE\n    \
+         candor user add you@example.org --config FILE\n\
+         Keep a copy of one file: stored mail cannot be read without its storage_secret.\n\
+         LMTP takes mail only from lmtp_networks, in each file.\n\
+         Keep {} off the nodes: only `candor certify` needs it.\n\
+         So too {}, which is for your scripts: a node's own token ends with its removal.\n\
+         Mail apps will not trust mail.pem until you replace it, and mail.key, with your own.",
+        ca.key.display(),
+        token.display()
+    ));
+    Ok(())
+}
+
+impl Host {
+    pub fn member(&self) -> Member {
+        Member {
+            rack: self.rack.clone(),
+            peer: format!("{}:{}", self.name, self.listen.peer.port()),
+            admin: format!("{}:{}", self.name, self.listen.admin.port()),
+        }
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        let distance = self.listen.imap.port().abs_diff(other.listen.imap.port());
+        self.name == other.name && distance <= Listen::PORTS
+    }
+}
+
+pub fn parse_host(text: &str) -> Result<Host, String> {
+    let (text, rack) = match text.split_once('=') {
+        Some((text, rack)) => (text, Some(check_rack_name(rack)?)),
+        None => (text, None),
+    };
+    let parse = || {
+        let url = Url::parse(&format!("candor://{text}")).ok()?;
+        let name = url.host_str().filter(|_| url.path().is_empty())?;
+        // What a name resolves to here says little about the host's own interfaces.
+        let ip: Option<IpAddr> = name.trim_matches(['[', ']']).parse().ok();
+        let port = url.port().unwrap_or(DEFAULT_PORT);
+        let ip = ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        Some(Host {
+            name: name.to_owned(),
+            rack,
+            listen: Listen {
+                imaps: Some(SocketAddr::new(ip, port.checked_add(Listen::PORTS)?)),
+                ..Listen::from_port(ip, port)?
+            },
+        })
+    };
+    parse()
+        .ok_or("expected a name or an IP address, and perhaps a port: mail1, 10.0.0.1:11000".into())
+}

@@ -1,0 +1,137 @@
+//! `candor node add` and `candor node remove`.
+
+use std::path::{Path, PathBuf, absolute};
+
+use anyhow::{Context, ensure};
+use candor_admin_api::members::{Added, Removal};
+use candor_config::certificates;
+use candor_config::{Config, Listen, TlsFiles};
+use candor_process::files;
+use candor_process::say;
+use candor_replica::NodeId;
+use candor_tls::{Authority, PairFiles};
+use reqwest::Method;
+
+use super::client::{Client, Target};
+use super::init::{Host, parse_host};
+use crate::dev::{DEFAULT_DIR, Manifest};
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  candor node add mail7=r2 --config node1.toml --ca-key ca.key")]
+pub struct Add {
+    /// The new host, as for `candor init`. Its other settings are those of --config
+    #[arg(value_name = "HOST[:PORT][=RACK]", value_parser = parse_host)]
+    host: Host,
+    /// The key of the cluster's CA. Its certificate lies beside it, ending in .pem
+    #[arg(long, value_name = "FILE")]
+    ca_key: Option<PathBuf>,
+    /// Where the node keeps its mail [default: `nodeN`, beside the folder that --config names]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Where to write nodeN.toml and nodeN-tls. With --dir, they go into that folder
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Add {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (model, dev_dir) = match self.target.config() {
+            Some(file) => (absolute(file)?, None),
+            None => {
+                let dir = absolute(self.target.dir().unwrap_or(DEFAULT_DIR.as_ref()))?;
+                let manifest = Manifest::load(&dir).context("give --config, or --dir")?;
+                let first = manifest.nodes.first().context("the cluster has no nodes")?;
+                (first.config.clone(), Some(dir))
+            }
+        };
+        let model = Config::load(&model)?;
+        let ca = match model.tls.node {
+            Some(_) => Some(self.authority(dev_dir.as_deref())?),
+            None => None,
+        };
+        let (client, member) = (self.target.client()?, self.host.member());
+        let answer = client.change(Method::POST, &["nodes"], &member).await?;
+        let Added { id, nodes, token } = answer.json().await?;
+
+        let name = format!("node{id}");
+        let (folder, file, tls, data_dir) = match dev_dir.map(|dir| dir.join(&name)) {
+            Some(it) => (
+                it.clone(),
+                "config.toml".into(),
+                "tls".into(),
+                it.join("data"),
+            ),
+            None => {
+                let (file, tls) = (format!("{name}.toml"), format!("{name}-tls"));
+                (self.out, file, tls, model.data_dir.with_file_name(&name))
+            }
+        };
+        let first = model.cluster.layout().nodes;
+        let mut config = Config {
+            node: id,
+            data_dir: self.data_dir.unwrap_or(data_dir),
+            listen: Listen {
+                imaps: self.host.listen.imaps.filter(|_| ca.is_some()),
+                ..self.host.listen
+            },
+            tls: (ca.as_ref()).map_or(TlsFiles::default(), |_| {
+                certificates::tls_files(Path::new(&tls))
+            }),
+            ..model
+        };
+        config.cluster.added = nodes
+            .keys()
+            .copied()
+            .filter(|it| !first.contains(it))
+            .collect();
+        config.cluster.members = nodes;
+        if let Some(token) = token {
+            config.cluster.keys.admin_token = token.admin_token;
+            config.cluster.token_hashes = token.token_hashes;
+        }
+        let file = folder.join(file);
+        let write = || {
+            ensure!(!file.exists(), "it exists");
+            std::fs::create_dir_all(&folder)?;
+            if let Some(ca) = &ca {
+                certificates::equip(&config, ca, &folder.join(&tls), &[])?;
+            }
+            anyhow::Ok(files::create_private(&file, &config.to_toml())?)
+        };
+        let file = file.display();
+        write()
+            .with_context(|| format!("node {id} is in the cluster, but {file} was not written"))?;
+        let with = ca.map_or(String::new(), |_| format!(", with its folder {tls},"));
+        say(format_args!(
+            "Node {id} is in the cluster. Put {file}{with} on its host, and run there:\n    \
+             candor node --config FILE\n\
+             It gets copies by `candor rebalance`, or when others are drained or rebuilt."
+        ));
+        Ok(())
+    }
+
+    /// Checked before the cluster is changed.
+    fn authority(&self, dev_dir: Option<&Path>) -> anyhow::Result<PairFiles> {
+        let given = self.ca_key.clone().map(|key| PairFiles {
+            certificate: key.with_extension("pem"),
+            key,
+        });
+        let files = given.or(dev_dir.map(certificates::authority_files));
+        let files = files.context("the node needs a certificate; give --ca-key")?;
+        Authority::load(&files)?;
+        Ok(files)
+    }
+}
+
+pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::Result<()> {
+    let path = ["nodes", &node.to_string()];
+    client.change(Method::DELETE, &path, &removal).await?;
+    say(format_args!(
+        "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
+         are. Its own config holds the cluster's secrets, so wipe that. If you cannot, change \
+         `peer_secret`, and `admin_token` too if other configs have the same: see docs/tls.md."
+    ));
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! `candor user salvage --accept-data-loss`: expunges the messages that the export found lost.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use candor_admin_api::quarantine::{AWAITS_SOURCES, once_sources_answer};
+use candor_admin_api::status::ClusterStatus;
+use candor_admin_api::users::User;
+use candor_mail::{Address, Answer, Change, Operation, Query, Refusal, Uid};
+use candor_process::say;
+use candor_protocol::MailService;
+
+use super::remote::Remote;
+use crate::cli::client::Client;
+use crate::cli::words::{count, name_nodes};
+
+/// A mailbox is held for a moment longer if it is still being searched for lost pages.
+const LOOKS: u32 = 20;
+const LOOK_AGAIN_DELAY: Duration = Duration::from_millis(250);
+const START_AFRESH: &str = "If its index has lost a page, and no node or archive that is down may \
+    have it, only the whole mailbox can be given up: \
+    `candor user delete`, `candor user add`, and `candor migrate` from this Maildir";
+
+pub async fn run(
+    client: &Client,
+    address: &Address,
+    lost: Vec<(String, Uid)>,
+    has_lost_index: bool,
+) -> anyhow::Result<()> {
+    ensure!(!has_lost_index, "nothing was given up. {START_AFRESH}");
+    let user: User = client.read(&["users", address.as_str()], &()).await?;
+    let status: ClusterStatus = client.read(&["status"], &()).await?;
+    let unasked = status.silent_sources(user.database);
+    ensure!(
+        lost.is_empty() || unasked.is_empty(),
+        "nothing was given up, since {} may have the lost pages. Start it, or replace and remove it",
+        name_nodes(&unasked)
+    );
+    let remote = Remote::new(client, 0);
+    for (folder, uid) in lost.iter().cloned() {
+        let name = format!("UID {} in {folder:?}", uid.0);
+        let change = Operation::Change(Change::GiveUp { folder, uid });
+        match once_sources_answer(|| remote.ask(address, change.clone())).await {
+            Err(Refusal::Unavailable) => {
+                bail!("cannot give up {name}. Most likely {AWAITS_SOURCES}. {START_AFRESH}")
+            }
+            answer => answer.with_context(|| format!("cannot give up {name}; try again"))?,
+        };
+        say(format_args!("GIVEN UP: {name}"));
+    }
+    let messages = count(lost.len() as u64, "message");
+    for _ in 0..LOOKS {
+        let answer = remote.ask(address, Operation::Query(Query::Quarantined));
+        if answer.await == Ok(Answer::Quarantined(false)) {
+            say(format_args!("gave up {messages}; {address} takes mail"));
+            return Ok(());
+        }
+        tokio::time::sleep(LOOK_AGAIN_DELAY).await;
+    }
+    bail!(
+        "gave up {messages}, but the mailbox is still read-only. Run this once more. {START_AFRESH}"
+    )
+}

@@ -1,0 +1,289 @@
+//! `candor migrate`. It reads the source itself, so no node sees the source's passwords.
+
+mod export;
+mod from;
+mod give_up;
+mod remote;
+mod report;
+mod salvage;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use candor_admin_api::status::ClusterStatus;
+use candor_mail::{Address, ModSeq};
+use candor_process::say;
+use candor_transfer::imap::{Credentials, ImapSource};
+use candor_transfer::maildir::MaildirSource;
+use candor_transfer::{
+    Account, Comparison, Excluded, Outcome, Pass, Progress, Source, Strictness, compare,
+};
+use tokio::task::JoinSet;
+
+use super::client::Target;
+use from::{Entry, Origin};
+use remote::Remote;
+use report::{Report, State, progress_bar, showing};
+
+pub use export::Export;
+pub use salvage::{PartlySalvaged, Salvage};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Run it again to resume, or to bring over what has changed. \
+                        docs/migration.md takes a whole site across."
+)]
+pub struct Options {
+    /// The account here, which must exist
+    #[arg(required_unless_present = "list", conflicts_with = "list")]
+    address: Option<Address>,
+    /// Many accounts, one a line: the address, then after tabs perhaps the source's user and password
+    #[arg(long, value_name = "FILE")]
+    list: Option<PathBuf>,
+    /// imap://HOST[:PORT], imaps://HOST[:PORT], or maildir:PATH with %u, %n and %d as in Dovecot
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// The user's name at the source [default: the address]
+    #[arg(long, value_name = "NAME", conflicts_with = "list")]
+    source_user: Option<String>,
+    /// The user's or the master user's. Without this, it is asked for, or read from standard input
+    #[arg(
+        long,
+        value_name = "PW",
+        env = "CANDOR_SOURCE_PASSWORD",
+        hide_env_values = true
+    )]
+    source_password: Option<String>,
+    /// Log in as this user of the source, on behalf of each account
+    #[arg(long, value_name = "NAME")]
+    master_user: Option<String>,
+    /// The CA of the source's certificate [default: this machine's CAs]. Implies --require-tls
+    #[arg(long, value_name = "FILE")]
+    source_ca: Option<PathBuf>,
+    /// Insist on STARTTLS even if the source is on this machine
+    // Protects the password in a tunnel that ends on this machine. Off, since other sources need
+    // TLS anyway, and a local one often has none. Give it if loopback leads elsewhere. Nothing was
+    // measured: journal/bugs/migrate-sent-passwords-in-the-clear.md.
+    #[arg(long)]
+    require_tls: bool,
+    /// Send the password and the mail in the clear if a source on another machine offers no STARTTLS
+    // Reaches a source that has no TLS. Off, since anyone on the path reads the password. Give it
+    // only on a trusted network. Nothing was measured:
+    // journal/bugs/migrate-sent-passwords-in-the-clear.md.
+    #[arg(long, conflicts_with_all = ["require_tls", "source_ca"])]
+    allow_cleartext: bool,
+    /// Take messages that are shorter than the source lists them, as some servers only estimate
+    // Lets a source with wrong sizes migrate. Off, since a message that was cut short would pass.
+    // Give it once you know that only the sizes are wrong. Nothing was measured:
+    // journal/bugs/packed-maildir-files-taken-for-mail.md.
+    #[arg(long)]
+    inexact_sizes: bool,
+    /// Leave out this folder and those under it. It may be given several times
+    #[arg(long, value_name = "FOLDER")]
+    exclude: Vec<String>,
+    /// How many accounts at once
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
+    parallel: u16,
+    /// Copy afresh the folders that can't catch up. Never one that has received mail here
+    // Gets a pass over a clash. Off, since it drops what was copied, and mail apps may fetch the
+    // folder again. Give it when a pass reports a folder that cannot catch up. Nothing was
+    // measured: journal/bugs/migrating-afresh-used-uids-again.md.
+    #[arg(long)]
+    replace: bool,
+    /// After --final, or if the source has lost most of its mail: expunge and delete here what the source lacks, though it may be the only copy
+    // Mirrors every deletion. Off, since a purged source would empty the only copy. Give it once
+    // you know that the user deleted that mail. Nothing was measured:
+    // journal/bugs/pass-after-cut-over-emptied-the-account.md.
+    #[arg(long)]
+    allow_deletions: bool,
+    /// No mail app has used these accounts here. Say so to keep UIDVALIDITYs after a forced activation, a restore, or deletions by an earlier release
+    // Spares mail apps a download of each folder (not measured). Off, since an app that did see
+    // these UIDs would miss mail. Give it only after trials that no user saw:
+    // journal/bugs/forgotten-migrations-used-uids-again.md.
+    #[arg(long)]
+    never_served: bool,
+    /// Compare every byte at the end, not only UIDs, flags, dates and sizes
+    // Finds bytes that differ at an equal size. Off, since it reads all mail again on both sides;
+    // that time was not measured by itself. Give it before the source is given up. See
+    // journal/mailbox-transfer.md.
+    #[arg(long)]
+    compare_content: bool,
+    /// For the cut-over: also fail if an account has changed at the source meanwhile. Later passes only add
+    // Keeps later passes from deleting mail. Off, since earlier passes must follow a source that is
+    // in use. Give it at the cut-over. Nothing was measured:
+    // journal/bugs/pass-after-cut-over-emptied-the-account.md.
+    #[arg(long = "final")]
+    is_final: bool,
+    /// Print each account's report as a line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+struct Migration {
+    options: Options,
+    origin: Origin,
+    progress: Progress,
+}
+
+pub async fn run(mut options: Options) -> anyhow::Result<()> {
+    let origin = Origin::parse(
+        &options.from,
+        options.source_ca.as_deref(),
+        options.require_tls,
+        options.allow_cleartext,
+    )?;
+    let (entries, client) = (options.entries()?, options.target.client()?);
+    let lacks_password = entries.iter().any(|it| it.password.is_none());
+    match &origin {
+        Origin::Imap(_) if options.source_password.is_none() && lacks_password => {
+            options.source_password = Some(from::ask_for_password()?);
+        }
+        Origin::Maildir(pattern) if entries.len() > 1 => {
+            let paths = entries.iter().map(|it| it.maildir(pattern));
+            if std::collections::HashSet::<PathBuf>::from_iter(paths).len() < entries.len() {
+                bail!("two accounts would get the same Maildir; put %u, or %n and %d, in its path");
+            }
+        }
+        _ => {}
+    }
+    let _: ClusterStatus = client.read(&["status"], &()).await?;
+    let migration = Arc::new(Migration {
+        options,
+        origin,
+        progress: Progress::default(),
+    });
+    let (options, bar, started) = (&migration.options, progress_bar(), Instant::now());
+    let (all, mut states, mut bytes) = (entries.len(), Vec::new(), 0u64);
+    let work = async {
+        let (mut waiting, mut running) = (entries.into_iter().enumerate(), JoinSet::new());
+        loop {
+            bar.set_message(format!("({} of {all} accounts done)", states.len()));
+            for (turn, entry) in
+                (waiting.by_ref()).take(usize::from(options.parallel) - running.len())
+            {
+                let account = remote::account(&client, turn, entry.address.clone());
+                let migration = migration.clone();
+                running.spawn(async move {
+                    let result = migration.migrate(&entry, account).await;
+                    Report::new(entry.address.to_string(), result)
+                });
+            }
+            let Some(report) = running.join_next().await.transpose()? else {
+                return anyhow::Ok(());
+            };
+            let line = match options.json {
+                true => serde_json::to_string(&report)?,
+                false => report.to_string(),
+            };
+            bar.suspend(|| say(line));
+            bytes = bytes.saturating_add(report.copied_bytes);
+            states.push(report.state);
+        }
+    };
+    showing(&bar, &migration.progress, work).await?;
+
+    let count = |state| states.iter().filter(|&&it| it == state).count();
+    let [identical, behind, failed] = [State::Identical, State::Behind, State::Failed].map(count);
+    let (seconds, copied) = (
+        started.elapsed().as_secs_f64(),
+        ByteSize(bytes).display().si(),
+    );
+    if !options.json {
+        say(format_args!(
+            "identical: {identical}, behind: {behind}, failed: {failed}; \
+             copied {copied} in {seconds:.1} s ({:.1} MB/s)",
+            bytes as f64 / 1e6 / seconds
+        ));
+    }
+    eprintln!("Sieve scripts, ACLs and METADATA are not copied: docs/migration.md");
+    if failed > 0 {
+        bail!(
+            "{failed} of {all} accounts failed. A folder that is not whole answers \"try again\" \
+             until the same command has been run again"
+        );
+    }
+    if behind > 0 && options.is_final {
+        bail!(
+            "{behind} of {all} accounts are still in use at the source; stop that, and run again"
+        );
+    }
+    Ok(())
+}
+
+impl Options {
+    fn entries(&self) -> anyhow::Result<Vec<Entry>> {
+        if let Some(file) = &self.list {
+            let text = std::fs::read_to_string(file).map_err(anyhow::Error::from);
+            let entries = text.and_then(|text| from::parse_list(&text));
+            return entries.with_context(|| format!("cannot read {}", file.display()));
+        }
+        let entry = |address: &Address| Entry {
+            address: address.clone(),
+            source_user: (self.source_user.clone()).unwrap_or_else(|| address.to_string()),
+            password: None,
+        };
+        Ok(self.address.iter().map(entry).collect())
+    }
+}
+
+impl Migration {
+    async fn migrate(
+        &self,
+        entry: &Entry,
+        account: Account<Remote>,
+    ) -> candor_transfer::Result<(Outcome, Comparison)> {
+        let excluded = Excluded(self.options.exclude.clone());
+        let server = match &self.origin {
+            Origin::Imap(server) => server,
+            Origin::Maildir(pattern) => {
+                let mut source = MaildirSource::new(entry.maildir(pattern));
+                source.excluded = excluded;
+                source.has_inexact_sizes = self.options.inexact_sizes;
+                return self.copy(&mut source, account).await;
+            }
+        };
+        let password = (entry.password.as_ref()).or(self.options.source_password.as_ref());
+        let credentials = Credentials {
+            user: entry.source_user.clone(),
+            master_user: self.options.master_user.clone(),
+            password: password.cloned().unwrap_or_default(),
+        };
+        let mut source = ImapSource::connect(server, &credentials).await?;
+        source.excluded = excluded;
+        source.has_inexact_sizes = self.options.inexact_sizes;
+        let both = self.copy(&mut source, account).await?;
+        source.log_out().await;
+        Ok(both)
+    }
+
+    async fn copy(
+        &self,
+        source: &mut impl Source,
+        mut account: Account<Remote>,
+    ) -> candor_transfer::Result<(Outcome, Comparison)> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let pass = Pass {
+            may_replace: self.options.replace,
+            may_delete: self.options.allow_deletions,
+            is_vouched_for: self.options.never_served,
+            first_modseq: ModSeq(now.as_millis() as u64),
+            progress: &self.progress,
+        };
+        let outcome = pass.run(source, &account).await?;
+        let strictness = Strictness {
+            reads_all: self.options.compare_content,
+            copy_is_maildir: false,
+        };
+        let comparison = compare(source, &mut account, &outcome, strictness).await?;
+        if self.options.is_final && comparison.differences.is_empty() {
+            account.cut_over().await?;
+        }
+        Ok((outcome, comparison))
+    }
+}

@@ -1,0 +1,55 @@
+//! The cluster's mail, through the admin API.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use candor_admin_api::transfer::MEDIA_TYPE;
+use candor_mail::{Address, Answer, Refusal, Reply, Request};
+use candor_protocol::MailService;
+use candor_transfer::Account;
+use tokio::sync::Semaphore;
+
+use crate::cli::client::{Client, Rejection};
+
+/// A quarter of the connections that one node's admin port takes, so that others still get in.
+static REQUESTS: Semaphore = Semaphore::const_new(64);
+
+#[derive(Clone)]
+pub struct Remote {
+    client: Arc<Client>,
+    /// The place of the node that is asked first. It moves on when that one fails.
+    turn: Arc<AtomicUsize>,
+}
+
+/// Accounts with different `turn`s prefer different nodes.
+pub fn account(client: &Client, turn: usize, address: Address) -> Account<Remote> {
+    Account::new(Remote::new(client, turn), address)
+}
+
+impl Remote {
+    pub fn new(client: &Client, turn: usize) -> Self {
+        let (client, turn) = (Arc::new(client.starting_at(turn)), Arc::default());
+        Self { client, turn }
+    }
+}
+
+impl MailService for Remote {
+    async fn call(&self, request: Request) -> Result<Reply, Refusal> {
+        let body = postcard::to_stdvec(&request.operation).expect("a call can be encoded");
+        let path = ["users", request.account.as_str(), "transfer"];
+        let _permit = REQUESTS.acquire().await;
+        let turn = self.turn.load(Relaxed);
+        let client = self.client.starting_at(turn);
+        let answer = client.exchange(&path, MEDIA_TYPE, body).await;
+        let answer = answer.map_err(|error| match error.downcast::<Rejection>() {
+            Ok(it) if it.code.is_client_error() => Refusal::Invalid(it.to_string()),
+            _ => {
+                self.turn.fetch_max(turn + 1, Relaxed);
+                Refusal::Unavailable
+            }
+        })?;
+        let answer: Result<Answer, Refusal> = postcard::from_bytes(&answer)
+            .map_err(|_| Refusal::Invalid("the node's answer can't be decoded".into()))?;
+        Ok(Reply::new(answer?, None))
+    }
+}

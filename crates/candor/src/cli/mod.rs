@@ -1,0 +1,239 @@
+//! The command line.
+
+mod app_password;
+pub mod archive;
+mod certify;
+pub mod client;
+mod coordinator;
+mod database;
+mod disks;
+mod doubt;
+mod fault;
+mod fleet;
+mod import;
+mod incidents;
+mod init;
+mod members;
+pub mod migrate;
+mod moves;
+mod node;
+mod quarantine;
+pub mod restore;
+pub mod status;
+mod user;
+pub mod verify;
+pub mod words;
+
+use std::path::PathBuf;
+
+use candor_admin_api::incidents::DEFAULT_LIMIT;
+use candor_admin_api::status::DatabaseStatus;
+use candor_admin_api::switchover::Switchover;
+use candor_host::MAX_INCIDENTS;
+use candor_process::say;
+use candor_replica::NodeId;
+use candor_server as server;
+use clap::builder::RangedU64ValueParser;
+use clap::{Parser, Subcommand};
+use reqwest::Method;
+
+use crate::dev;
+use crate::drill;
+use client::Target;
+
+/// A replicated mail store that stays correct when disks lie
+#[derive(Parser)]
+#[command(
+    name = "candor",
+    version,
+    after_help = "Start with `candor drill` or `candor dev`.\n\n\
+                  Exit codes: 0 done, 1 failed, 2 bad usage, 3 `verify` found damage that remains.\n\
+                  CANDOR_LOG sets what a node logs, for example to `debug`."
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, to try it or to test against it
+    Dev(dev::Options),
+    /// Watch disks lie and mail survive, in a throwaway cluster. Takes about a minute
+    Drill(drill::Options),
+    /// Write the configuration and certificates for each host of a new cluster
+    Init(init::Options),
+    /// Issue or renew a node's certificate
+    Certify(certify::Options),
+    /// Run one node, or manage the nodes
+    #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+    Node {
+        /// A file that `candor init` wrote
+        #[arg(long, value_name = "FILE", required = true)]
+        config: Option<PathBuf>,
+        #[command(subcommand)]
+        command: Option<node::Command>,
+    },
+    /// Show how every node, database and copy is
+    Status {
+        /// Print the admin API's answer instead of a table
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show each node's rack and load, and the copies that are moving
+    Fleet {
+        /// Print the admin API's answer instead of a table
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Even out the copies and the actives over the nodes, while mail flows
+    Rebalance(fleet::Order),
+    /// List the faults that the disks were caught in, and how each was repaired
+    #[command(after_help = incidents::KINDS)]
+    Incidents {
+        /// How many, from the newest back
+        #[arg(long, value_name = "N", default_value_t = DEFAULT_LIMIT)]
+        #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_INCIDENTS as u64))]
+        limit: usize,
+        /// Print the admin API's answer instead of a table
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Read every page of every copy from its disk, and repair what is bad
+    #[command(after_help = verify::EXIT_CODES)]
+    Verify {
+        /// The databases' numbers [default: all]
+        #[arg(value_name = "DATABASE")]
+        databases: Vec<u32>,
+        /// Print the results as JSON, at the end
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Flush or verify the archive
+    Archive {
+        #[command(subcommand)]
+        command: archive::Command,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Make a new cluster from an archive, as it is or as it was at some time
+    Restore(restore::Options),
+    /// Make a node's disk lie. Only for a node that was started with faulty disks
+    Fault(fault::Options),
+    /// Tell the cluster about its coordinator
+    Coordinator {
+        #[command(subcommand)]
+        command: coordinator::Command,
+    },
+    /// Manage databases
+    Database {
+        #[command(subcommand)]
+        command: database::Command,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Manage accounts
+    User {
+        #[command(subcommand)]
+        command: user::Command,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Copy accounts in from an IMAP server or a Maildir, keeping their UIDs
+    Migrate(migrate::Options),
+    /// Make another copy of a database the active one. Clients see only a pause
+    Switchover {
+        /// The database's number
+        database: u32,
+        /// The node that takes over, and is preferred from then on [default: one with a healthy passive]
+        #[arg(long, value_name = "NODE")]
+        to: Option<u32>,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        // What these write holds mail, hashes or addresses.
+        if let Command::Node { command: None, .. } | Command::Dev(_) | Command::Restore(_) =
+            self.command
+        {
+            candor_process::files::create_privately();
+        }
+        let mut builder = match self.command {
+            Command::Node {
+                config: Some(config),
+                command: None,
+            } => return server::run(&config),
+            Command::Drill(_) | Command::Migrate(_) => tokio::runtime::Builder::new_multi_thread(),
+            _ => tokio::runtime::Builder::new_current_thread(),
+        };
+        let runtime = builder.enable_all().build()?;
+        let outcome = runtime.block_on(self.command.run());
+        // All that was acknowledged is on disk, so there is nothing to wait for.
+        runtime.shutdown_background();
+        outcome
+    }
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Dev(options) => dev::run(options).await,
+            Self::Drill(options) => drill::run(options).await,
+            Self::Init(options) => init::run(options),
+            Self::Certify(options) => certify::run(options),
+            Self::Node {
+                command: Some(command),
+                ..
+            } => command.run().await,
+            Self::Node { .. } => unreachable!("a node makes its own runtime"),
+            Self::Status { json, target } => status::run(&target.client()?, json).await,
+            Self::Fleet { json, target } => fleet::show(&target.client()?, json).await,
+            Self::Rebalance(order) => order.rebalance().await,
+            Self::Incidents {
+                limit,
+                json,
+                target,
+            } => incidents::run(&target.client()?, limit, json).await,
+            Self::Verify {
+                databases,
+                json,
+                target,
+            } => verify::run(&target.client()?, &databases, json).await,
+            Self::Archive { command, target } => command.run(&target).await,
+            Self::Restore(options) => restore::run(options).await,
+            Self::Coordinator { command } => command.run().await,
+            Self::Fault(options) => fault::run(options).await,
+            Self::Database { command, target } => command.run(&target.client()?).await,
+            Self::User { command, target } => command.run(&target.client()?).await,
+            Self::Migrate(options) => migrate::run(options).await,
+            Self::Switchover {
+                database,
+                to,
+                target,
+            } => switchover(&target, database, to.map(NodeId)).await,
+        }
+    }
+}
+
+async fn switchover(target: &Target, database: u32, to: Option<NodeId>) -> anyhow::Result<()> {
+    let path = ["databases", &database.to_string(), "switchover"];
+    let client = target.client()?;
+    let answer = (client.change(Method::POST, &path, &Switchover { to })).await?;
+    let DatabaseStatus { active, epoch, .. } = answer.json().await?;
+    let active = words::name_nodes(active.as_slice());
+    say(format_args!(
+        "database {database} is online on {active}, in epoch {epoch}"
+    ));
+    Ok(())
+}

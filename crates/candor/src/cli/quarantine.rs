@@ -1,0 +1,91 @@
+//! What `candor status` says of lost pages, and `candor database give-up-accounts`.
+
+use anyhow::ensure;
+use candor_admin_api::quarantine::{Consent, Page, Quarantine};
+use candor_admin_api::status::{ClusterStatus, DatabaseStatus};
+use candor_process::say;
+
+use super::client::Client;
+use super::words::name_nodes;
+
+const MAX_SHOWN: usize = 10;
+
+pub async fn tell(client: &Client, status: &ClusterStatus) -> anyhow::Result<()> {
+    let has_lost_pages = |database: &DatabaseStatus| {
+        database.quarantined_mailboxes > 0
+            || database.copies.iter().any(|copy| copy.pages_pending > 0)
+    };
+    if status.databases.iter().any(has_lost_pages) {
+        let quarantine: Quarantine = client.read(&["quarantine"], &()).await?;
+        if quarantine.page_count > 0 {
+            say(render(&quarantine, status));
+        }
+    }
+    Ok(())
+}
+
+pub async fn give_up_accounts(
+    client: &Client,
+    database: u32,
+    accept_data_loss: bool,
+) -> anyhow::Result<()> {
+    let path = ["databases", &database.to_string(), "give-up-accounts"];
+    let pages: Vec<Page> = (client.run_chore_with(&path, &Consent { accept_data_loss })).await?;
+    ensure!(
+        !pages.is_empty(),
+        "database {database} knows of no lost page that lists accounts"
+    );
+    (pages.iter()).for_each(|it| say(format_args!("Page {}: {}", it.page, it.reason)));
+    ensure!(
+        accept_data_loss,
+        "nothing was changed. If no source will ever return, --accept-data-loss gives up those \
+         accounts and all their mail"
+    );
+    say(format_args!(
+        "Those accounts are given up, with all their mail. {}",
+        super::doubt::ADVICE
+    ));
+    Ok(())
+}
+
+fn render(quarantine: &Quarantine, status: &ClusterStatus) -> String {
+    let rest = |count: u64| {
+        let rest = count.saturating_sub(MAX_SHOWN as u64);
+        (rest > 0).then(|| format!("  and {rest} more: see GET /v1/quarantine"))
+    };
+    let (pages, mailboxes) = (quarantine.page_count, quarantine.mailbox_count);
+    let mut lines = vec![format!("\nPages that cannot be repaired just now: {pages}")];
+    let shown = quarantine.pages.iter().take(MAX_SHOWN);
+    lines.extend(shown.map(|it| {
+        format!(
+            "  Database {}, page {}: {}",
+            it.database, it.page, it.reason
+        )
+    }));
+    lines.extend(rest(pages));
+
+    if mailboxes > 0 {
+        lines.push(format!("Mailboxes in quarantine: {mailboxes}"));
+        let shown = quarantine.mailboxes.iter().take(MAX_SHOWN);
+        lines.extend(shown.map(|it| format!("  {} (database {})", it.address, it.database)));
+        lines.extend(rest(mailboxes));
+        lines.push(
+            "These are read-only. Their intact mail can be read, and new mail waits in the \
+             sender's queue. If no source will ever return, see `candor user salvage --help`."
+                .into(),
+        );
+    }
+    lines.push(
+        "Nothing has been discarded. Repair keeps trying, and all this ends by itself once a copy \
+         has the pages."
+            .into(),
+    );
+    let down = status.nodes.iter().filter(|node| !node.up);
+    lines.push(match &down.map(|node| node.id).collect::<Vec<_>>()[..] {
+        [] => "Every node has been asked. Check their disks, and keep any older disk or snapshot \
+               of these databases: it may hold the pages."
+            .into(),
+        down => format!("Bring back {} with its disk as it is.", name_nodes(down)),
+    });
+    lines.join("\n")
+}

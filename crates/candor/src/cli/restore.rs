@@ -1,0 +1,215 @@
+//! `candor restore`: the files of a new cluster, from an archive alone. And `candor user restore`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use candor_admin_api::user_restore::{RestoreUser, UserRestored, parse_time};
+use candor_archive::{ArchiveError, History, Restored, UnixMs};
+use candor_config::DataFolder;
+use candor_config::{Keys, check_archive_url, number_racks};
+use candor_disk::{DatabaseId, Disk, FileDisk};
+use candor_mail::Address;
+use candor_process::files::FolderLock;
+use candor_process::say;
+use candor_replica::NodeId;
+use candor_store::{Config, PAGE_BYTES};
+
+use super::archive::{Source, archived_identity};
+use super::client::Client;
+use super::init::{Host, parse_host};
+use super::words::count;
+use crate::dev::Identity;
+
+/// The copies are made here, and moved into place once all are whole.
+const UNFINISHED: &str = "unfinished";
+const NOTES: &str = "The result is a new cluster, which cannot reach the old one or write over its \
+    archive. UIDs are as they were. Every folder has a new UIDVALIDITY, so that mail apps notice.";
+
+#[derive(clap::Args)]
+#[command(after_help = NOTES)]
+pub struct Options {
+    /// The archive: file:///folder or s3://bucket/prefix. It is only read
+    #[arg(long, value_name = "URL", value_parser = check_archive_url)]
+    from: String,
+    /// A new or empty folder, on which `candor dev --dir` then serves the mail
+    #[arg(long)]
+    dir: PathBuf,
+    /// Such as 2027-01-05T09:30:00Z [default: the latest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<UnixMs>,
+    #[command(flatten)]
+    source: Source,
+    /// For real hosts: the list that `candor init` gets [default: those of `candor dev`]
+    #[arg(long, value_name = "HOST[:PORT][=RACK],..")]
+    #[arg(num_args = 1.., value_delimiter = ',', value_parser = parse_host)]
+    hosts: Vec<Host>,
+    /// Restore only these databases. The others are empty [default: all]
+    #[arg(long, value_name = "N,..", value_delimiter = ',')]
+    database: Vec<u32>,
+    /// Where the archive is damaged, restore what it has, and list what it lacks
+    // Gets the rest out of a damaged archive. Off, so that no restore lacks mail unasked. Give it
+    // if there is no sounder copy of the archive. Nothing was measured:
+    // journal/bugs/one-bad-byte-forbade-any-restore.md.
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+pub async fn run(options: Options) -> anyhow::Result<()> {
+    let dir = &options.dir;
+    let at = options.at.unwrap_or(UnixMs::LATEST);
+    let history = options.source.open(&options.from, at).await?;
+    let databases = history.description().databases;
+    if let Some(id) = options.database.iter().find(|&&id| id >= databases) {
+        bail!("there is no database {id}");
+    }
+    let _lock = FolderLock::take(dir)
+        .with_context(|| format!("cannot use {}", dir.display()))?
+        .with_context(|| format!("another process is using {}", dir.display()))?;
+    let is_ours = |name: std::ffi::OsString| name == UNFINISHED || name == "lost+found";
+    ensure!(
+        std::fs::read_dir(dir)?.all(|entry| entry.is_ok_and(|it| is_ours(it.file_name()))),
+        "{} is not empty, and a restore never writes over anything",
+        dir.display()
+    );
+    say(format_args!(
+        "restoring cluster {}",
+        history.description().name()
+    ));
+    let unfinished = dir.join(UNFINISHED);
+    _ = std::fs::remove_dir_all(&unfinished);
+    let identity = restore(&history, &options, &unfinished).await;
+    let identity = identity.inspect_err(|_| _ = std::fs::remove_dir_all(&unfinished))?;
+    for entry in std::fs::read_dir(&unfinished)? {
+        let entry = entry?;
+        std::fs::rename(entry.path(), dir.join(entry.file_name()))?;
+    }
+    identity.save(dir)?;
+    std::fs::remove_dir(&unfinished)?;
+    say(super::doubt::ADVICE);
+    match options.hosts.is_empty() {
+        true => say(format_args!(
+            "restored. Serve it with:\n  candor dev --dir {}",
+            dir.display()
+        )),
+        false => say("restored. docs/archive.md says how to put it on those hosts"),
+    }
+    Ok(())
+}
+
+async fn restore(history: &History, options: &Options, dir: &Path) -> anyhow::Result<Identity> {
+    let old = history.description();
+    let keys = Keys {
+        storage_secret: old.storage_secret,
+        ..Keys::generate()
+    };
+    let secret = candor_cluster::StorageSecret(keys.storage_secret);
+    let hosts = Vec::from_iter(options.hosts.iter().map(Host::member));
+    let nodes = match hosts.len() {
+        0 => old.nodes.try_into()?,
+        count => count.try_into()?,
+    };
+    let mut identity = Identity::restored(keys, nodes, old.databases, old.log_bytes);
+    let mut layout = identity.layout();
+    layout.racks = number_racks(hosts.iter().filter_map(|it| it.rack.as_ref()));
+    layout.validate()?;
+    layout.bind_id();
+    identity.keys.cluster_id = layout.cluster_id;
+    for &node in &layout.nodes {
+        // So that the folder refuses another node's config, or one that was not edited.
+        DataFolder::claim(&dir.join(format!("node{node}/data")), node, &layout)?;
+    }
+    let is_wanted =
+        |id: &DatabaseId| options.database.is_empty() || options.database.contains(&id.0);
+    for database in layout.database_ids() {
+        let open = |node: NodeId| {
+            let folder = dir.join(format!("node{node}/data"));
+            std::fs::create_dir_all(&folder).and_then(|()| FileDisk::open(&folder))
+        };
+        let disks = layout.copies(database).into_iter().map(open);
+        let disks = disks.collect::<Result<Vec<_>, _>>()?;
+        let disks = Vec::from_iter(disks.iter().map(|disk| disk as &dyn Disk));
+        let config = Config {
+            log_bytes: layout.log_bytes,
+            ..Config::new(database, secret.identity(&layout, database))
+        };
+        if !is_wanted(&database) {
+            history.leave_empty(config, &disks).await?;
+            continue;
+        }
+        let (archived, at) = (archived_identity(history, database), options.at);
+        let at = at.unwrap_or(UnixMs::LATEST);
+        let restored = history.restore(archived, at, options.accept_data_loss, config, &disks);
+        match restored.await {
+            Ok(restored) => tell(database, &restored),
+            Err(error @ (ArchiveError::LogEnds { .. } | ArchiveError::PagesLost { .. })) => {
+                bail!("{error}. Nothing was restored. Try an earlier --at, or --accept-data-loss")
+            }
+            Err(error) => bail!("{error}. Nothing was restored"),
+        }
+    }
+    Ok(identity)
+}
+
+pub async fn user(
+    client: &Client,
+    address: &Address,
+    at: UnixMs,
+    same_owner: bool,
+) -> anyhow::Result<()> {
+    let (path, at) = (["users", address.as_str(), "restore"], at.to_string());
+    let done: UserRestored = client
+        .run_chore_with(&path, &RestoreUser { at, same_owner })
+        .await?;
+    if done.is_locked {
+        say(format_args!(
+            "made the account {address} again, suspended and without a password, as its last \
+             ones are not known. See `candor user passwd` and `resume`"
+        ));
+    } else if done.account_created {
+        say(format_args!(
+            "made the account {address} again, with the passwords and any suspension that it had last"
+        ));
+    }
+    for folder in &done.folders_created {
+        say(format_args!("made the folder {folder:?} again"));
+    }
+    for (folder, why) in &done.folders_left_out {
+        say(format_args!("left out: the empty folder {folder:?}: {why}"));
+    }
+    for name in &done.scripts_put_back {
+        say(format_args!(
+            "put back the Sieve script {name:?}, but did not make it active"
+        ));
+    }
+    for name in &done.scripts_left_out {
+        say(format_args!("left out: the Sieve script {name:?}"));
+    }
+    let messages = count(done.messages, "message");
+    say(format_args!(
+        "put back {messages} ({})",
+        ByteSize(done.bytes)
+    ));
+    Ok(())
+}
+
+fn tell(database: DatabaseId, restored: &Restored) {
+    let size = ByteSize(restored.pages * PAGE_BYTES as u64);
+    say(format_args!(
+        "database {database}: {size}, as of {}",
+        restored.time
+    ));
+    (restored.damaged.iter())
+        .for_each(|damaged| say(format_args!("  {damaged}, and was not used")));
+    if let Some(cause) = &restored.cut_short_by {
+        say(format_args!(
+            "  GIVEN UP: all that was saved later, since {cause}"
+        ));
+    }
+    if !restored.lost_pages.is_empty() {
+        say(format_args!(
+            "  LOST: {}. `candor status` will name the mailboxes that need them",
+            count(restored.lost_pages.len() as u64, "page")
+        ));
+    }
+}

@@ -1,0 +1,40 @@
+//! The `candor` binary: a node, a whole cluster on one machine, and the operator's commands.
+
+mod cli;
+mod dev;
+mod drill;
+#[cfg(feature = "sabotage")]
+mod sabotage;
+
+use std::process::ExitCode;
+
+use candor_process as process;
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn run() -> anyhow::Result<()> {
+    #[cfg(feature = "sabotage")]
+    sabotage::switch_on()?;
+    cli::Arguments::parse().run()
+}
+
+fn main() -> ExitCode {
+    process::abort_on_panic();
+    let code = match run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            process::complain(format_args!("candor: {error:#}"));
+            let is_damage = error.is::<cli::verify::DamageRemains>()
+                || error.is::<cli::archive::ArchiveDamaged>()
+                || error.is::<cli::migrate::PartlySalvaged>();
+            match is_damage {
+                true => ExitCode::from(3),
+                false => ExitCode::FAILURE,
+            }
+        }
+    };
+    process::drain_output();
+    code
+}

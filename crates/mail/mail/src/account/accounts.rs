@@ -1,0 +1,196 @@
+//! Creating, changing and deleting accounts.
+
+use candor_store::{Epoch, ReadPages, WritePages};
+use candor_tree::Tree;
+
+use crate::account::directory::{self, Listing};
+use crate::account::mailbox::Mailbox;
+use crate::account::{access, disk_space, graveyard};
+use crate::job::misses::{Misses, unless_missed};
+use crate::job::stop::unless_damaged;
+use crate::job::{Result, Stop, Time};
+use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota, UidValidity};
+
+/// With this limit a listing never spills, and a full batch of them fits in one transaction.
+const MAX_HASH_BYTES: usize = 512;
+/// A clock that is far ahead must not use up the UIDVALIDITYs.
+pub(crate) const MAX_SEED: u64 = 3 << 30;
+/// So many ids are skipped if the count of the folders that an account has ever had is lost.
+pub(crate) const FOLDERS_OF_A_LOST_HEADER: u32 = 1 << 20;
+
+/// Returns how many did not exist.
+pub(crate) fn create(
+    pages: &mut dyn WritePages,
+    new: &[(Address, Account)],
+    now: Time,
+) -> Result<u32> {
+    if new.len() > MAX_NEW_ACCOUNTS {
+        let why = format!("at most {MAX_NEW_ACCOUNTS} accounts can be created at once");
+        return Err(Stop::over_limit(why));
+    }
+    disk_space::require(pages, new.len() as u64 * MAX_HASH_BYTES as u64)?;
+    let mut misses = Misses::new(pages);
+    for (address, account) in new {
+        check(account)?;
+        unless_missed(directory::find(&mut misses, address))?;
+    }
+    misses.wait()?;
+
+    graveyard::back_up(pages)?;
+    let inbox = next_inbox(pages, now)?;
+    let mut created = 0;
+    for (address, account) in new {
+        if directory::find(pages, address)?.is_none() {
+            let listing = Listing {
+                account: account.clone(),
+                inbox,
+                root: None,
+                password_changes: 0,
+                timeline: now.timeline,
+                access: Access::default(),
+            };
+            directory::put(pages, address, &listing)?;
+            created += 1;
+        }
+    }
+    Ok(created)
+}
+
+pub(crate) fn next_inbox(pages: &mut dyn ReadPages, now: Time) -> Result<FolderId> {
+    // The clock only makes it unlikely that another server has used the number for this address.
+    let inbox = crate::folder::folders::id_after(graveyard::highest_folder(pages)?)?;
+    let seed = now.unix_seconds.min(MAX_SEED) as u32;
+    // An earlier timeline may have had an account of this name.
+    let floor = seed.max(now.timeline.0);
+    let burier = graveyard::timeline_of_highest(pages)?;
+    // An earlier release did not say which timeline buried an id. One so near the epoch is most
+    // likely this one's. If not, the other has hardly counted on as far as this skips.
+    let near_epoch = now.timeline.0..now.timeline.0.saturating_add(Epoch::TIMELINE_GAP / 8);
+    if burier.is_none() && now.timeline != Epoch(0) && near_epoch.contains(&(inbox.0 - 1)) {
+        let clear = now.timeline.0.saturating_add(Epoch::TIMELINE_GAP / 4);
+        return Ok(FolderId(clear.max(floor)));
+    }
+    // The next timeline must start well above this id, and no earlier one may have given it out.
+    // Beyond the clocks, `validity` sees to both.
+    let leeway = match burier.unwrap_or(Epoch(0)) == now.timeline {
+        true => Epoch::TIMELINE_GAP / 2,
+        false => 0,
+    };
+    if inbox.0 >= floor.saturating_add(leeway) {
+        return Ok(FolderId(inbox.0.max(graveyard::ABOVE_ANY_FOLDER as u32)));
+    }
+    Ok(FolderId(inbox.0.max(floor)))
+}
+
+pub(crate) fn set_password(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    hash: &str,
+) -> Result<()> {
+    edit(pages, address, |listing| {
+        hash.clone_into(&mut listing.account.password_hash);
+        // Whoever knew the old password may have had one made.
+        listing.access.app_passwords.clear();
+        listing.end_sessions();
+    })
+}
+
+pub(crate) fn rehash(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    from: &str,
+    to: &str,
+) -> Result<()> {
+    edit(pages, address, |listing| {
+        if listing.account.password_hash == from {
+            to.clone_into(&mut listing.account.password_hash);
+        }
+    })
+}
+
+pub(crate) fn set_quota(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    bytes: Option<u64>,
+) -> Result<()> {
+    // A long copy may still be weighing itself against the quota.
+    Mailbox::open(pages, address)?;
+    edit(pages, address, |it| it.account.quota_bytes = bytes)
+}
+
+pub(crate) fn edit_access(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: &AccessEdit,
+) -> Result<()> {
+    try_edit(pages, address, |listing| access::edit(listing, edit))
+}
+
+pub(crate) fn quota(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Quota>> {
+    let Some(limit_bytes) = directory::require(pages, address)?.account.quota_bytes else {
+        return Ok(None);
+    };
+    Ok(Some(Quota {
+        used_bytes: Mailbox::open(pages, address)?.header.bytes,
+        limit_bytes,
+    }))
+}
+
+fn edit(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: impl FnOnce(&mut Listing),
+) -> Result<()> {
+    try_edit(pages, address, |listing| {
+        edit(listing);
+        Ok(())
+    })
+}
+
+fn try_edit(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    edit: impl FnOnce(&mut Listing) -> Result<()>,
+) -> Result<()> {
+    let mut listing = directory::require(pages, address)?;
+    edit(&mut listing)?;
+    check(&listing.account)?;
+    directory::put(pages, address, &listing)
+}
+
+/// A long change that is under way goes with the rest.
+pub(crate) fn delete(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    now: Time,
+    is_quarantined: bool,
+) -> Result<()> {
+    let listing = directory::require(pages, address)?;
+    let mailbox = match is_quarantined {
+        true => unless_damaged(Mailbox::find(pages, address))?.flatten(),
+        false => Mailbox::find(pages, address)?,
+    };
+    let beyond_lost_header = (listing.inbox.0.saturating_add(FOLDERS_OF_A_LOST_HEADER))
+        .max(now.unix_seconds.min(MAX_SEED) as u32);
+    let last = mailbox.map_or(beyond_lost_header, |it| it.header.last_folder.0);
+    // The next account of this name starts above this one's ids and its UIDVALIDITYs.
+    let validity = match listing.is_beyond_clocks() {
+        true => UidValidity(last),
+        false => listing.validity(UidValidity(last), now.timeline),
+    };
+    let tree = listing.root.map(Tree::at);
+    if let Some(tree) = tree {
+        disk_space::release_all(pages, tree)?;
+    }
+    graveyard::bury(pages, tree, FolderId(last.max(validity.0)), now.timeline)?;
+    crate::account::former::remember(pages, address, now.timeline)?;
+    directory::delete(pages, address)
+}
+
+fn check(account: &Account) -> Result<()> {
+    if account.password_hash.len() > MAX_HASH_BYTES {
+        let why = format!("a password hash has at most {MAX_HASH_BYTES} bytes");
+        return Err(Stop::over_limit(why));
+    }
+    Ok(())
+}

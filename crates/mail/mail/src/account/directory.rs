@@ -1,0 +1,104 @@
+//! The database's accounts, by address.
+
+use std::ops::Bound;
+
+use candor_store::{Epoch, PageId, ReadPages, WritePages};
+use candor_tree::{KeyRange, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::account::access;
+use crate::job::{Result, Stop};
+use crate::schema::records;
+use crate::{Access, Account, Address, FolderId, Incarnation, Refusal, Request};
+
+pub(crate) const TREE: Tree = Tree::fixed(0);
+const MAX_LISTED: usize = 1000;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub account: Account,
+    /// Fixed at creation, so that an account shows the same INBOX before and after it has a tree.
+    pub inbox: FolderId,
+    pub root: Option<PageId>,
+    pub password_changes: u32,
+    /// The one in which the account was created.
+    pub timeline: Epoch,
+    /// It must stay the last field.
+    #[serde(with = "access", skip_serializing_if = "access::is_default")]
+    pub access: Access,
+}
+
+impl Listing {
+    pub fn end_sessions(&mut self) {
+        self.password_changes = self.password_changes.wrapping_add(1);
+    }
+
+    pub fn incarnation(&self, timeline: Epoch) -> Incarnation {
+        Incarnation {
+            timeline,
+            inbox: self.inbox,
+            password_changes: self.password_changes,
+        }
+    }
+}
+
+/// A session from before a forced activation may know UIDs that now name other messages.
+pub(crate) fn check_timeline(request: &Request, timeline: Epoch) -> Result<()> {
+    match request.incarnation {
+        Some(meant) if meant.timeline != timeline => Err(Refusal::NewTimeline.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Gives the listing, if it had to be read for that.
+pub(crate) fn check_incarnation(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+) -> Result<Option<Listing>> {
+    let Some(meant) = request.incarnation else {
+        return Ok(None);
+    };
+    let listing = require(pages, &request.account)?;
+    match listing.incarnation(meant.timeline) {
+        current if current == meant => Ok(Some(listing)),
+        current if current.inbox != meant.inbox => Err(Refusal::NoSuchAccount.into()),
+        _ if listing.access.is_suspended => Err(Refusal::Suspended.into()),
+        _ => Err(Refusal::PasswordChanged.into()),
+    }
+}
+
+pub(crate) fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Listing>> {
+    records::get(pages, TREE, key(address))
+}
+
+pub(crate) fn require(pages: &mut dyn ReadPages, address: &Address) -> Result<Listing> {
+    Ok(find(pages, address)?.ok_or(Refusal::NoSuchAccount)?)
+}
+
+pub(crate) fn put(pages: &mut dyn WritePages, address: &Address, listing: &Listing) -> Result<()> {
+    records::put(pages, TREE, key(address), listing)
+}
+
+pub(crate) fn delete(pages: &mut dyn WritePages, address: &Address) -> Result<()> {
+    records::delete(pages, TREE, key(address))
+}
+
+pub(crate) fn list(pages: &mut dyn ReadPages, after: Option<&Address>) -> Result<Vec<Address>> {
+    let start = after.map_or(Bound::Unbounded, |after| Bound::Excluded(key(after)));
+    let range = KeyRange::new((start, Bound::Unbounded));
+    let keys = records::keys(pages, TREE, range, MAX_LISTED)?;
+    keys.iter().map(|key| parse_key(key)).collect()
+}
+
+pub(crate) fn parse(key: &[u8], value: &[u8]) -> Result<(Address, Listing)> {
+    Ok((parse_key(key)?, records::decode(key, value)?))
+}
+
+fn parse_key(key: &[u8]) -> Result<Address> {
+    let address = str::from_utf8(key).ok().and_then(|text| text.parse().ok());
+    address.ok_or_else(|| Stop::broken("the directory lists something that is no address"))
+}
+
+fn key(address: &Address) -> &[u8] {
+    address.as_str().as_bytes()
+}

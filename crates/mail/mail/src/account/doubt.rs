@@ -1,0 +1,63 @@
+//! A forced activation or a restore may undo accounts. Their mail must not bounce, so in a new
+//! timeline no recipient is called unknown until an operator has confirmed the accounts.
+//!
+//! Giving up a page of the directory raises the same doubt.
+//!
+//! That word lies among the receipts. If they are lost, a new timeline's doubt only returns.
+
+use candor_store::{Epoch, ReadPages, WritePages};
+
+use crate::account::directory::Listing;
+use crate::account::{accounts, graveyard};
+use crate::job::{Result, Stop, Time};
+use crate::request::receipts::{CONFIRMED, TREE};
+use crate::schema::records;
+use crate::{Answer, FolderId, Refusal};
+
+/// If the accounts are confirmed: those that were made since have a higher INBOX than this.
+fn confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<Option<FolderId>> {
+    let word: Option<(Epoch, FolderId)> = records::get(pages, TREE, CONFIRMED)?;
+    let word = word.or(Some((Epoch(0), FolderId(0))));
+    Ok(word.filter(|it| it.0 == timeline).map(|it| it.1))
+}
+
+pub(crate) fn are_confirmed(pages: &mut dyn ReadPages, timeline: Epoch) -> Result<bool> {
+    Ok(confirmed(pages, timeline)?.is_some())
+}
+
+pub(crate) fn raise(pages: &mut dyn WritePages) -> Result<()> {
+    records::put(pages, TREE, CONFIRMED, &(Epoch(u32::MAX), FolderId(0)))
+}
+
+pub(crate) fn confirm(pages: &mut dyn WritePages, now: Time) -> Result<()> {
+    if are_confirmed(pages, now.timeline)? {
+        return Ok(());
+    }
+    let last = accounts::next_inbox(pages, now)?;
+    graveyard::bury(pages, None, last, now.timeline)?;
+    records::put(pages, TREE, CONFIRMED, &(now.timeline, last))
+}
+
+/// Whether apps may know this account from a timeline that was given up: it is older than this one,
+/// or was made before the accounts were confirmed, as one that was undone would be.
+pub(crate) fn may_lack_history(
+    pages: &mut dyn ReadPages,
+    listing: &Listing,
+    timeline: Epoch,
+) -> Result<bool> {
+    let is_early = |last: FolderId| listing.inbox.0 <= last.0;
+    Ok(listing.timeline != timeline || confirmed(pages, timeline)?.is_none_or(is_early))
+}
+
+pub(crate) fn unless_in_doubt(
+    pages: &mut dyn ReadPages,
+    timeline: Epoch,
+    recipient: Result<Answer>,
+) -> Result<Answer> {
+    match recipient {
+        Err(Stop::Refused(Refusal::NoSuchAccount)) if !are_confirmed(pages, timeline)? => {
+            Err(Refusal::AccountsInDoubt.into())
+        }
+        other => other,
+    }
+}

@@ -1,0 +1,153 @@
+//! What an address remembers of the account that was last deleted there.
+
+use std::mem::replace;
+
+use candor_store::{Epoch, ReadPages, WritePages};
+use serde::{Deserialize, Serialize};
+
+use crate::account::directory::{self, Listing};
+use crate::account::{accounts, graveyard};
+use crate::job::{Result, Time};
+use crate::schema::records;
+use crate::transfer::past_transfers::Spent;
+use crate::{Access, Account, Address, FolderId, Incarnation, Revival};
+
+/// With this limit the record never spills.
+const MAX_LINE: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+struct Former {
+    /// That account, and those that restores made of it. They had one owner.
+    line: Vec<Life>,
+    account: Account,
+    access: Access,
+    /// By any account of this address.
+    spent: Spent,
+}
+
+/// An account that a new timeline has undone may have had the same id as another's. But no two
+/// that were created in the same timeline have.
+#[derive(Serialize, Deserialize)]
+struct Life {
+    inbox: FolderId,
+    created_in: Epoch,
+    /// Only earlier builds read it: the last timeline in which the account lived.
+    until: Epoch,
+}
+
+impl Life {
+    fn new(inbox: FolderId, created_in: Epoch) -> Self {
+        Self {
+            inbox,
+            created_in,
+            until: created_in,
+        }
+    }
+
+    fn of(listing: &Listing) -> Self {
+        Self::new(listing.inbox, listing.timeline)
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        (self.inbox, self.created_in) == (other.inbox, other.created_in)
+    }
+}
+
+impl Former {
+    fn has(&self, account: &Life) -> bool {
+        self.line.iter().any(|it| it.is(account))
+    }
+}
+
+fn find(pages: &mut dyn ReadPages, address: &Address) -> Result<Option<Former>> {
+    records::get(pages, graveyard::TREE, &graveyard::former_key(address))
+}
+
+fn put(pages: &mut dyn WritePages, address: &Address, former: &Former) -> Result<()> {
+    records::put(
+        pages,
+        graveyard::TREE,
+        &graveyard::former_key(address),
+        former,
+    )
+}
+
+pub(crate) fn spent(pages: &mut dyn ReadPages, address: &Address) -> Result<Spent> {
+    Ok(find(pages, address)?.map(|it| it.spent).unwrap_or_default())
+}
+
+/// Before the account is deleted.
+pub(crate) fn remember(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    timeline: Epoch,
+) -> Result<()> {
+    let listing = directory::require(pages, address)?;
+    let (mut line, mut spent) = find(pages, address)?
+        .map(|it| (it.line, it.spent))
+        .unwrap_or_default();
+    let ended = Life::of(&listing);
+    if !line.iter().any(|it| it.is(&ended)) {
+        line = vec![ended];
+    }
+    spent.inherit(pages, &listing, timeline)?;
+    let former = Former {
+        line,
+        account: listing.account,
+        access: listing.access,
+        spent,
+    };
+    put(pages, address, &former)
+}
+
+/// `locked` stands in for an account whose last passwords are not known.
+pub(crate) fn revive(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    (was, locked): (Incarnation, &Account),
+    now: Time,
+) -> Result<Revival> {
+    let (present, former) = (directory::find(pages, address)?, find(pages, address)?);
+    let was = Life::new(was.inbox, was.timeline);
+    let is_in_line = |account: &Life| former.as_ref().is_some_and(|it| it.has(account));
+    match present.as_ref().map(Life::of) {
+        Some(it) if it.is(&was) => return Ok(Revival::NeverDeleted),
+        Some(it) if is_in_line(&it) && is_in_line(&was) => return Ok(Revival::MadeBefore),
+        Some(_) => return Ok(Revival::Taken),
+        None => {}
+    }
+    let suspended = Access {
+        is_suspended: true,
+        ..Access::default()
+    };
+    let mut former = match former {
+        Some(former) if former.has(&was) => former,
+        other => Former {
+            line: vec![was],
+            account: locked.clone(),
+            access: suspended.clone(),
+            spent: other.map(|it| it.spent).unwrap_or_default(),
+        },
+    };
+    // They serve once. If the new account is lost and not deleted, they may be out of date.
+    let account = replace(&mut former.account, locked.clone());
+    let access = replace(&mut former.access, suspended);
+    let revival = match account.password_hash == locked.password_hash && access == former.access {
+        true => Revival::MadeLocked,
+        false => Revival::Made,
+    };
+    accounts::create(pages, &[(address.clone(), account)], now)?;
+    let listing = Listing {
+        access: Access {
+            has_active_script: false,
+            ..access
+        },
+        ..directory::require(pages, address)?
+    };
+    directory::put(pages, address, &listing)?;
+    if former.line.len() >= MAX_LINE {
+        former.line.remove(1);
+    }
+    former.line.push(Life::of(&listing));
+    put(pages, address, &former).map(|()| revival)
+}

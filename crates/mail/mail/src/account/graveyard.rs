@@ -1,0 +1,175 @@
+//! What is left of deleted accounts.
+//!
+//! ```text
+//! key            value
+//! 0              the highest FolderId that any of them had, any that `former` does not know, and a timeline
+//! 1, root u32    (empty) a tree that is still to be freed
+//! 2, address     what `former` remembers of the last of that address
+//! ```
+
+use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};
+use candor_tree::value::Value;
+use candor_tree::{KeyRange, Progress, Tree, TreeError};
+use serde::{Deserialize, Serialize};
+
+use crate::account::accounts::{FOLDERS_OF_A_LOST_HEADER, MAX_SEED};
+use crate::job::meter::WriteMeter;
+use crate::job::{Result, Stop};
+use crate::request::receipts;
+use crate::schema::{keys, records};
+use crate::transfer::origin::trailing;
+use crate::{Address, FolderId};
+
+pub(crate) const TREE: Tree = Tree::fixed(2);
+pub(crate) const HIGHEST_FOLDER: &[u8] = &[0];
+const GRAVE: u8 = 1;
+const FORMER: u8 = 2;
+const MAX_GRAVES_AT_ONCE: usize = 256;
+/// The work of freeing one entry, chunk or leaf.
+const FREE_WORK: usize = 4;
+/// No clock and no transfer starts ids above `MAX_SEED`, and only new folders count on from there.
+pub(crate) const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
+
+#[derive(Serialize, Deserialize)]
+struct Highest {
+    folder: FolderId,
+    /// Absent if an earlier release wrote this, which remembered nothing else of an account.
+    #[serde(with = "trailing")]
+    forgotten: Option<FolderId>,
+    /// The one that buried `folder`, if that is known.
+    #[serde(with = "trailing")]
+    timeline: Option<Epoch>,
+}
+
+pub(crate) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
+    Ok(records::get(pages, TREE, HIGHEST_FOLDER)?.unwrap_or(FolderId(0)))
+}
+
+/// If it is not the present one, a timeline that was given up may have counted on from that id.
+pub(crate) fn timeline_of_highest(pages: &mut dyn ReadPages) -> Result<Option<Epoch>> {
+    let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
+    Ok(highest.and_then(|it| it.timeline))
+}
+
+/// Any address may have had UIDVALIDITYs up to this one, without `former` knowing.
+pub(crate) fn highest_forgotten(pages: &mut dyn ReadPages) -> Result<FolderId> {
+    let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
+    Ok(highest.map_or(FolderId(0), |it| it.forgotten.unwrap_or(it.folder)))
+}
+
+/// Keeps the highest id among the receipts too, in case its page here is lost.
+pub(crate) fn back_up(pages: &mut dyn WritePages) -> Result<()> {
+    let highest = highest_folder(pages)?;
+    match records::get(pages, receipts::TREE, receipts::HIGHEST_BURIED)? == Some(highest) {
+        true => Ok(()),
+        false => records::put(pages, receipts::TREE, receipts::HIGHEST_BURIED, &highest),
+    }
+}
+
+/// After a node has been cut out.
+pub(crate) fn make_up_for_loss(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<()> {
+    let known = match records::get(pages, TREE, HIGHEST_FOLDER)? {
+        None => records::get(pages, receipts::TREE, receipts::HIGHEST_BURIED)?,
+        kept => kept,
+    };
+    match known {
+        Some(highest) => doubt_all(pages, highest),
+        None => bury_unknown(pages, unix_seconds),
+    }
+}
+
+/// For accounts of which nothing is known.
+pub(crate) fn bury_unknown(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<()> {
+    // The clock's share, or else the highest id, keeps this above the ids since an earlier loss.
+    let beyond = (ABOVE_ANY_FOLDER + (unix_seconds / 8).min(1 << 29)) as u32;
+    let above_last = (highest_folder(pages)?.0).saturating_add(FOLDERS_OF_A_LOST_HEADER);
+    doubt_all(pages, FolderId(beyond.max(above_last)))
+}
+
+/// Any address may have had any source's UIDVALIDITY.
+fn doubt_all(pages: &mut dyn WritePages, folder: FolderId) -> Result<()> {
+    let highest = Highest {
+        folder,
+        forgotten: Some(FolderId(u32::MAX)),
+        timeline: None,
+    };
+    records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
+    back_up(pages)
+}
+
+pub(crate) fn bury(
+    pages: &mut dyn WritePages,
+    tree: Option<Tree>,
+    last_folder: FolderId,
+    timeline: Epoch,
+) -> Result<()> {
+    if last_folder.0 > highest_folder(pages)?.0 {
+        let highest = Highest {
+            folder: last_folder,
+            forgotten: Some(highest_forgotten(pages)?),
+            timeline: Some(timeline),
+        };
+        records::put(pages, TREE, HIGHEST_FOLDER, &highest)?;
+    }
+    back_up(pages)?;
+    if let Some(tree) = tree {
+        TREE.put(pages, &grave_key(tree), &[])?;
+    }
+    Ok(())
+}
+
+pub(crate) fn holds(pages: &mut dyn ReadPages, tree: Tree) -> Result<bool> {
+    Ok(TREE.get(pages, &grave_key(tree))?.is_some())
+}
+
+pub(crate) fn former_key(address: &Address) -> Vec<u8> {
+    [&[FORMER], address.as_str().as_bytes()].concat()
+}
+
+fn grave_key(tree: Tree) -> Vec<u8> {
+    [&[GRAVE][..], &tree.root().0.to_be_bytes()].concat()
+}
+
+/// The tree that the key buries, if it is a grave's.
+pub(crate) fn parse(key: &[u8]) -> Option<Tree> {
+    let root = key.strip_prefix(&[GRAVE])?.try_into().ok()?;
+    Some(Tree::at(PageId(u32::from_be_bytes(root))))
+}
+
+/// Frees some of the trees. One that has a damaged page in the way is left for a later call.
+pub(crate) fn clear(pages: &mut WriteMeter) -> Result<Progress> {
+    let graves = records::keys(pages, TREE, KeyRange::prefix(&[GRAVE]), MAX_GRAVES_AT_ONCE)?;
+    for grave in &graves {
+        let tree = parse(grave).ok_or_else(|| Stop::broken("a deleted account has no root"))?;
+        while !pages.is_spent() {
+            // Freeing needs no page of the tree but those that this reads. So damage shows here,
+            // before anything is half changed.
+            let last = match tree.backward(KeyRange::all()).next(pages) {
+                Err(TreeError::Interrupted(Interrupt::Damaged(_))) => break,
+                last => last?.map(|(key, _)| key.to_vec()),
+            };
+            pages.charge(FREE_WORK);
+            if free_last(pages, tree, last.as_deref())? == Progress::Done {
+                TREE.delete(pages, grave)?;
+                break;
+            }
+        }
+    }
+    let was_cut_short = pages.is_spent() || graves.len() == MAX_GRAVES_AT_ONCE;
+    Ok(match was_cut_short && pages.has_written() {
+        true => Progress::More,
+        false => Progress::Done,
+    })
+}
+
+/// Large values go first, since only their entries know their pages. Then whole leaves can go.
+fn free_last(pages: &mut dyn WritePages, tree: Tree, last: Option<&[u8]>) -> Result<Progress> {
+    let Some(key) = last.filter(|key| !keys::is_below_values(key)) else {
+        return Ok(tree.destroy(pages, 1)?);
+    };
+    match keys::value_of(key) {
+        Some(value) => _ = Value::new(tree, value).delete(pages, 1)?,
+        None => _ = tree.delete(pages, key)?,
+    }
+    Ok(Progress::More)
+}

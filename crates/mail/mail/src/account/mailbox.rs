@@ -1,0 +1,207 @@
+//! One account's mail, as one job sees it.
+
+use candor_store::{PAGE_BYTES, ReadPages, WritePages};
+use candor_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use crate::account::directory::Listing;
+use crate::account::{directory, disk_space, limits};
+use crate::folder::folders::FolderState;
+use crate::folder::names::{Named, Tally};
+use crate::job::stop::{increase, reduce};
+use crate::job::{Result, Stop};
+use crate::message::stored::StoredId;
+use crate::schema::{keys, records};
+use crate::{Address, Flags, FolderId, INBOX, InternalDate, ModSeq, Refusal, Uid, Uses};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Mailbox<'a> {
+    address: &'a Address,
+    pub quota_bytes: Option<u64>,
+    pub inbox: FolderId,
+    /// Absent until the first change. Until then the mailbox is just an empty INBOX.
+    pub tree: Option<Tree>,
+    /// Whoever changes it calls [`Mailbox::save`].
+    pub header: Header,
+    /// Otherwise a folder that a transfer has closed answers "try again".
+    pub shows_closed_folders: bool,
+    /// The count that its folders heed. It is zero but for a change that gives out new numbers.
+    pub skips: u64,
+    /// Then no page is read that only a transfer needs, since it may be the lost one.
+    pub is_salvaged: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub messages: u64,
+    /// Each copy of a message counts in full, as its owner sees it.
+    pub bytes: u64,
+    /// These two are sums over the folders. See `limits`.
+    pub overhead_bytes: u64,
+    pub hint_bytes: u64,
+    pub folders: Tally,
+    pub subscriptions: Tally,
+    pub last_folder: FolderId,
+    pub last_stored: StoredId,
+    pub has_long_change: bool,
+}
+
+/// A message in a folder. It is all that a listing needs.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// If a larger one took more bytes, marking a folder as deleted would split all its leaves.
+    #[serde(with = "fixed_width")]
+    pub modseq: ModSeq,
+    pub flags: Flags,
+    pub date: InternalDate,
+    pub bytes: u64,
+    pub structure_bytes: u32,
+    pub stored: StoredId,
+}
+
+impl Header {
+    /// Puts a folder's new counts in place of its old ones.
+    pub fn recount(&mut self, old: &FolderState, new: &FolderState) -> Result<()> {
+        for (sum, old, new) in [
+            (&mut self.messages, old.messages, new.messages),
+            (&mut self.bytes, old.bytes, new.bytes),
+            (
+                &mut self.overhead_bytes,
+                old.overhead_bytes,
+                new.overhead_bytes,
+            ),
+            (&mut self.hint_bytes, old.hint_bytes(), new.hint_bytes()),
+        ] {
+            *sum = reduce(increase(*sum, new)?, old)?;
+        }
+        Ok(())
+    }
+}
+
+impl Entry {
+    pub fn overhead_bytes(&self) -> u64 {
+        limits::overhead_bytes(self.structure_bytes, &self.flags)
+    }
+
+    /// What it costs to decode and compare, in the units of a meter.
+    pub fn work(&self) -> usize {
+        1 + self.flags.keywords.len() / 4
+    }
+}
+
+impl<'a> Mailbox<'a> {
+    /// The mailbox, unless it is in the middle of a long change.
+    pub fn open(pages: &mut dyn ReadPages, address: &'a Address) -> Result<Self> {
+        Self::open_with(pages, address, None)
+    }
+
+    /// The same, for a caller that may have read the account's listing already.
+    pub fn open_with(
+        pages: &mut dyn ReadPages,
+        address: &'a Address,
+        listing: Option<&Listing>,
+    ) -> Result<Self> {
+        let mailbox = match listing {
+            Some(listing) => Self::listed(pages, address, listing)?,
+            None => Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?,
+        };
+        match mailbox.header.has_long_change {
+            true => Err(Stop::Unfinished),
+            false => Ok(mailbox),
+        }
+    }
+
+    /// A quarantine stops a long change for good. Each of its steps has left every message whole.
+    pub fn open_for_salvage(
+        pages: &mut dyn ReadPages,
+        address: &'a Address,
+        is_quarantined: bool,
+    ) -> Result<Self> {
+        let mailbox = match is_quarantined {
+            true => Self::find(pages, address)?.ok_or(Refusal::NoSuchAccount)?,
+            false => Self::open(pages, address)?,
+        };
+        Ok(Self {
+            is_salvaged: true,
+            ..mailbox.with_closed_folders()
+        })
+    }
+
+    /// The mailbox, even in the middle of a long change.
+    pub fn find(pages: &mut dyn ReadPages, address: &'a Address) -> Result<Option<Self>> {
+        let listing = directory::find(pages, address)?;
+        (listing.map(|listing| Self::listed(pages, address, &listing))).transpose()
+    }
+
+    fn listed(pages: &mut dyn ReadPages, address: &'a Address, listing: &Listing) -> Result<Self> {
+        let tree = listing.root.map(Tree::at);
+        let header = match tree {
+            Some(tree) => records::require(pages, tree, keys::HEADER)?,
+            None => Header {
+                messages: 0,
+                bytes: 0,
+                overhead_bytes: 0,
+                hint_bytes: 0,
+                folders: Tally::OF_INBOX,
+                subscriptions: Tally::default(),
+                last_folder: listing.inbox,
+                last_stored: StoredId(0),
+                has_long_change: false,
+            },
+        };
+        Ok(Self {
+            address,
+            quota_bytes: listing.account.quota_bytes,
+            inbox: listing.inbox,
+            tree,
+            header,
+            shows_closed_folders: false,
+            skips: 0,
+            is_salvaged: false,
+        })
+    }
+
+    /// For a mailbox that is known to have been changed.
+    pub fn tree(&self) -> Result<Tree> {
+        (self.tree).ok_or_else(|| Stop::broken("a mailbox with mail has no tree"))
+    }
+
+    pub fn ensure_tree(&mut self, pages: &mut dyn WritePages) -> Result<Tree> {
+        if let Some(tree) = self.tree {
+            return Ok(tree);
+        }
+        // It has no mail to delete, so it gets none of what a full disk keeps for that.
+        disk_space::require(pages, PAGE_BYTES as u64)?;
+        let tree = *self.tree.insert(Tree::create(pages)?);
+        let mut listing = directory::require(pages, self.address)?;
+        listing.root = Some(tree.root());
+        directory::put(pages, self.address, &listing)?;
+        let (id, uses) = (self.inbox, Uses::NONE);
+        Named { id, uses }.add(pages, tree, INBOX)?;
+        self.save(pages)?;
+        Ok(tree)
+    }
+
+    pub fn save(&self, pages: &mut dyn WritePages) -> Result<()> {
+        records::put(pages, self.tree()?, keys::HEADER, &self.header)
+    }
+
+    /// For a UID that a bitmap or an index has named.
+    pub fn entry(&self, pages: &mut dyn ReadPages, folder: FolderId, uid: Uid) -> Result<Entry> {
+        records::require(pages, self.tree()?, &keys::entry(folder, uid))
+    }
+}
+
+mod fixed_width {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::ModSeq;
+
+    pub fn serialize<S: Serializer>(modseq: &ModSeq, to: S) -> Result<S::Ok, S::Error> {
+        modseq.0.to_le_bytes().serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ModSeq, D::Error> {
+        Deserialize::deserialize(from).map(|bytes| ModSeq(u64::from_le_bytes(bytes)))
+    }
+}

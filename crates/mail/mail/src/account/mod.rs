@@ -1,0 +1,14 @@
+//! Accounts: finding, creating and deleting them, their limits, and what they hold beside folders.
+
+pub(crate) mod access;
+pub(crate) mod accounts;
+pub(crate) mod directory;
+pub(crate) mod disk_space;
+pub(crate) mod doubt;
+pub(crate) mod former;
+pub(crate) mod graveyard;
+pub(crate) mod limits;
+pub(crate) mod mailbox;
+pub(crate) mod scripts;
+pub(crate) mod sendings;
+pub(crate) mod subscriptions;

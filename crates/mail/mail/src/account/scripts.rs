@@ -1,0 +1,128 @@
+//! An account's Sieve scripts.
+
+use bytes::Bytes;
+use candor_store::{ReadPages, WritePages};
+
+use crate::account::mailbox::Mailbox;
+use crate::account::{accounts, directory, disk_space, limits};
+use crate::job::{Result, Stop};
+use crate::schema::{keys, records};
+use crate::{
+    Address, Answer, MAX_SCRIPT_BYTES, MAX_SCRIPT_NAME_BYTES, MAX_SCRIPTS, ScriptEdit,
+    ScriptRefusal, Scripts,
+};
+
+/// Of an account with neither a quota nor an active script, it reads only the listing.
+pub(crate) fn recipient(pages: &mut dyn ReadPages, address: &Address) -> Result<Answer> {
+    let listing = directory::require(pages, address)?;
+    let (mut quota, mut script) = (None, None);
+    if listing.account.quota_bytes.is_some() {
+        quota = accounts::quota(pages, address)?;
+    }
+    if listing.access.has_active_script {
+        let mailbox = Mailbox::open_with(pages, address, Some(&listing))?;
+        if let Some(name) = mailbox.scripts(pages)?.active {
+            script = Some(records::require(
+                pages,
+                mailbox.tree()?,
+                &keys::script(&name),
+            )?);
+        }
+    }
+    Ok(Answer::Recipient { quota, script })
+}
+
+/// As RFC 5804 has it.
+fn is_name(name: &str) -> bool {
+    let is_odd = |it: char| it.is_control() || matches!(it, '\u{2028}' | '\u{2029}');
+    (1..=MAX_SCRIPT_NAME_BYTES).contains(&name.len()) && !name.contains(is_odd)
+}
+
+impl Scripts {
+    /// Why the edit can't be made, if it can't.
+    fn refusal_of(&self, edit: &ScriptEdit) -> Option<ScriptRefusal> {
+        use {ScriptEdit::*, ScriptRefusal::*};
+        let has = |name| self.names.contains(name);
+        Some(match edit {
+            Put { name, .. } | Rename { to: name, .. } if !is_name(name) => BadName,
+            Put { source, .. } if source.len() > MAX_SCRIPT_BYTES => TooLong,
+            Put { name, .. } if !has(name) && self.names.len() >= MAX_SCRIPTS => TooMany,
+            Activate { name: Some(name) } | Delete { name } | Rename { from: name, .. }
+                if !has(name) =>
+            {
+                NoSuchScript
+            }
+            Delete { name } if self.active.as_ref() == Some(name) => IsActive,
+            Rename { to, .. } if has(to) => Exists,
+            _ => return None,
+        })
+    }
+}
+
+impl Mailbox<'_> {
+    pub fn scripts(&self, pages: &mut dyn ReadPages) -> Result<Scripts> {
+        let Some(tree) = self.tree else {
+            return Ok(Scripts::default());
+        };
+        let scripts: Scripts = records::get(pages, tree, keys::SCRIPTS)?.unwrap_or_default();
+        match scripts
+            .names
+            .iter()
+            .chain(&scripts.active)
+            .all(|it| is_name(it))
+        {
+            true => Ok(scripts),
+            false => Err(Stop::broken("a script has a name that none can have")),
+        }
+    }
+
+    pub fn script(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Option<Bytes>> {
+        match self.tree {
+            Some(tree) if is_name(name) => records::get(pages, tree, &keys::script(name)),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn edit_scripts(
+        mut self,
+        pages: &mut dyn WritePages,
+        address: &Address,
+        edit: &ScriptEdit,
+    ) -> Result<Answer> {
+        let mut scripts = self.scripts(pages)?;
+        if let Some(refusal) = scripts.refusal_of(edit) {
+            return Ok(Answer::Script(Err(refusal)));
+        }
+        let tree = self.ensure_tree(pages)?;
+        match edit {
+            ScriptEdit::Put { name, source } => {
+                disk_space::require(pages, limits::stored_bytes(source.len() as u64))?;
+                records::put(pages, tree, &keys::script(name), source)?;
+                if !scripts.names.contains(name) {
+                    scripts.names.push(name.clone());
+                }
+            }
+            ScriptEdit::Activate { name } => {
+                let mut listing = directory::require(pages, address)?;
+                listing.access.has_active_script = name.is_some();
+                directory::put(pages, address, &listing)?;
+                scripts.active.clone_from(name);
+            }
+            ScriptEdit::Delete { name } => {
+                records::delete(pages, tree, &keys::script(name))?;
+                scripts.names.retain(|it| it != name);
+            }
+            ScriptEdit::Rename { from, to } => {
+                let source: Bytes = records::require(pages, tree, &keys::script(from))?;
+                records::delete(pages, tree, &keys::script(from))?;
+                records::put(pages, tree, &keys::script(to), &source)?;
+                let mentions = scripts.names.iter_mut().chain(&mut scripts.active);
+                mentions
+                    .filter(|it| *it == from)
+                    .for_each(|it| it.clone_from(to));
+            }
+        }
+        records::put(pages, tree, keys::SCRIPTS, &scripts)?;
+        Ok(Answer::Script(Ok(Bytes::new())))
+    }
+}

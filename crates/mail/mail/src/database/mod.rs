@@ -1,0 +1,367 @@
+//! Runs calls on a replica, and holds each reply back until it is safe to give: a change until it
+//! is committed, anything else until this copy is proven to be still the active.
+
+mod export;
+mod invariants;
+mod job;
+mod late_changes;
+mod leeway;
+mod load;
+mod long_waits;
+mod shares;
+mod sizes;
+mod stopwatch;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use candor_replica::{Action, Input, Proof, Replica, Witness};
+use candor_store::{Epoch, JobId, PageId, Position};
+
+use crate::folder::recent::Claims;
+use crate::job::{Stride, Time};
+use crate::quarantine::Quarantine;
+use crate::{AccountKey, Call, CommitPoint, Operation, Owner, Refusal, Reply};
+use job::Job;
+use late_changes::LateChanges;
+use leeway::Leeway;
+use load::{Load, MAX_CALLS};
+pub use shares::NodeShares;
+use shares::Shares;
+use sizes::change_bytes;
+use stopwatch::Stopwatch;
+use upkeep::Upkeep;
+
+/// A call that gets no further for this long is sent back. Only its sender can tell whether the
+/// client has waited as long: this node may have been frozen.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    /// Never goes back.
+    pub monotonic: Duration,
+    /// Used only to seed UIDVALIDITY.
+    pub unix_seconds: u64,
+}
+
+/// Chosen by the caller, to match a call with its one reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+#[derive(Debug)]
+pub enum Output {
+    /// Never `Action::Ready`.
+    Action(Action),
+    Reply(Ticket, Result<Reply, Refusal>),
+    /// Reads now see a transaction that may have changed this account.
+    Changed(AccountKey),
+    /// A mailbox's pages are sound, yet contradict each other. That is a bug, to be reported.
+    Broken(String),
+    /// No source had this shared page, which holds no mail, so it was made anew.
+    Renewed(PageId, Owner),
+}
+
+/// One copy of one mail database. Drive it as a [`Replica`].
+pub struct Database {
+    replica: Replica,
+    /// The epoch in which `jobs` were taken.
+    epoch: Option<Epoch>,
+    timeline: Epoch,
+    /// How long it has served in that epoch.
+    served: Stopwatch,
+    leeway: Leeway,
+    shares: Shares,
+    jobs: BTreeMap<JobId, Job>,
+    load: Load,
+    ready: VecDeque<JobId>,
+    awaiting_memory: BTreeMap<JobId, AccountKey>,
+    awaiting_commit: VecDeque<(Position, JobId)>,
+    /// One for each uncommitted transaction of a call. It commits even if its call is given up.
+    changing: VecDeque<(Position, AccountKey)>,
+    awaiting_proof: BTreeMap<Proof, Vec<JobId>>,
+    /// Changes wait until a new active knows which mailboxes are quarantined.
+    awaiting_quarantine: BTreeSet<JobId>,
+    /// Long changes that were answered `Advancing`, and have not been asked for again.
+    unattended: BTreeSet<JobId>,
+    late_changes: LateChanges,
+    quarantine: Quarantine,
+    claims: Claims,
+    upkeep: Upkeep,
+    stride: Stride,
+    outputs: VecDeque<Output>,
+}
+
+impl Database {
+    pub fn new(replica: Replica) -> Self {
+        Self {
+            replica,
+            epoch: None,
+            timeline: Epoch(0),
+            served: Stopwatch::default(),
+            leeway: Leeway::default(),
+            shares: Shares::default(),
+            jobs: BTreeMap::new(),
+            load: Load::default(),
+            ready: VecDeque::new(),
+            awaiting_memory: BTreeMap::new(),
+            awaiting_commit: VecDeque::new(),
+            changing: VecDeque::new(),
+            awaiting_proof: BTreeMap::new(),
+            awaiting_quarantine: BTreeSet::new(),
+            unattended: BTreeSet::new(),
+            late_changes: LateChanges::default(),
+            quarantine: Quarantine::default(),
+            claims: Claims::default(),
+            upkeep: Upkeep::default(),
+            stride: Stride::USUAL,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// For the steps of long changes. The copies of a database need not agree on it.
+    pub fn with_stride(self, stride: Stride) -> Self {
+        Self { stride, ..self }
+    }
+
+    /// For a copy that has its node in common with others.
+    pub fn with_shares(self, node: NodeShares) -> Self {
+        let shares = Shares::new(node);
+        Self { shares, ..self }
+    }
+
+    /// When it wants to be polled, even if nothing comes in.
+    pub fn alarm(&self) -> Option<Duration> {
+        let alarms = [self.replica.alarm(), self.shares.alarm()];
+        alarms.into_iter().flatten().min()
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn wants_ticks(&self) -> bool {
+        self.replica.wants_ticks()
+            || !self.jobs.is_empty()
+            || self.late_changes.has_holds()
+            || self.upkeep.wants_tidying
+            || self.claims.has_unsaved()
+            || !self.quarantine.is_idle()
+    }
+
+    pub fn handle(&mut self, now: Clock, input: Input) {
+        let is_tick = matches!(input, Input::Tick);
+        if let Input::PeerDown(node) = input {
+            self.late_changes.forget_sender(node);
+            self.give_up_changes_of(node);
+        }
+        self.served.advance(now.monotonic);
+        if matches!(input, Input::Patrol) {
+            self.upkeep.patrol(self.served.elapsed());
+        }
+        self.replica.handle(now.monotonic, input);
+        self.follow_role();
+        if is_tick {
+            self.tick(now.monotonic);
+        }
+    }
+
+    /// `witness` is from the node that passed the call on, if that has a passive copy.
+    pub fn submit(&mut self, now: Clock, ticket: Ticket, call: Call, witness: Option<Witness>) {
+        if self.epoch.is_none() {
+            return self
+                .outputs
+                .push_back(Output::Reply(ticket, Err(self.not_active())));
+        }
+        if self.reattach(ticket, &call) {
+            return;
+        }
+        if !self.load.has_room_for(&call.request) {
+            return self
+                .outputs
+                .push_back(Output::Reply(ticket, Err(Refusal::Unavailable)));
+        }
+        // Asked for now, the proof travels while the pages are read.
+        let (proof, bytes) = match &call.request.operation {
+            Operation::Query(_) => (self.replica.request_proof(witness), 0),
+            Operation::Change(change) => {
+                // They share the change's write and messages, and are saved if it is.
+                self.start_saving_claims();
+                (None, change_bytes(change))
+            }
+        };
+        let id = self.replica.new_job();
+        let found = self.reached(call.request.account.key());
+        let job = Job::new(ticket, call, proof, bytes, found, now.monotonic);
+        self.load.add(job.call.request.account.key(), bytes);
+        self.jobs.insert(id, job);
+        self.ready.push_back(id);
+    }
+
+    pub fn poll(&mut self, now: Clock) -> Option<Output> {
+        self.served.advance(now.monotonic);
+        loop {
+            // All that is ready runs first, so that it shares one write and one message.
+            while let Some(id) = self.next_ready(now.monotonic) {
+                self.run(id, now);
+            }
+            if let Some(output) = self.outputs.pop_front() {
+                return Some(output);
+            }
+            let action = self.replica.poll(now.monotonic);
+            self.follow_role();
+            self.release();
+            match action {
+                Some(Action::Ready(id)) => self.ready.push_back(id),
+                Some(action) => return Some(Output::Action(action)),
+                None if self.ready.is_empty() && self.outputs.is_empty() => return None,
+                None => {}
+            }
+        }
+    }
+
+    /// Changes that have waited for a hold go first, so that newer ones can't keep passing them.
+    fn next_ready(&mut self, now: Duration) -> Option<JobId> {
+        for id in self.late_changes.take_released().into_iter().rev() {
+            self.ready.push_front(id);
+        }
+        self.ready.pop_front().or_else(|| self.next_in_turn(now))
+    }
+
+    fn not_active(&self) -> Refusal {
+        Refusal::NotActive {
+            try_instead: self.replica.leader(),
+            has_run: false,
+        }
+    }
+
+    /// A change that was not committed in its epoch may yet be, in the next. Its sender asks again
+    /// under the same id, and finds out.
+    fn follow_role(&mut self) {
+        let serving = self.replica.serving();
+        if serving == self.epoch {
+            return;
+        }
+        self.epoch = serving;
+        self.timeline = self.replica.store().timeline();
+        self.served.reset();
+        while let Some((&id, _)) = self.jobs.first_key_value() {
+            self.finish(id, Err(self.not_active()));
+        }
+        self.ready.clear();
+        self.shares.restart();
+        self.awaiting_commit.clear();
+        self.changing.clear();
+        self.awaiting_proof.clear();
+        self.claims = Claims::default();
+        self.late_changes.restart(serving, self.log_end());
+        self.restart_upkeep();
+    }
+
+    fn tick(&mut self, now: Duration) {
+        let hopeless = self.jobs.iter().filter_map(|(&id, job)| {
+            Some((id, job.awaited_repair.filter(|&page| self.is_lost(page))?))
+        });
+        for (id, page) in hopeless.collect::<Vec<_>>() {
+            self.turn_away(id, page);
+        }
+        let stuck = self
+            .jobs
+            .iter()
+            .filter(|(_, job)| now > job.progressed + PATIENCE);
+        for id in stuck.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.finish(id, Err(self.not_active()));
+        }
+        if self.awaiting_proof.len() > MAX_CALLS {
+            self.awaiting_proof
+                .retain(|_, ids| ids.iter().any(|id| self.jobs.contains_key(id)));
+        }
+        if self.awaiting_commit.len() > 2 * MAX_CALLS {
+            let is_live = |id: &JobId| self.jobs.contains_key(id) || self.upkeep.has_job(*id);
+            self.awaiting_commit.retain(|(_, id)| is_live(id));
+        }
+        self.refuse_stale_changes(now);
+        self.answer_long_waits(now);
+        self.answer_those_behind(now);
+        self.late_changes.tick(now);
+        self.tick_upkeep(now);
+    }
+
+    fn finish(&mut self, id: JobId, mut result: Result<Reply, Refusal>) {
+        if let Some(job) = self.jobs.remove(&id) {
+            if let Ok(Reply { committed, .. }) | Err(Refusal::Overtaken(committed, _)) = &mut result
+            {
+                *committed = self.commit_point();
+            }
+            match &mut result {
+                Err(Refusal::NotActive { has_run, .. }) => *has_run = job.has_run,
+                Err(it @ Refusal::Unavailable) if job.has_run => *it = Refusal::InDoubt,
+                _ => {}
+            }
+            self.late_changes.note_answer(&job.call, &result);
+            (self.load).remove(
+                job.call.request.account.key(),
+                job.change_bytes,
+                job.reply_bytes,
+            );
+            self.shares.forget(id, job.call.request.account.key());
+            self.awaiting_memory.remove(&id);
+            self.awaiting_quarantine.remove(&id);
+            let is_attended = !self.unattended.remove(&id);
+            self.claims.conclude(id, is_attended && result.is_ok());
+            self.replica.abandon(id);
+            if is_attended {
+                self.outputs.push_back(Output::Reply(job.ticket, result));
+            }
+        }
+    }
+
+    fn release(&mut self) {
+        let applied = self.replica.store().applied().position;
+        self.claims.forget_up_to(applied);
+        while let Some((_, id)) = self
+            .awaiting_commit
+            .pop_front_if(|(end, _)| *end <= applied)
+        {
+            self.ready.push_back(id);
+        }
+        while let Some((_, account)) = self.changing.pop_front_if(|(end, _)| *end <= applied) {
+            self.outputs.push_back(Output::Changed(account));
+        }
+        while let Some(first) = self.awaiting_proof.first_entry()
+            && self.replica.is_proven(*first.key())
+        {
+            self.ready.extend(first.remove());
+        }
+        let mut waiting = self.awaiting_memory.iter();
+        if !self.load.is_full_of_replies()
+            && let Some((&id, _)) = waiting.find(|(_, it)| self.load.has_room_for_reply(**it))
+        {
+            self.awaiting_memory.remove(&id);
+            self.ready.push_back(id);
+        }
+    }
+
+    fn time(&self, now: Clock) -> Time {
+        Time {
+            unix_seconds: now.unix_seconds,
+            epoch: self.epoch.unwrap_or(Epoch(0)),
+            timeline: self.timeline,
+            skips: self.replica.skips(),
+            served_seconds: self.served.elapsed().as_secs(),
+        }
+    }
+
+    pub(crate) fn commit_point(&self) -> CommitPoint {
+        CommitPoint {
+            epoch: self.epoch.unwrap_or(Epoch(0)),
+            position: self.replica.store().applied().position,
+        }
+    }
+
+    fn log_end(&self) -> Position {
+        self.replica.store().end().position
+    }
+}

@@ -1,0 +1,193 @@
+//! What a busy account can't do to its operator and its neighbours.
+
+use std::time::Duration;
+
+use candor_replica::{NodeId, TICK};
+
+use crate::testing::trio::Trio;
+use crate::tests::support::*;
+use crate::*;
+
+/// Ann is in the middle of a long change, and waits for her share, since Bob has just asked too.
+fn with_a_long_change() -> (Trio, Call) {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    trio.change(ANN, append(message(10))).unwrap();
+    let Ok(Answer::Folder(inbox)) = trio.ask(ANN, Query::Folder { name: INBOX.into() }) else {
+        panic!("no INBOX");
+    };
+    let double = copy(inbox.id, set(EVERY), INBOX, false);
+    for _ in 0..14 {
+        trio.change(ANN, double.clone()).unwrap();
+    }
+    trio.ask(BOB, Query::Account).unwrap();
+    let long = trio.new_call(ANN, Operation::Change(double));
+    trio.submit_together(&[&long]);
+    trio.run_for(2 * TICK);
+    assert_eq!(trio.take_answer(&long), None);
+    (trio, long)
+}
+
+#[test]
+fn a_change_of_access_waits_for_no_share_and_no_long_change() {
+    let (mut trio, long) = with_a_long_change();
+    let crowd = [(); 40].map(|()| trio.new_call(ANN, Operation::Query(Query::Usage)));
+    trio.submit_together(&crowd.each_ref());
+    let asked = trio.now;
+    trio.change(ANN, Change::EditAccess(AccessEdit::Suspend))
+        .unwrap();
+    trio.change(ANN, Change::SetPassword { hash: "new".into() })
+        .unwrap();
+    assert_eq!((trio.now, trio.take_answer(&long)), (asked, None));
+}
+
+#[test]
+fn a_long_change_stops_while_a_deletion_is_confirmed_and_goes_with_its_account() {
+    let (mut trio, long) = with_a_long_change();
+    let mut delete = trio.new_call(ANN, Operation::Change(Change::DeleteAccount));
+    delete.id.seen = CommitPoint::default();
+    let Err(Refusal::Overtaken(seen, hold)) = trio.send(delete.clone()) else {
+        panic!("it was not sent back");
+    };
+    trio.run_for(5 * TICK);
+    (delete.id.seen, delete.id.hold) = (seen, Some(hold));
+    assert_eq!(trio.send(delete), Ok(Answer::Done));
+    trio.run_for(20 * TICK);
+    assert_eq!(trio.take_answer(&long), Some(Err(Refusal::NoSuchAccount)));
+}
+
+#[test]
+fn a_deletion_displaces_the_hold_of_another_change() {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN])).unwrap();
+    let late = trio.new_call(ANN, Operation::Change(delete_folder("Work")));
+    trio.change(ANN, create_folder("Work")).unwrap();
+    assert!(matches!(trio.send(late), Err(Refusal::Overtaken(..))));
+    let asked = trio.now;
+    trio.change(ANN, Change::DeleteAccount).unwrap();
+    assert_eq!(trio.now, asked);
+}
+
+#[test]
+fn a_flood_for_one_account_leaves_room_for_its_neighbour_and_its_operator() {
+    for (count, bytes) in [(9000, 10), (300, PIECE_BYTES)] {
+        let mut trio = Trio::new();
+        trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+        let flood = Operation::Change(append(message(bytes)));
+        let mut calls = Vec::from_iter((0..count).map(|_| trio.new_call(ANN, flood.clone())));
+        let neighbour = trio.new_call(BOB, Operation::Query(Query::Usage));
+        let suspension = Operation::Change(Change::EditAccess(AccessEdit::Suspend));
+        calls.extend([neighbour, trio.new_call(ANN, suspension)]);
+        trio.submit_together(&Vec::from_iter(&calls));
+        for call in &calls[count..] {
+            assert!(matches!(trio.take_answer(call), Some(Ok(_))));
+        }
+    }
+}
+
+#[test]
+fn a_change_behind_a_long_one_outlasts_its_senders_link() {
+    let (mut trio, _) = with_a_long_change();
+    let mut behind = trio.new_call(ANN, Operation::Change(delete_folder("Work")));
+    behind.id.origin = NodeId(7);
+    trio.submit_together(&[&behind]);
+    trio.kill(behind.id.origin);
+    trio.run_for(TICK);
+    assert_eq!(trio.take_answer(&behind), None);
+}
+
+#[test]
+fn a_change_that_waits_too_long_behind_another_is_given_up_for_good() {
+    let (mut trio, long) = with_a_long_change();
+    let waiter = trio.new_call(ANN, Operation::Change(append(message(10))));
+    let answer = trio.call_and_freeze(waiter, Duration::from_millis(9500));
+    assert_eq!(answer, Err(Refusal::NotBegun));
+    assert_eq!(trio.take_answer(&long), Some(Err(Refusal::Advancing)));
+    let usage = trio.ask(ANN, Query::Usage);
+    assert!(
+        matches!(
+            usage,
+            Ok(Answer::Usage {
+                messages: 32_768,
+                ..
+            })
+        ),
+        "{usage:?}"
+    );
+}
+
+#[test]
+fn large_reads_of_one_account_leave_room_for_its_neighbours_reply() {
+    let mut trio = Trio::new();
+    trio.change(ANN, create_accounts([ANN, BOB])).unwrap();
+    trio.change(ANN, append(message(PIECE_BYTES))).unwrap();
+    let Ok(Answer::Folder(inbox)) = trio.ask(ANN, Query::Folder { name: INBOX.into() }) else {
+        panic!("no INBOX");
+    };
+    let read = Operation::Query(Query::Content {
+        folder: inbox.id,
+        uid: Uid(1),
+        offset: 0,
+        length: PIECE_BYTES as u64,
+    });
+    // With no modest account about, no share holds the reads back.
+    trio.run_for(Duration::from_secs(20));
+    let mut calls = Vec::from_iter((0..40).map(|_| trio.new_call(ANN, read.clone())));
+    calls.push(trio.new_call(BOB, Operation::Query(Query::Usage)));
+    trio.submit_and_run(&Vec::from_iter(&calls));
+    let active = trio.active();
+    assert!(!active.awaiting_memory.is_empty());
+    assert!(active.jobs.values().last().unwrap().answer().is_some());
+    trio.run_for(Duration::from_secs(5));
+    assert!(
+        calls
+            .iter()
+            .all(|it| matches!(trio.take_answer(it), Some(Ok(_))))
+    );
+}
+
+#[test]
+fn calls_behind_a_long_change_hear_that_it_advances_and_leave_nothing() {
+    for operation in [
+        Operation::Change(append(message(10))),
+        Operation::Query(Query::Usage),
+    ] {
+        let (mut trio, _) = with_a_long_change();
+        let waiter = trio.new_call(ANN, operation);
+        trio.submit_together(&[&waiter]);
+        trio.run_for(2 * TICK);
+        trio.now += Duration::from_secs(2);
+        trio.tick_active();
+        assert_eq!(trio.take_answer(&waiter), Some(Err(Refusal::Behind)));
+        let usage = trio.ask(ANN, Query::Usage);
+        assert!(
+            matches!(
+                usage,
+                Ok(Answer::Usage {
+                    messages: 32_768,
+                    ..
+                })
+            ),
+            "{usage:?}"
+        );
+    }
+}
+
+#[test]
+fn calls_that_have_left_from_behind_a_long_change_count_as_no_crowd() {
+    let (mut trio, _) = with_a_long_change();
+    let delivery = Operation::Change(append(message(10)));
+    let waiters = Vec::from_iter((0..9).map(|_| trio.new_call(ANN, delivery.clone())));
+    trio.submit_together(&Vec::from_iter(&waiters));
+    trio.run_for(2 * TICK);
+    // Bob keeps asking, so Ann keeps waiting.
+    for _ in 0..2 {
+        trio.now += Duration::from_secs(1);
+        let modest = trio.new_call(BOB, Operation::Query(Query::Account));
+        trio.submit_together(&[&modest]);
+    }
+    trio.tick_active();
+    assert_eq!(trio.take_answer(&waiters[0]), Some(Err(Refusal::Behind)));
+    let active = trio.active();
+    assert!((active.shares.waiting()).all(|id| active.jobs.contains_key(&id)));
+}

@@ -1,0 +1,234 @@
+//! The active's own jobs: freeing space, saving claims of \Recent, and quarantine.
+
+use std::time::Duration;
+
+use candor_store::{Interrupt, JobId, PageId};
+use candor_tree::Progress;
+
+use super::{Clock, Database, Output};
+use crate::folder::recent::Saving;
+use crate::job::Stop;
+use crate::quarantine::{Outcome, Quarantine};
+use crate::request;
+use crate::{Owner, QuarantineReport, Refusal, UPLOAD_LEASE};
+
+const TIDY_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    pub wants_tidying: bool,
+    tidied: Duration,
+    /// When the last upload's lease will have run out, in the time served.
+    leases_end: Option<Duration>,
+    tidy: Option<OwnJob>,
+    claims: Option<OwnJob>,
+    quarantine: Option<OwnJob>,
+}
+
+#[derive(Clone, Copy)]
+struct OwnJob {
+    id: JobId,
+    awaited_repair: Option<PageId>,
+}
+
+impl OwnJob {
+    fn new(id: JobId, awaited_repair: Option<PageId>) -> Self {
+        Self { id, awaited_repair }
+    }
+}
+
+impl Upkeep {
+    pub fn note_lease(&mut self, served: Duration) {
+        // Stamps are in whole seconds.
+        self.leases_end = Some(served + UPLOAD_LEASE + Duration::from_secs(1));
+    }
+
+    /// An idle database gets no ticks, so this is left to the patrol.
+    pub fn patrol(&mut self, served: Duration) {
+        self.wants_tidying |= self.leases_end.take_if(|end| *end <= served).is_some();
+    }
+
+    pub fn has_job(&self, id: JobId) -> bool {
+        self.jobs().any(|job| job.id == id)
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = OwnJob> + use<> {
+        [self.tidy, self.claims, self.quarantine]
+            .into_iter()
+            .flatten()
+    }
+}
+
+impl Database {
+    /// Empty unless this copy is the serving active.
+    pub fn quarantine(&self) -> QuarantineReport {
+        self.quarantine.report(self.replica.store())
+    }
+
+    /// Also of the lost pages that a report has no room for.
+    pub fn owner_of_lost(&self, page: PageId) -> Option<&Owner> {
+        self.quarantine.owner(page)
+    }
+
+    pub(super) fn restart_upkeep(&mut self) {
+        for job in std::mem::take(&mut self.upkeep).jobs() {
+            self.replica.abandon(job.id);
+        }
+        self.awaiting_quarantine.clear();
+        self.quarantine = Quarantine::default();
+        if self.epoch.is_some() {
+            self.upkeep.wants_tidying = true;
+            self.upkeep.note_lease(Duration::ZERO);
+            self.quarantine = Quarantine::of_new_active();
+            self.wake_quarantine();
+        }
+    }
+
+    pub(super) fn tick_upkeep(&mut self, now: Duration) {
+        if self.epoch.is_none() {
+            return;
+        }
+        self.quarantine.tick(&self.replica, now);
+        self.wake_quarantine();
+        self.start_saving_claims();
+        for job in self.upkeep.jobs() {
+            if job.awaited_repair.is_some_and(|page| self.is_lost(page)) {
+                self.ready.push_back(job.id);
+            }
+        }
+        if self.upkeep.wants_tidying && now >= self.upkeep.tidied + TIDY_EVERY {
+            self.start_tidy(now);
+        }
+    }
+
+    pub(super) fn start_tidy(&mut self, now: Duration) {
+        if self.upkeep.tidy.is_none() && self.quarantine.is_loaded() {
+            (self.upkeep.wants_tidying, self.upkeep.tidied) = (false, now);
+            self.upkeep.tidy = Some(self.start_own_job());
+        }
+    }
+
+    pub(super) fn start_saving_claims(&mut self) {
+        if self.upkeep.claims.is_none() && self.claims.has_unsaved() && self.quarantine.is_loaded()
+        {
+            self.upkeep.claims = Some(self.start_own_job());
+        }
+    }
+
+    pub(super) fn is_lost(&self, page: PageId) -> bool {
+        self.quarantine.is_lost(&self.replica, page)
+    }
+
+    /// Ends a call that needs a lost page.
+    pub(super) fn turn_away(&mut self, id: JobId, page: PageId) {
+        if let Some(job) = self.jobs.get(&id) {
+            self.quarantine.blame(&job.call.request.account, page);
+            self.wake_quarantine();
+            self.finish(id, Err(Refusal::Unavailable));
+        }
+    }
+
+    fn wake_quarantine(&mut self) {
+        if self.upkeep.quarantine.is_none() && !self.quarantine.is_idle() {
+            self.upkeep.quarantine = Some(self.start_own_job());
+        }
+    }
+
+    fn start_own_job(&mut self) -> OwnJob {
+        let id = self.replica.new_job();
+        self.ready.push_back(id);
+        OwnJob::new(id, None)
+    }
+
+    pub(super) fn run_upkeep(&mut self, id: JobId, now: Clock) {
+        let job = if self.upkeep.tidy.is_some_and(|job| job.id == id) {
+            self.upkeep.tidy = self.run_tidy(id, now);
+            self.upkeep.tidy
+        } else if self.upkeep.claims.is_some_and(|job| job.id == id) {
+            self.upkeep.claims = self.save_claims(id);
+            self.upkeep.claims
+        } else {
+            self.upkeep.quarantine = self.run_quarantine(id, now);
+            self.upkeep.quarantine
+        };
+        if job.is_none() {
+            self.replica.abandon(id);
+        }
+    }
+
+    /// `None` if the job has ended.
+    fn run_tidy(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
+        let time = self.time(now);
+        let is_held = |root| self.quarantine.holds_tree(root);
+        let tidied = (self.replica).write(id, |pages| request::tidy(pages, time, &is_held));
+        match tidied {
+            Ok(Progress::More) => self.awaiting_commit.push_back((self.log_end(), id)),
+            Err(Stop::Interrupted(Interrupt::Wait)) => {}
+            Err(Stop::Interrupted(Interrupt::Damaged(page))) => {
+                return (!self.is_lost(page) && !is_held(page))
+                    .then(|| OwnJob::new(id, Some(page)));
+            }
+            Ok(Progress::Done) | Err(Stop::Interrupted(Interrupt::Unavailable)) => return None,
+            Err(stop) => {
+                let problem = format!("freeing space: {stop}");
+                self.outputs.push_back(Output::Broken(problem));
+                return None;
+            }
+        }
+        Some(OwnJob::new(id, None))
+    }
+
+    /// Each has its own transaction, so that one mailbox's trouble holds up no other's claim.
+    /// `None` if the job has ended.
+    fn save_claims(&mut self, id: JobId) -> Option<OwnJob> {
+        let mut is_waiting = false;
+        self.claims.save(|claim| {
+            if self.quarantine.holds(&claim.account) {
+                return Saving::Never;
+            }
+            if is_waiting {
+                return Saving::Later;
+            }
+            match self.replica.write(id, |pages| claim.save(pages)) {
+                Ok(()) => Saving::Done(self.replica.store().end().position),
+                Err(Stop::Interrupted(Interrupt::Wait)) => {
+                    is_waiting = true;
+                    Saving::Later
+                }
+                Err(Stop::Interrupted(Interrupt::Damaged(page)))
+                    if !self.quarantine.is_lost(&self.replica, page) =>
+                {
+                    Saving::Later
+                }
+                Err(Stop::Unfinished) => Saving::Later,
+                Err(stop @ (Stop::Broken(_) | Stop::Interrupted(Interrupt::TooLarge))) => {
+                    let problem = format!("{}: {stop}", claim.account);
+                    self.outputs.push_back(Output::Broken(problem));
+                    Saving::Never
+                }
+                Err(Stop::Refused(_) | Stop::Interrupted(_)) => Saving::Never,
+            }
+        });
+        is_waiting.then(|| OwnJob::new(id, None))
+    }
+
+    /// `None` if the job has ended.
+    fn run_quarantine(&mut self, id: JobId, now: Clock) -> Option<OwnJob> {
+        let end = self.log_end();
+        let outcome = self.quarantine.work(&mut self.replica, id, now);
+        self.upkeep.wants_tidying |= self.log_end() > end;
+        if self.quarantine.is_loaded() {
+            self.ready
+                .extend(std::mem::take(&mut self.awaiting_quarantine));
+        }
+        match outcome {
+            Outcome::Progressed => {}
+            Outcome::Renewed(page, owner) => self.outputs.push_back(Output::Renewed(page, owner)),
+            Outcome::Broken(problem) => self.outputs.push_back(Output::Broken(problem)),
+            Outcome::Waiting(page) => return Some(OwnJob::new(id, page)),
+            Outcome::Resting => return None,
+        }
+        self.ready.push_back(id);
+        Some(OwnJob::new(id, None))
+    }
+}

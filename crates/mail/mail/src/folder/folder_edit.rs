@@ -1,0 +1,174 @@
+//! The one way to change a folder's messages, which keeps its counters, sets and indexes in step.
+
+use std::collections::BTreeSet;
+
+use candor_store::{PAYLOAD_BYTES, WritePages};
+use candor_tree::{Key, Tree};
+
+use crate::account::limits::{self, MAX_HINT_BYTES};
+use crate::account::mailbox::{Entry, Header};
+use crate::folder::expunges;
+use crate::folder::folders::FolderState;
+use crate::folder::marks::{self, Mark};
+use crate::job::Result;
+use crate::job::stop::{increase, reduce};
+use crate::message::flags;
+use crate::schema::keys::{self, History};
+use crate::schema::records;
+use crate::{Flags, ModSeq, Uid};
+
+/// Of the keywords that a folder remembers, to announce when it is opened. They fit in one page.
+const MAX_LISTED_KEYWORDS_BYTES: usize = PAYLOAD_BYTES - 16;
+
+/// Changes that all get one MODSEQ. What they have in common is written once, by `finish`.
+pub(crate) struct FolderEdit {
+    tree: Tree,
+    before: FolderState,
+    folder: FolderState,
+    modseq: ModSeq,
+    /// For each mark, the UIDs that gain or lose it.
+    flipped: [Vec<u32>; Mark::EACH.len()],
+    expunged: Vec<u32>,
+    keywords: BTreeSet<String>,
+}
+
+impl FolderEdit {
+    pub fn new(tree: Tree, folder: FolderState, modseq: ModSeq) -> Self {
+        let folder = folder.heeding_as_for(modseq);
+        Self {
+            tree,
+            before: folder,
+            folder,
+            modseq,
+            flipped: Default::default(),
+            expunged: Vec::new(),
+            keywords: BTreeSet::new(),
+        }
+    }
+
+    /// The caller has checked that the folder has room.
+    pub fn add(&mut self, pages: &mut dyn WritePages, entry: Entry) -> Result<Uid> {
+        let uid = self.folder.take_uid();
+        self.folder.recent = increase(self.folder.recent, 1)?;
+        self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
+        self.note(uid, None, Some(&entry.flags))?;
+        self.put(pages, uid, entry)?;
+        Ok(uid)
+    }
+
+    /// Gives the changes that follow another MODSEQ. Only for a closed folder.
+    pub fn at(&mut self, modseq: ModSeq) -> &mut Self {
+        self.modseq = modseq;
+        self
+    }
+
+    /// Adds a message to a closed folder, under a UID that is free and not the highest possible.
+    pub fn place(&mut self, pages: &mut dyn WritePages, uid: Uid, entry: Entry) -> Result<()> {
+        self.folder.uid_next = self.folder.uid_next.max(Uid(uid.0 + 1));
+        (self.folder.first_recent, self.folder.recent) = (self.folder.uid_next, 0);
+        self.folder.bytes = increase(self.folder.bytes, entry.bytes)?;
+        self.note(uid, None, Some(&entry.flags))?;
+        self.put(pages, uid, entry)
+    }
+
+    /// For a closed folder, which keeps no record of expunges.
+    pub fn forget_expunges(&mut self) {
+        self.expunged.clear();
+    }
+
+    pub fn set_flags(
+        &mut self,
+        pages: &mut dyn WritePages,
+        uid: Uid,
+        old: Entry,
+        flags: Flags,
+    ) -> Result<()> {
+        self.note(uid, Some(&old.flags), Some(&flags))?;
+        self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
+        self.tree.delete(pages, &self.index_key(uid, &old))?;
+        self.put(pages, uid, Entry { flags, ..old })
+    }
+
+    /// In ascending order of UID. The stored message is the caller's to release.
+    pub fn remove(&mut self, pages: &mut dyn WritePages, uid: Uid, old: &Entry) -> Result<()> {
+        self.folder.bytes = reduce(self.folder.bytes, old.bytes)?;
+        self.folder.overhead_bytes = reduce(self.folder.overhead_bytes, old.overhead_bytes())?;
+        let is_recent = uid >= self.folder.first_recent;
+        self.folder.recent = reduce(self.folder.recent, u64::from(is_recent))?;
+        self.note(uid, Some(&old.flags), None)?;
+        self.expunged.push(uid.0);
+        self.tree.delete(pages, &self.index_key(uid, old))?;
+        records::delete(pages, self.tree, &keys::entry(self.folder.id, uid))
+    }
+
+    pub fn finish(mut self, pages: &mut dyn WritePages, header: &mut Header) -> Result<()> {
+        let has_flips = self.flipped.iter().any(|uids| !uids.is_empty());
+        if self.folder == self.before && self.keywords.is_empty() && !has_flips {
+            return Ok(());
+        }
+        for (mark, uids) in Mark::EACH.into_iter().zip(&mut self.flipped) {
+            marks::flip(pages, self.tree, self.folder.id, mark, uids)?;
+        }
+        let spare_bytes = MAX_HINT_BYTES.saturating_sub(header.hint_bytes);
+        expunges::record(
+            pages,
+            self.tree,
+            &mut self.folder,
+            &self.expunged,
+            spare_bytes,
+        )?;
+        if self.folder.messages == 0 {
+            records::delete(pages, self.tree, &keys::keywords(self.folder.id))?;
+            self.folder.listed_keyword_bytes = 0;
+        } else if !self.keywords.is_empty() {
+            self.remember_keywords(pages, spare_bytes)?;
+        }
+        header.recount(&self.before, &self.folder)?;
+        self.folder.save(pages, self.tree)
+    }
+
+    fn note(&mut self, uid: Uid, old: Option<&Flags>, new: Option<&Flags>) -> Result<()> {
+        self.folder.highest_modseq = self.folder.highest_modseq.max(self.modseq);
+        for (mark, flipped) in Mark::EACH.into_iter().zip(&mut self.flipped) {
+            let [had, has] = [old, new].map(|flags| flags.is_some_and(|it| mark.applies_to(it)));
+            if had != has {
+                let count = mark.count(&mut self.folder);
+                *count = reduce(increase(*count, u64::from(has))?, u64::from(had))?;
+                flipped.push(uid.0);
+            }
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, pages: &mut dyn WritePages, uid: Uid, mut entry: Entry) -> Result<()> {
+        entry.modseq = self.modseq;
+        self.folder.overhead_bytes = increase(self.folder.overhead_bytes, entry.overhead_bytes())?;
+        self.tree.put(pages, &self.index_key(uid, &entry), &[])?;
+        records::put(pages, self.tree, &keys::entry(self.folder.id, uid), &entry)?;
+        self.keywords.extend(entry.flags.keywords);
+        Ok(())
+    }
+
+    fn index_key(&self, uid: Uid, entry: &Entry) -> Key {
+        History::Changes.key(self.folder.id, entry.modseq, uid)
+    }
+
+    fn remember_keywords(&mut self, pages: &mut dyn WritePages, spare_bytes: u64) -> Result<()> {
+        let key = keys::keywords(self.folder.id);
+        let mut listed: Vec<String> = records::get(pages, self.tree, &key)?.unwrap_or_default();
+        let count = listed.len();
+        flags::add_keywords(&mut listed, &self.keywords);
+        let mut room = MAX_LISTED_KEYWORDS_BYTES;
+        listed.retain(|keyword| {
+            let left = room.checked_sub(keyword.len() + 2);
+            left.inspect(|&left| room = left).is_some()
+        });
+        let bytes = limits::stored_bytes((MAX_LISTED_KEYWORDS_BYTES - room) as u64);
+        let growth = bytes.saturating_sub(self.folder.listed_keyword_bytes);
+        if listed.len() > count && growth <= spare_bytes {
+            self.folder.listed_keyword_bytes = bytes;
+            records::put(pages, self.tree, &key, &listed)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! All of an account's names at once, with the special uses of its folders.
+
+use candor_store::ReadPages;
+
+use crate::account::mailbox::Mailbox;
+use crate::folder::names::{MAX_NAMES, Named};
+use crate::job::{Result, Stop};
+use crate::schema::keys::NameList;
+use crate::schema::records;
+use crate::{INBOX, ListedName, Uses};
+
+/// What the common mail apps call the folders that they create without saying what they are for.
+const USUAL_NAMES: [(Uses, &[&str]); 5] = [
+    (Uses::ARCHIVE, &["Archive", "Archives"]),
+    (Uses::DRAFTS, &["Drafts"]),
+    (Uses::JUNK, &["Junk", "Junk Email", "Junk E-mail", "Spam"]),
+    (
+        Uses::SENT,
+        &["Sent", "Sent Items", "Sent Mail", "Sent Messages"],
+    ),
+    (Uses::TRASH, &["Trash", "Deleted Items", "Deleted Messages"]),
+];
+
+impl Uses {
+    /// What a folder of that name is listed with, if no other has it.
+    pub fn usual_for(name: &str) -> Self {
+        let is_it = |names: &[&str]| names.iter().any(|it| it.eq_ignore_ascii_case(name));
+        (USUAL_NAMES.iter().find(|it| is_it(it.1))).map_or(Self::NONE, |it| it.0)
+    }
+}
+
+impl Mailbox<'_> {
+    pub fn has_many_names(&self) -> bool {
+        self.header.folders.is_large() || self.header.subscriptions.is_large()
+    }
+
+    pub fn list_names(
+        &self,
+        pages: &mut dyn ReadPages,
+        with_subscriptions: bool,
+    ) -> Result<Vec<ListedName>> {
+        let entry = |name, folder: Option<Named>, is_subscribed| ListedName {
+            name,
+            is_folder: folder.is_some(),
+            is_subscribed,
+            uses: folder.map_or(Uses::NONE, |folder| folder.uses),
+        };
+        let Some(tree) = self.tree else {
+            return Ok(vec![entry(INBOX.into(), self.named(pages, INBOX)?, false)]);
+        };
+        let mut subscriptions = Vec::new();
+        if with_subscriptions {
+            let all = NameList::Subscriptions.all();
+            subscriptions = records::keys(pages, tree, all, MAX_NAMES as usize)?;
+        }
+        let mut subscriptions = subscriptions.iter().peekable();
+
+        let mut folders = Vec::new();
+        let mut cursor = tree.forward(NameList::Folders.all());
+        while let Some((key, value)) = cursor.next(pages)? {
+            if folders.len() == MAX_NAMES as usize {
+                return Err(Stop::broken("an account has too many folders"));
+            }
+            folders.push((key.to_vec(), records::decode::<Named>(key, value)?));
+        }
+        give_usual_uses(&mut folders);
+
+        let mut listed = Vec::with_capacity(folders.len());
+        for (key, folder) in folders {
+            let place = NameList::place(&key);
+            while let Some(other) = subscriptions.next_if(|it| NameList::place(it) < place) {
+                listed.push(entry(NameList::parse(other)?, None, true));
+            }
+            let subscription = subscriptions.next_if(|it| NameList::place(it) == place);
+            let name = NameList::parse(&key)?;
+            listed.push(entry(name, Some(folder), subscription.is_some()));
+        }
+        for other in subscriptions {
+            listed.push(entry(NameList::parse(other)?, None, true));
+        }
+        Ok(listed)
+    }
+}
+
+/// A use that no folder was created with goes to the oldest that has a usual name for it. So it
+/// stays where it is when a second app creates a folder of its own.
+fn give_usual_uses(folders: &mut [(Vec<u8>, Named)]) {
+    for (usage, names) in USUAL_NAMES {
+        if folders.iter().any(|(_, folder)| folder.uses.has(usage)) {
+            continue;
+        }
+        let is_usual = |key: &[u8]| {
+            let is_it = |name: &&str| NameList::place(key).eq_ignore_ascii_case(name.as_bytes());
+            names.iter().any(is_it)
+        };
+        let candidates =
+            (folders.iter_mut()).filter(|(key, folder)| folder.uses == Uses::NONE && is_usual(key));
+        if let Some((_, oldest)) = candidates.min_by_key(|(_, folder)| folder.id.0) {
+            oldest.uses = usage;
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Folders: their names, counters, UID sets and UIDVALIDITYs.
+
+pub(crate) mod expunges;
+pub(crate) mod folder_edit;
+pub(crate) mod folders;
+pub(crate) mod listing;
+pub(crate) mod marks;
+pub(crate) mod names;
+pub(crate) mod news;
+pub(crate) mod recent;
+pub(crate) mod skips;
+pub(crate) mod vacated;
+pub(crate) mod validity;

@@ -1,0 +1,175 @@
+//! The hierarchy of folders, which is nothing but their names.
+//!
+//! A folder that is deleted leaves its children. Its name is then only *implied* by theirs: it has
+//! no record, and goes with the last of them.
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use crate::account::disk_space;
+use crate::account::mailbox::Mailbox;
+use crate::folder::folders::{FolderState, id_after};
+use crate::job::stop::{increase, reduce};
+use crate::job::{Result, Stop};
+use crate::schema::keys::NameList;
+use crate::schema::records;
+use crate::{FolderId, INBOX, MAX_LEVELS, Refusal, SEPARATOR, Uses, canonical_name};
+
+/// For the folders, and again for the subscriptions. With these two limits one job can read all
+/// the names and one reply can hold them, so no listing shows half of a rename.
+pub(crate) const MAX_NAMES: u64 = 10_000;
+pub(crate) const MAX_LIST_BYTES: u64 = 512 << 10;
+pub(crate) const MAX_NAME_BYTES: usize = 1000;
+/// What a folder takes in its tree, beside its name.
+const RECORD_BYTES: u64 = 128;
+
+/// What a folder's name stands for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Named {
+    pub id: FolderId,
+    /// Those that it was created with, or was given since.
+    pub uses: Uses,
+}
+
+/// The size of a list of names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    names: u64,
+    bytes: u64,
+}
+
+impl Tally {
+    pub const OF_INBOX: Self = Self {
+        names: 1,
+        bytes: INBOX.len() as u64,
+    };
+
+    pub fn count(self) -> u64 {
+        self.names
+    }
+
+    /// Listing a smaller one costs about as much as delivering a message.
+    pub fn is_large(self) -> bool {
+        self.names > MAX_NAMES / 16 || self.bytes > MAX_LIST_BYTES / 16
+    }
+
+    pub fn stored_bytes(self) -> u64 {
+        (self.names.saturating_mul(RECORD_BYTES)).saturating_add(self.bytes)
+    }
+
+    pub fn add(&mut self, list: NameList, name: &str) -> Result<()> {
+        self.names = increase(self.names, 1)?;
+        self.bytes = increase(self.bytes, name.len() as u64)?;
+        if self.names <= MAX_NAMES && self.bytes <= MAX_LIST_BYTES {
+            return Ok(());
+        }
+        let what = match list {
+            NameList::Folders => "folders",
+            NameList::Subscriptions => "subscriptions",
+        };
+        Err(Stop::over_limit(format!(
+            "an account has at most {MAX_NAMES} {what}, with {MAX_LIST_BYTES} bytes of names in all"
+        )))
+    }
+
+    pub fn remove(&mut self, name: &str) -> Result<()> {
+        self.names = reduce(self.names, 1)?;
+        self.bytes = reduce(self.bytes, name.len() as u64)?;
+        Ok(())
+    }
+}
+
+impl Named {
+    /// Stores the name, and an empty folder for it.
+    pub fn add(self, pages: &mut dyn WritePages, tree: Tree, name: &str) -> Result<()> {
+        records::put(pages, tree, &NameList::Folders.key(name), &self)?;
+        FolderState::new(self.id).save(pages, tree)
+    }
+}
+
+/// The names given to these are canonical, except where they come straight from a request.
+impl Mailbox<'_> {
+    pub fn named(&self, pages: &mut dyn ReadPages, name: &str) -> Result<Option<Named>> {
+        let (id, uses) = (self.inbox, Uses::NONE);
+        match self.tree {
+            Some(tree) => records::get(pages, tree, &NameList::Folders.key(name)),
+            None => Ok((name == INBOX).then_some(Named { id, uses })),
+        }
+    }
+
+    /// Whether the name is a folder's, or is implied by one.
+    pub fn is_in_hierarchy(&self, pages: &mut dyn ReadPages, name: &str) -> Result<bool> {
+        let Some(tree) = self.tree else {
+            return Ok(name == INBOX);
+        };
+        let mut family = tree.forward(NameList::Folders.family(name));
+        Ok(family.next(pages)?.is_some())
+    }
+
+    pub fn create_folder(
+        &mut self,
+        pages: &mut dyn WritePages,
+        requested: &str,
+        uses: Uses,
+    ) -> Result<()> {
+        let name = new_name(requested)?;
+        if self.named(pages, &name)?.is_some() {
+            return Err(Refusal::FolderExists.into());
+        }
+        self.create_parents(pages, &name)?;
+        self.add_folder(pages, &name, uses)?;
+        self.save(pages)
+    }
+
+    pub fn set_uses(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
+        let name = canonical_name(name);
+        let Named { id, .. } = self.named(pages, &name)?.ok_or(Refusal::NoSuchFolder)?;
+        let (tree, key) = (self.ensure_tree(pages)?, NameList::Folders.key(&name));
+        records::put(pages, tree, &key, &Named { id, uses })
+    }
+
+    /// A parent that was deleted stays so.
+    pub fn create_parents(&mut self, pages: &mut dyn WritePages, name: &str) -> Result<()> {
+        for (end, _) in name.match_indices(SEPARATOR) {
+            if !self.is_in_hierarchy(pages, &name[..end])? {
+                self.add_folder(pages, &name[..end], Uses::NONE)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn add_folder(&mut self, pages: &mut dyn WritePages, name: &str, uses: Uses) -> Result<()> {
+        let tree = self.ensure_tree(pages)?;
+        let before = self.header.folders;
+        self.header.folders.add(NameList::Folders, name)?;
+        disk_space::require_for_names(pages, before, self.header.folders)?;
+        let id = id_after(self.header.last_folder)?;
+        self.header.last_folder = id;
+        Named { id, uses }.add(pages, tree, name)
+    }
+}
+
+/// The canonical form of a name that is to be stored.
+pub(crate) fn new_name(requested: &str) -> Result<String> {
+    let name = canonical_name(requested);
+    check_size(&name)?;
+    // The separators of lines and paragraphs, and the byte order mark, as RFC 9051 has it.
+    let is_odd = |c: char| c.is_control() || matches!(c, '\u{2028}' | '\u{2029}' | '\u{feff}');
+    if name.split(SEPARATOR).any(str::is_empty) || name.contains(is_odd) {
+        return Err(Stop::invalid(
+            "a folder's name must have no empty level and no control character",
+        ));
+    }
+    Ok(name)
+}
+
+pub(crate) fn check_size(name: &str) -> Result<()> {
+    let separators = name.bytes().filter(|&byte| char::from(byte) == SEPARATOR);
+    if name.len() > MAX_NAME_BYTES || separators.count() >= MAX_LEVELS {
+        return Err(Stop::over_limit(format!(
+            "a folder's name has at most {MAX_NAME_BYTES} bytes and {MAX_LEVELS} levels"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,33 @@
+//! Accounts, folders and messages on replicated pages.
+//!
+//! `api` is what a session may ask, `request` answers it as jobs over pages, and [`Database`] runs
+//! those jobs on a replica. This crate knows no wire protocol, and never looks inside a message.
+
+mod account;
+mod api;
+mod database;
+mod folder;
+mod invariants;
+mod job;
+mod long_change;
+mod message;
+mod offline;
+mod quarantine;
+mod request;
+mod schema;
+#[cfg(any(test, feature = "testing"))]
+mod testing;
+#[cfg(test)]
+mod tests;
+mod transfer;
+
+pub use api::*;
+pub use candor_tree::space::next_free_pages;
+pub use database::{Clock, Database, NodeShares, Output, Ticket};
+pub use folder::skips::{SKIPPED_UIDS, may_have_skipped};
+pub use invariants::{BrokenInvariant, Leaks, check_invariants};
+pub use job::Stride;
+pub use offline::{Offline, Unanswered};
+pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
+#[cfg(any(test, feature = "testing"))]
+pub use testing::LocalMail;

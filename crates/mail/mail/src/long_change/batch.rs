@@ -1,0 +1,180 @@
+//! Adding several messages as one long change.
+//!
+//! The first transaction makes every check and claims every upload, so that nothing can refuse the
+//! batch or be reclaimed under it. Each later step copies some messages out of the spool. That
+//! writes short messages twice, but leaves each with pages of its own, which go when it does.
+
+use bytes::Bytes;
+use candor_store::{ReadPages, WritePages};
+use candor_tree::value::Value;
+use candor_tree::{Progress, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::account::disk_space;
+use crate::account::limits::{self, Charge};
+use crate::account::mailbox::Mailbox;
+use crate::folder::folder_edit::FolderEdit;
+use crate::folder::validity;
+use crate::job::meter::{CHANGE_WORK, WriteMeter};
+use crate::job::{Result, Stop, Time};
+use crate::message::{flags, stored, uploads};
+use crate::schema::keys;
+use crate::{
+    Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
+    MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Uid, UploadId,
+    check_batch_size,
+};
+
+/// The first message may have one however short it is.
+const MAX_UPLOADS: usize = 1 + (MAX_BATCH_BYTES / MAX_SPOOLED_MESSAGE_BYTES) as usize;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Batch {
+    folder: FolderId,
+    modseq: ModSeq,
+    /// The mailbox is closed meanwhile, so the folder's next UID tells how far the batch has got.
+    first: Uid,
+    spool: UploadId,
+    messages: Vec<BatchMessage>,
+}
+
+impl Batch {
+    /// Also gives how much the batch will add to the disk.
+    pub fn claim(
+        pages: &mut dyn WritePages,
+        mailbox: &mut Mailbox,
+        folder: &str,
+        new: &NewBatch,
+        now: Time,
+    ) -> Result<(Self, u64)> {
+        let messages = checked(new)?;
+        let count = messages.len() as u64;
+        let folder = mailbox.folder_named(pages, folder)?;
+        folder.check_room(count, count)?;
+        let (mut charge, mut body_bytes) = (Charge::default(), new.end_of_spool.len() as u64);
+        for message in &messages {
+            charge.mail_bytes += message.bytes();
+            charge.overhead_bytes +=
+                limits::overhead_bytes(message.structure_bytes, &message.flags);
+            body_bytes += limits::stored_bytes(message.last_piece_bytes.into());
+        }
+        mailbox.require_room(charge)?;
+        let disk_bytes = body_bytes + charge.overhead_bytes;
+        disk_space::require(pages, disk_bytes)?;
+        let tree = mailbox.ensure_tree(pages)?;
+        let (spool, uploaded) = new.spool;
+        uploads::extend(pages, tree, spool, uploaded, &new.end_of_spool, now)?;
+        uploads::claim(pages, tree, spool, spooled_bytes(&messages))?;
+        for (upload, bytes) in messages.iter().filter_map(|message| message.uploaded) {
+            uploads::claim(pages, tree, upload, bytes)?;
+        }
+        let batch = Self {
+            folder: folder.id,
+            modseq: folder.next_modseq()?,
+            first: folder.next_uid(),
+            spool,
+            messages,
+        };
+        Ok((batch, disk_bytes))
+    }
+
+    pub fn step(&self, pages: &mut WriteMeter, mailbox: &mut Mailbox) -> Result<Progress> {
+        let (tree, folder) = (mailbox.tree()?, mailbox.folder(pages, self.folder)?);
+        let folder = folder.heeding_as_for(self.modseq);
+        let added = folder.next_uid().0.checked_sub(self.first.0);
+        let (done, left) = (added.and_then(|it| self.messages.split_at_checked(it as usize)))
+            .ok_or_else(|| Stop::broken("a folder has changed under a batch"))?;
+        folder.check_room(left.len() as u64, 0)?;
+        let mut edit = FolderEdit::new(tree, folder, self.modseq);
+        let (mut offset, mut progress) = (spooled_bytes(done), Progress::Done);
+        let step_end = offset + PIECE_BYTES as u64;
+        for (index, message) in left.iter().enumerate() {
+            let is_too_long = offset + u64::from(message.last_piece_bytes) > step_end;
+            if index > 0 && (pages.is_spent() || is_too_long) {
+                progress = Progress::More;
+                break;
+            }
+            pages.charge(2 * CHANGE_WORK + message.flags.keywords.len());
+            let new = self.unspool(pages, tree, message, &mut offset)?;
+            let entry = mailbox.store(pages, &new, message.flags.clone(), self.modseq)?;
+            edit.add(pages, entry)?;
+            if let Some((upload, _)) = message.uploaded {
+                uploads::release(pages, tree, upload)?;
+            }
+        }
+        if progress == Progress::Done {
+            uploads::release(pages, tree, self.spool)?;
+        }
+        edit.finish(pages, &mut mailbox.header)?;
+        mailbox.save(pages)?;
+        Ok(progress)
+    }
+
+    pub fn answer(&self, pages: &mut dyn ReadPages, mailbox: &Mailbox) -> Result<Answer> {
+        Ok(Answer::Appended {
+            uid_validity: validity::original(&mailbox.folder(pages, self.folder)?),
+            uid: self.first,
+        })
+    }
+
+    fn unspool(
+        &self,
+        pages: &mut dyn WritePages,
+        tree: Tree,
+        message: &BatchMessage,
+        offset: &mut u64,
+    ) -> Result<NewMessage> {
+        let (start, key, mut bytes) = (*offset, keys::upload(self.spool), Vec::new());
+        *offset += spooled_bytes(std::slice::from_ref(message));
+        stored::read_value(pages, Value::new(tree, &key), start..*offset, &mut bytes)?;
+        let mut last_piece = Bytes::from(bytes);
+        Ok(NewMessage {
+            prefix: Bytes::new(),
+            uploaded: message.uploaded,
+            structure: last_piece.split_off(message.last_piece_bytes as usize),
+            last_piece,
+            blocks: message.blocks.clone(),
+            flags: Default::default(),
+            date: message.date,
+        })
+    }
+}
+
+fn spooled_bytes(messages: &[BatchMessage]) -> u64 {
+    let bytes = |it: &BatchMessage| u64::from(it.structure_bytes) + u64::from(it.last_piece_bytes);
+    messages.iter().map(bytes).sum()
+}
+
+fn checked(new: &NewBatch) -> Result<Vec<BatchMessage>> {
+    let messages = new.messages.iter();
+    check_batch_size(
+        messages.len(),
+        (messages.clone().map(BatchMessage::bytes)).fold(0, u64::saturating_add),
+        messages
+            .clone()
+            .map(|it| u64::from(it.structure_bytes))
+            .sum(),
+        messages.clone().map(|it| it.flags.keyword_bytes()).sum(),
+    )?;
+    let is_too_long = |message: &BatchMessage| {
+        message.structure_bytes as usize > MAX_STRUCTURE_BYTES
+            || message.last_piece_bytes as usize > PIECE_BYTES
+    };
+    let spooled = new.spool.1.saturating_add(new.end_of_spool.len() as u64);
+    if !(1..=PIECE_BYTES).contains(&new.end_of_spool.len())
+        || spooled != spooled_bytes(&new.messages)
+        || messages.clone().any(is_too_long)
+        || messages.clone().filter_map(|it| it.uploaded).count() > MAX_UPLOADS
+        || messages.clone().map(|it| it.blocks.len()).sum::<usize>() > MAX_BLOCKS
+    {
+        return Err(Stop::invalid("the pieces of a batch do not fit together"));
+    }
+    let check = |message: &BatchMessage| {
+        Ok(BatchMessage {
+            flags: flags::checked(&message.flags)?,
+            blocks: message.blocks.clone(),
+            ..*message
+        })
+    };
+    messages.map(check).collect()
+}

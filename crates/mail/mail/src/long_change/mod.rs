@@ -1,0 +1,136 @@
+//! Makes a change atomic although it takes many transactions.
+//!
+//! If a task's first step does not finish it, the task is saved and the mailbox is closed to every
+//! request. Whoever finds it so takes the task further, on this active or a later one. The last step
+//! opens the mailbox and leaves the receipt.
+
+pub(crate) mod batch;
+pub(crate) mod bulk;
+pub(crate) mod removal;
+pub(crate) mod renaming;
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::{Progress, Tree};
+use serde::{Deserialize, Serialize};
+
+use crate::account::disk_space;
+use crate::account::mailbox::Mailbox;
+use crate::job::meter::{Meter, Stride, WriteMeter};
+use crate::job::{Result, Stop};
+use crate::request::receipts::{self, Receipt};
+use crate::schema::{keys, records};
+use crate::{Answer, CallId, FolderId, Refusal};
+use batch::Batch;
+use bulk::{Advance, Plan};
+use renaming::Renaming;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Task {
+    Messages(Plan),
+    /// What renaming INBOX comes to.
+    EmptyInbox(Plan),
+    Rename(Renaming),
+    Remove(FolderId),
+    Append(Batch),
+}
+
+impl Task {
+    fn step(
+        &self,
+        pages: &mut WriteMeter,
+        mailbox: &mut Mailbox,
+        advance: &mut Advance,
+    ) -> Result<Progress> {
+        match self {
+            Self::Messages(plan) | Self::EmptyInbox(plan) => plan.step(pages, mailbox, advance),
+            Self::Rename(renaming) => renaming.step(pages, mailbox),
+            Self::Remove(folder) => removal::step(pages, mailbox.tree()?, *folder),
+            Self::Append(batch) => batch.step(pages, mailbox),
+        }
+    }
+
+    fn answer(
+        self,
+        pages: &mut dyn ReadPages,
+        mailbox: &Mailbox,
+        advance: Advance,
+    ) -> Result<Answer> {
+        match self {
+            Self::Messages(plan) => plan.answer(pages, mailbox, advance),
+            Self::EmptyInbox(_) | Self::Rename(_) => Ok(Answer::Done),
+            Self::Remove(folder) => Ok(Answer::FolderDeleted(folder)),
+            Self::Append(batch) => batch.answer(pages, mailbox),
+        }
+    }
+}
+
+/// `None` if the change is a long one.
+pub(crate) fn begin(
+    pages: &mut dyn WritePages,
+    mut mailbox: Mailbox,
+    id: CallId,
+    task: Task,
+    stride: Stride,
+) -> Result<Option<Answer>> {
+    let mut advance = Advance::default();
+    let meter = &mut Meter::with_stride(pages, stride);
+    if task.step(meter, &mut mailbox, &mut advance)? == Progress::Done {
+        return task.answer(pages, &mailbox, advance).map(Some);
+    }
+    put_off(pages, mailbox, id, task, advance).map(|()| None)
+}
+
+/// Closes the mailbox, and leaves the task's steps to later transactions.
+pub(crate) fn put_off(
+    pages: &mut dyn WritePages,
+    mut mailbox: Mailbox,
+    id: CallId,
+    task: Task,
+    advance: Advance,
+) -> Result<()> {
+    let tree = mailbox.tree()?;
+    records::put(pages, tree, keys::INTENT, &(id, task))?;
+    save_advance(pages, tree, &advance)?;
+    mailbox.header.has_long_change = true;
+    mailbox.save(pages)
+}
+
+pub(crate) fn resume(
+    pages: &mut dyn WritePages,
+    mut mailbox: Mailbox,
+    stride: Stride,
+) -> Result<Progress> {
+    let tree = mailbox.tree()?;
+    let (id, task): (CallId, Task) = records::require(pages, tree, keys::INTENT)?;
+    let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
+    let booked_bytes = advance.booked_bytes();
+    disk_space::require_step(pages, booked_bytes)?;
+    let meter = &mut Meter::with_stride(pages, stride);
+    let receipt = match task.step(meter, &mut mailbox, &mut advance) {
+        Ok(Progress::More) => {
+            save_advance(pages, tree, &advance)?;
+            return Ok(Progress::More);
+        }
+        Ok(Progress::Done) => Receipt::Answered(task.answer(pages, &mailbox, advance)?),
+        // A survey that finds no room ends the change too, or the mailbox could not even be read.
+        Err(Stop::Refused(refusal))
+            if !advance.is_applying()
+                && (!refusal.is_temporary() || refusal == Refusal::NoRoom) =>
+        {
+            Receipt::Refused(refusal)
+        }
+        Err(stop) => return Err(stop),
+    };
+    disk_space::release(pages, tree, booked_bytes)?;
+    records::delete(pages, tree, keys::INTENT)?;
+    records::delete(pages, tree, keys::ADVANCE)?;
+    mailbox.header.has_long_change = false;
+    mailbox.save(pages)?;
+    receipts::conclude(pages, id, &receipt)?;
+    Ok(Progress::Done)
+}
+
+fn save_advance(pages: &mut dyn WritePages, tree: Tree, advance: &Advance) -> Result<()> {
+    disk_space::book(pages, tree, advance.booked_bytes())?;
+    records::put(pages, tree, keys::ADVANCE, advance)
+}

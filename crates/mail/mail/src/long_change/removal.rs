@@ -1,0 +1,80 @@
+//! Deleting a folder, however many messages it holds.
+
+use candor_store::WritePages;
+use candor_store::sabotage::Sabotage;
+use candor_tree::{Progress, Tree};
+
+use crate::account::mailbox::{Entry, Mailbox};
+use crate::folder::folders::FolderState;
+use crate::job::meter::{CHANGE_WORK, WriteMeter};
+use crate::job::{Result, Stop};
+use crate::long_change::Task;
+use crate::message::stored;
+use crate::schema::keys::{self, NameList};
+use crate::schema::records;
+use crate::transfer::past_transfers::Past;
+use crate::{FolderId, INBOX, Refusal, canonical_name};
+
+/// Keys of the index that go together. They fill less than a leaf.
+const INDEX_KEYS: usize = 256;
+
+impl Mailbox<'_> {
+    /// Takes the folder out of the hierarchy and the counts. The task frees what it held.
+    pub fn begin_removal(&mut self, pages: &mut dyn WritePages, name: &str) -> Result<Task> {
+        let name = canonical_name(name);
+        if name == INBOX {
+            return Err(Stop::invalid("INBOX can't be deleted"));
+        }
+        let Some(named) = self.named(pages, &name)? else {
+            return Err(match self.is_in_hierarchy(pages, &name)? {
+                true => Refusal::OnlyParent.into(),
+                false => Refusal::NoSuchFolder.into(),
+            });
+        };
+        let (tree, folder) = (self.tree()?, self.folder(pages, named.id)?);
+        let mut past = Past::read(pages, tree)?;
+        past.note_parting(pages, tree, (&name, &folder), (&name, None))?;
+        records::put(pages, tree, keys::PAST_TRANSFERS, &past)?;
+        records::delete(pages, tree, &NameList::Folders.key(&name))?;
+        self.header.folders.remove(&name)?;
+        if !Sabotage::KeepDeletedUsage.is_on() {
+            self.header.recount(&folder, &FolderState::new(folder.id))?;
+        }
+        self.save(pages)?;
+        Ok(Task::Remove(folder.id))
+    }
+}
+
+/// It reads no body, and frees only those that have no copy in another folder.
+pub(crate) fn step(pages: &mut WriteMeter, tree: Tree, folder: FolderId) -> Result<Progress> {
+    while let Some(key) = records::first_key(pages, tree, keys::entries(folder))? {
+        if pages.is_spent() {
+            return Ok(Progress::More);
+        }
+        let entry: Entry = records::require(pages, tree, &key)?;
+        pages.charge(entry.work() + CHANGE_WORK);
+        stored::release(pages, tree, entry.stored)?;
+        records::delete_listed(pages, tree, &key)?;
+    }
+    let index = keys::History::Changes.after(folder, Default::default());
+    while tree
+        .delete_range(pages, index.clone(), INDEX_KEYS)?
+        .progress
+        == Progress::More
+    {
+        pages.charge(INDEX_KEYS / 4);
+        if pages.is_spent() {
+            return Ok(Progress::More);
+        }
+    }
+    for range in keys::records_of(folder) {
+        while let Some(key) = records::first_key(pages, tree, range.clone())? {
+            if pages.is_spent() {
+                return Ok(Progress::More);
+            }
+            pages.charge(CHANGE_WORK);
+            records::delete_listed(pages, tree, &key)?;
+        }
+    }
+    Ok(Progress::Done)
+}

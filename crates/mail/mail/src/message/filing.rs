@@ -1,0 +1,67 @@
+//! Delivering one message to several folders, which share its bytes.
+
+use candor_store::WritePages;
+
+use crate::account::disk_space;
+use crate::account::limits::{self, Charge};
+use crate::account::mailbox::{Entry, Mailbox};
+use crate::folder::folder_edit::FolderEdit;
+use crate::job::{Result, Stop};
+use crate::message::append::checked_bytes;
+use crate::message::{flags, stored};
+use crate::{Filing, MAX_FILINGS, NewMessage, canonical_name};
+
+impl Mailbox<'_> {
+    /// The message's own flags are not used.
+    pub fn file(
+        mut self,
+        pages: &mut dyn WritePages,
+        filings: &[Filing],
+        message: &NewMessage,
+    ) -> Result<()> {
+        if !(1..=MAX_FILINGS).contains(&filings.len()) {
+            return Err(Stop::invalid(
+                "a message is filed into too few or too many folders",
+            ));
+        }
+        let (bytes, tree) = (checked_bytes(message)?, self.ensure_tree(pages)?);
+        let mut disk_bytes = limits::stored_bytes(message.last_piece.len() as u64);
+        let mut first: Option<Entry> = None;
+        for filing in filings {
+            if let Some(uses) = filing.creates
+                && self
+                    .named(pages, &canonical_name(&filing.folder))?
+                    .is_none()
+            {
+                self.create_folder(pages, &filing.folder, uses)?;
+                self.set_subscribed(pages, &filing.folder, true)?;
+            }
+            let folder = self.folder_named(pages, &filing.folder)?;
+            folder.check_room(1, 1)?;
+            let (flags, modseq) = (flags::checked(&filing.flags)?, folder.next_modseq()?);
+            let overhead_bytes = limits::overhead_bytes(message.structure.len() as u32, &flags);
+            self.require_room(Charge {
+                mail_bytes: bytes,
+                overhead_bytes,
+            })?;
+            disk_space::require(pages, std::mem::take(&mut disk_bytes) + overhead_bytes)?;
+            let entry = match &first {
+                None => first
+                    .insert(self.store(pages, message, flags, modseq)?)
+                    .clone(),
+                Some(first) => {
+                    stored::share(pages, tree, first.stored)?;
+                    Entry {
+                        flags,
+                        modseq,
+                        ..*first
+                    }
+                }
+            };
+            let mut edit = FolderEdit::new(tree, folder, modseq);
+            edit.add(pages, entry)?;
+            edit.finish(pages, &mut self.header)?;
+        }
+        self.save(pages)
+    }
+}

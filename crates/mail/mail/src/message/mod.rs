@@ -1,0 +1,8 @@
+//! Single messages: saving, flagging and reading them.
+
+pub(crate) mod append;
+pub(crate) mod fetch;
+pub(crate) mod filing;
+pub(crate) mod flags;
+pub(crate) mod stored;
+pub(crate) mod uploads;

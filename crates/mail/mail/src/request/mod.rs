@@ -1,0 +1,377 @@
+//! Answers each request, as a job over pages.
+
+pub(crate) mod receipts;
+pub(crate) mod replies;
+
+use candor_store::{Epoch, PageId, ReadPages, WritePages};
+use candor_tree::Progress;
+
+use crate::account::mailbox::Mailbox;
+use crate::account::{accounts, directory, doubt, former, graveyard, mailbox, scripts};
+use crate::folder::marks;
+use crate::folder::marks::Mark;
+use crate::job::{Result, Stop, Stride, Time, meter};
+use crate::long_change::bulk::{Advance, Plan};
+use crate::long_change::{Task, batch};
+use crate::message::{fetch, flags, uploads};
+use crate::quarantine::{giving_up, ledger};
+use crate::{Address, Answer, Call, Change, Query, Refusal, Reply, Request, UidSet};
+use crate::{long_change, transfer};
+use receipts::Receipt;
+use replies::{repeat, reply};
+
+pub(crate) fn query(
+    pages: &mut dyn ReadPages,
+    request: &Request,
+    query: &Query,
+    timeline: Epoch,
+    skips: u64,
+    is_quarantined: bool,
+) -> Result<Reply> {
+    directory::check_timeline(request, timeline)?;
+    let listing = directory::check_incarnation(pages, request)?;
+    let address = &request.account;
+    let mut opened = None;
+    let salvaging = match query {
+        Query::Salvage(it) => Some(it.clone().plain()),
+        _ => None,
+    };
+    let mut open = |pages: &mut dyn ReadPages| match salvaging {
+        Some(_) => Mailbox::open_for_salvage(pages, address, is_quarantined),
+        None => Mailbox::open_with(pages, address, listing.as_ref())
+            .inspect(|&mailbox| opened = Some(mailbox)),
+    };
+    let answer = match salvaging.as_ref().unwrap_or(query) {
+        Query::Salvage(_) => unreachable!("it has been unwrapped"),
+        Query::Account => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation(timeline);
+            Answer::Account(listing.account, incarnation)
+        }
+        Query::FirstIncarnation => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation(listing.timeline);
+            Answer::Account(listing.account, incarnation)
+        }
+        Query::Access => {
+            let listing = directory::require(pages, address)?;
+            let incarnation = listing.incarnation(timeline);
+            Answer::Access(listing.account, listing.access, incarnation)
+        }
+        Query::Quota => Answer::Quota(accounts::quota(pages, address)?),
+        Query::Recipient => {
+            let recipient = scripts::recipient(pages, address);
+            doubt::unless_in_doubt(pages, timeline, recipient)?
+        }
+        Query::AccountsConfirmed => match doubt::are_confirmed(pages, timeline)? {
+            true => Answer::Done,
+            false => return Err(Refusal::AccountsInDoubt.into()),
+        },
+        Query::Scripts => Answer::Scripts(open(pages)?.scripts(pages)?),
+        Query::Script { name } => {
+            let source = open(pages)?.script(pages, name)?;
+            Answer::Script(source.ok_or(crate::ScriptRefusal::NoSuchScript))
+        }
+        Query::Accounts { after } => Answer::Accounts(directory::list(pages, after.as_ref())?),
+        Query::Quarantined => Answer::Quarantined(is_quarantined),
+        Query::Nothing => open(pages).map(|_| Answer::Done)?,
+        Query::Usage => {
+            let mailbox::Header {
+                messages, bytes, ..
+            } = open(pages)?.header;
+            Answer::Usage { messages, bytes }
+        }
+        &Query::Names {
+            with_subscriptions,
+            even_if_many,
+        } => match open(pages)? {
+            mailbox if !even_if_many && mailbox.has_many_names() => Answer::ManyNames,
+            mailbox => Answer::Names(mailbox.list_names(pages, with_subscriptions)?),
+        },
+        Query::Folders { names } => Answer::Folders(open(pages)?.describe_folders(pages, names)?),
+        Query::Folder { name } => Answer::Folder(open(pages)?.describe_folder(pages, name)?),
+        Query::Open { name } | Query::Select { name } => {
+            Answer::Opened(open(pages)?.open_folder(pages, name, skips)?)
+        }
+        &Query::Expunges { folder, after } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, folder)?;
+            Answer::Expunges(mailbox.recorded_expunges(pages, &folder, after)?)
+        }
+        Query::Origins { names } => {
+            Answer::Origins(open(pages)?.with_closed_folders().origins(pages, names)?)
+        }
+        &Query::Inventory { folder, from } => {
+            let (mailbox, mut uids) = (open(pages)?.with_closed_folders(), UidSet::new());
+            uids.insert_range(from.0..mailbox.folder(pages, folder)?.uid_next.0);
+            mailbox.messages(pages, folder, &uids, fetch::Wanted::default())?
+        }
+        Query::Marked { folder } => {
+            let mailbox = open(pages)?;
+            let folder = mailbox.folder(pages, *folder)?;
+            Answer::Marked {
+                unseen: mailbox.marked(pages, &folder, Mark::Unseen, marks::ALL)?,
+                deleted: mailbox.marked(pages, &folder, Mark::Deleted, marks::ALL)?,
+            }
+        }
+        &Query::Messages {
+            folder,
+            ref uids,
+            changed_since,
+            with_structure,
+            content_bytes,
+        } => {
+            let wanted = fetch::Wanted {
+                changed_since,
+                with_structure,
+                content_bytes,
+            };
+            open(pages)?.messages(pages, folder, uids, wanted)?
+        }
+        &Query::Content {
+            folder,
+            uid,
+            offset,
+            length,
+        } => Answer::Content(open(pages)?.content(pages, folder, uid, offset, length)?),
+    };
+    reply(pages, request, opened, timeline, answer)
+}
+
+/// Applies the change, or repeats its first answer. `None` means that a long change has only been
+/// begun: call again, and get `Unfinished`, or in the end its answer. A quarantined mailbox only
+/// repeats answers, and lets its access be changed.
+pub(crate) fn change(
+    pages: &mut dyn WritePages,
+    call: &Call,
+    change: &Change,
+    now: Time,
+    stride: Stride,
+    is_quarantined: bool,
+) -> Result<Option<Reply>> {
+    directory::check_timeline(&call.request, now.timeline)?;
+    let answer = match receipts::find(pages, call.id)? {
+        Some(Receipt::Answered(answer)) => {
+            return repeat(pages, &call.request, now.timeline, answer).map(Some);
+        }
+        Some(Receipt::Refused(Refusal::NoRoom)) => return Err(Refusal::FoundNoRoom.into()),
+        Some(Receipt::Refused(refusal)) => return Err(refusal.into()),
+        Some(Receipt::Begun) => {
+            Mailbox::open(pages, &call.request.account)?;
+            // The account may have been deleted under the change, and made again.
+            directory::check_incarnation(pages, &call.request)?;
+            return Err(Stop::broken("a long change has ended with no answer"));
+        }
+        // New accounts have nothing to do with the address that brought them here.
+        None if is_quarantined
+            && !change.controls_access()
+            && !matches!(change, Change::CreateAccounts(_)) =>
+        {
+            return Err(Refusal::Unavailable.into());
+        }
+        None => {
+            let Some(answer) = apply(pages, call, change, now, stride, is_quarantined)? else {
+                receipts::leave(pages, call.id, &Receipt::Begun)?;
+                return Ok(None);
+            };
+            if !change.is_about_upload() {
+                receipts::leave(pages, call.id, &Receipt::Answered(answer.clone()))?;
+            }
+            answer
+        }
+    };
+    reply(pages, &call.request, None, now.timeline, answer).map(Some)
+}
+
+/// Whether [`change`] would apply the call now, rather than repeat an answer or wait for a long change.
+pub(crate) fn would_apply(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> {
+    if receipts::find(pages, call.id)?.is_some() {
+        return Ok(false);
+    }
+    if call.request.operation.controls_access() {
+        return Ok(true);
+    }
+    match Mailbox::find(pages, &call.request.account)? {
+        Some(mailbox) if mailbox.header.has_long_change => Err(Stop::Unfinished),
+        _ => Ok(true),
+    }
+}
+
+/// Whether the mailbox's long change is this call's own.
+pub(crate) fn has_begun(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> {
+    match receipts::find(pages, call.id) {
+        Err(Stop::Refused(_)) => Ok(false),
+        found => Ok(matches!(found?, Some(Receipt::Begun))),
+    }
+}
+
+/// Leaves a receipt for a change that was refused, so that no other copy of the call succeeds.
+pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal) -> Result<()> {
+    match receipts::find(pages, call.id)? {
+        Some(_) => Ok(()),
+        None => receipts::leave(pages, call.id, &Receipt::Refused(refusal.clone())),
+    }
+}
+
+/// Takes the account's long change, if it has one, one bounded step further.
+pub(crate) fn resume(
+    pages: &mut dyn WritePages,
+    address: &Address,
+    stride: Stride,
+) -> Result<Progress> {
+    match Mailbox::find(pages, address)? {
+        Some(mailbox) if mailbox.header.has_long_change => {
+            long_change::resume(pages, mailbox, stride)
+        }
+        _ => Ok(Progress::Done),
+    }
+}
+
+/// Frees some of the space of expunged mail, deleted accounts and forgotten uploads. It leaves
+/// alone the trees whose root `is_fenced`.
+pub(crate) fn tidy(
+    pages: &mut dyn WritePages,
+    now: Time,
+    is_fenced: &dyn Fn(PageId) -> bool,
+) -> Result<Progress> {
+    let pages: &mut dyn WritePages = &mut ledger::Fenced { pages, is_fenced };
+    let pages = &mut meter::Meter::new(pages);
+    match uploads::reclaim(pages, now)? {
+        Progress::More => Ok(Progress::More),
+        Progress::Done => graveyard::clear(pages),
+    }
+}
+
+fn apply(
+    pages: &mut dyn WritePages,
+    call: &Call,
+    change: &Change,
+    now: Time,
+    stride: Stride,
+    is_quarantined: bool,
+) -> Result<Option<Answer>> {
+    let listing = directory::check_incarnation(pages, &call.request)?;
+    let address = &call.request.account;
+    // A transfer brings its source's numbers. What a restore puts back gets new ones.
+    let skips = match change {
+        Change::Transfer { step, .. } if !matches!(step, crate::Step::PutBack { .. }) => 0,
+        _ => now.skips,
+    };
+    let open = |pages: &mut dyn WritePages| {
+        Mailbox::open_with(pages, address, listing.as_ref()).map(|mut mailbox| {
+            mailbox.skips = skips;
+            mailbox
+        })
+    };
+    let begin = |pages: &mut dyn WritePages, mailbox, task| {
+        long_change::begin(pages, mailbox, call.id, task, stride)
+    };
+    match change {
+        Change::CreateAccounts(new) => {
+            let created = accounts::create(pages, new, now)?;
+            return Ok(Some(Answer::Created(created)));
+        }
+        Change::ConfirmAccounts => doubt::confirm(pages, now)?,
+        Change::GiveUpAccounts { page, from } => giving_up::accounts(pages, *page, from, now)?,
+        Change::SetPassword { hash } => accounts::set_password(pages, address, hash)?,
+        Change::Rehash { from, to } => accounts::rehash(pages, address, from, to)?,
+        Change::EditAccess(edit) => accounts::edit_access(pages, address, edit)?,
+        Change::SetQuota { bytes } => accounts::set_quota(pages, address, *bytes)?,
+        Change::DeleteAccount => accounts::delete(pages, address, now, is_quarantined)?,
+        Change::ReviveAccount { was, locked } => {
+            let revival = former::revive(pages, address, (*was, locked), now)?;
+            return Ok(Some(Answer::Revival(revival)));
+        }
+        Change::CreateFolder { name, uses } => open(pages)?.create_folder(pages, name, *uses)?,
+        Change::DeleteFolder { name } => {
+            let mut mailbox = open(pages)?;
+            let task = mailbox.begin_removal(pages, name)?;
+            return begin(pages, mailbox, task);
+        }
+        Change::RenameFolder { from, to } => {
+            let mut mailbox = open(pages)?;
+            let task = mailbox.begin_renaming(pages, from, to)?;
+            return begin(pages, mailbox, task);
+        }
+        Change::Subscribe { name } => open(pages)?.set_subscribed(pages, name, true)?,
+        Change::Unsubscribe { name } => open(pages)?.set_subscribed(pages, name, false)?,
+        Change::Upload {
+            upload,
+            offset,
+            piece,
+            mail_bytes,
+        } => uploads::add_piece(pages, address, *upload, *offset, piece, *mail_bytes, now)?,
+        Change::RenewUpload { upload } => uploads::renew(pages, address, *upload, now)?,
+        Change::AbandonUpload { upload } => uploads::abandon(pages, address, *upload)?,
+        Change::Append { folder, message } => {
+            return open(pages)?.append(pages, folder, message).map(Some);
+        }
+        Change::File { filings, message } => open(pages)?.file(pages, filings, message)?,
+        Change::EditScripts(edit) => {
+            return open(pages)?.edit_scripts(pages, address, edit).map(Some);
+        }
+        &Change::NoteSending { id, step } => {
+            return open(pages)?.note_sending(pages, id, step).map(Some);
+        }
+        Change::AppendBatch { folder, batch } => {
+            let mut mailbox = open(pages)?;
+            let (batch, bytes) = batch::Batch::claim(pages, &mut mailbox, folder, batch, now)?;
+            long_change::put_off(
+                pages,
+                mailbox,
+                call.id,
+                Task::Append(batch),
+                Advance::admitted(bytes),
+            )?;
+            return Ok(None);
+        }
+        Change::Store {
+            folder,
+            uids,
+            edit,
+            flags,
+            unchanged_since,
+        } => {
+            let mailbox = open(pages)?;
+            let edit = flags::Edit::new(*edit, flags)?;
+            let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::Copy {
+            folder,
+            uids,
+            to,
+            remove,
+        } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::copy(pages, &mailbox, *folder, uids, to, *remove)?;
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::Expunge { folder, uids } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::expunge(pages, &mailbox, *folder, uids.as_ref())?;
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::GiveUp { folder, uid } => {
+            let mailbox = open(pages)?;
+            let plan = Plan::give_up(pages, &mailbox, folder, *uid)?;
+            // One message takes one step, so `Losses` sees it gone.
+            return begin(pages, mailbox, Task::Messages(plan));
+        }
+        Change::SetUses { name, uses } => open(pages)?.set_uses(pages, name, *uses)?,
+        Change::Transfer { transfer, step } => {
+            let mut mailbox = open(pages)?.with_closed_folders();
+            let transfer = transfer::Transfer {
+                mailbox: &mut mailbox,
+                address,
+                id: *transfer,
+                timeline: now.timeline,
+            };
+            return match transfer.take(pages, step)? {
+                transfer::Outcome::Answered(answer) => Ok(Some(*answer)),
+                transfer::Outcome::Begun(task) => begin(pages, mailbox, *task),
+            };
+        }
+    }
+    Ok(Some(Answer::Done))
+}

@@ -1,0 +1,126 @@
+//! Typed values in a tree, encoded with postcard, of up to one chunk.
+//!
+//! A long record *spills*: its entry is left empty, and its bytes become a large value whose key is
+//! [`SPILLED`] and then the record's own. Most changes keep a record's length, and then only the
+//! bytes that differ are logged. So no key of a record that may spill is another's with a zero after it.
+
+use candor_store::{ReadPages, WritePages};
+use candor_tree::value::{CHUNK_BYTES, Value};
+use candor_tree::{Finder, KeyRange, MAX_VALUE_BYTES, Tree};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::job::{Result, Stop};
+
+pub(crate) const SPILLED: u8 = u8::MAX;
+const MAX_INLINE_BYTES: usize = MAX_VALUE_BYTES / 4 * 3;
+const USUAL_BYTES: usize = 512;
+
+pub(crate) fn get<T: DeserializeOwned>(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    key: &[u8],
+) -> Result<Option<T>> {
+    match tree.get(pages, key)? {
+        None => Ok(None),
+        Some([]) => {
+            let mut bytes = Vec::new();
+            Value::new(tree, &spill_key(key)).read(pages, 0..CHUNK_BYTES as u64, &mut bytes)?;
+            decode(key, &bytes).map(Some)
+        }
+        Some(bytes) => decode(key, bytes).map(Some),
+    }
+}
+
+/// For a record that another one refers to.
+pub(crate) fn require<T: DeserializeOwned>(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    key: &[u8],
+) -> Result<T> {
+    get(pages, tree, key)?.ok_or_else(|| Stop::Broken(format!("record {key:02x?} is missing")))
+}
+
+/// Like [`require`], for one of many records that lie close together.
+pub(crate) fn require_near<T: DeserializeOwned>(
+    pages: &mut dyn ReadPages,
+    finder: &mut Finder,
+    key: &[u8],
+) -> Result<T> {
+    let unless_spilled = |bytes: &[u8]| (!bytes.is_empty()).then(|| decode(key, bytes));
+    let record = finder.get(pages, key, unless_spilled)?.flatten();
+    record.unwrap_or_else(|| require(pages, finder.tree(), key))
+}
+
+pub(crate) fn put(
+    pages: &mut dyn WritePages,
+    tree: Tree,
+    key: &[u8],
+    record: &impl Serialize,
+) -> Result<()> {
+    let bytes = postcard::to_extend(record, Vec::with_capacity(USUAL_BYTES));
+    let bytes = bytes.expect("a record can be encoded");
+    free_spilled(pages, tree, key)?;
+    if bytes.len() <= MAX_INLINE_BYTES {
+        return Ok(tree.put(pages, key, &bytes)?);
+    }
+    Value::new(tree, &spill_key(key)).put(pages, &bytes)?;
+    Ok(tree.put(pages, key, &[])?)
+}
+
+pub(crate) fn delete(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Result<()> {
+    free_spilled(pages, tree, key)?;
+    tree.delete(pages, key)?;
+    Ok(())
+}
+
+/// For a key that a cursor has just given. In a tree that is out of order it may not be found
+/// again, and a loop that deletes the first key would never end.
+pub(crate) fn delete_listed(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Result<()> {
+    free_spilled(pages, tree, key)?;
+    match tree.delete(pages, key)? {
+        true => Ok(()),
+        false => Err(Stop::broken("a key is out of order")),
+    }
+}
+
+/// The first `limit` keys of the range.
+pub(crate) fn keys(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    range: KeyRange,
+    limit: usize,
+) -> Result<Vec<Vec<u8>>> {
+    let (mut cursor, mut keys) = (tree.forward(range), Vec::new());
+    while keys.len() < limit
+        && let Some((key, _)) = cursor.next(pages)?
+    {
+        keys.push(key.to_vec());
+    }
+    Ok(keys)
+}
+
+pub(crate) fn first_key(
+    pages: &mut dyn ReadPages,
+    tree: Tree,
+    range: KeyRange,
+) -> Result<Option<Vec<u8>>> {
+    let first = tree.forward(range).next(pages)?;
+    Ok(first.map(|(key, _)| key.to_vec()))
+}
+
+fn free_spilled(pages: &mut dyn WritePages, tree: Tree, key: &[u8]) -> Result<()> {
+    if let Some([]) = tree.get(pages, key)? {
+        Value::new(tree, &spill_key(key)).discard(pages)?;
+    }
+    Ok(())
+}
+
+fn spill_key(key: &[u8]) -> Vec<u8> {
+    [&[SPILLED], key].concat()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Stop::Broken(format!("record {key:02x?} is malformed: {error}")))
+}

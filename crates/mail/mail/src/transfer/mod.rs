@@ -1,0 +1,396 @@
+//! The steps of a transfer: journal/mailbox-transfer.md.
+//!
+//! From `Begin` to `Finish` the folder is *closed*: sessions and deliveries are told to try again.
+//! So messages may come in any order, and nobody sees half of them.
+
+pub(crate) mod origin;
+pub(crate) mod past_transfers;
+
+use candor_store::{Epoch, ReadPages, WritePages};
+
+use crate::account::accounts::MAX_SEED;
+use crate::account::limits::{self, Charge};
+use crate::account::mailbox::{Entry, Mailbox};
+use crate::account::{directory, disk_space, doubt, former, graveyard};
+use crate::folder::folder_edit::FolderEdit;
+use crate::folder::folders::FolderState;
+use crate::folder::{expunges, folders, names};
+use crate::job::{Result, Stop};
+use crate::long_change::Task;
+use crate::message::{append, flags, stored};
+use crate::schema::{keys, records};
+use crate::transfer::origin::{Origin, SourceValidity};
+use crate::transfer::past_transfers::Past;
+use crate::{
+    Address, Answer, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
+};
+use crate::{ModSeq, NewMessage, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
+
+pub(crate) enum Outcome {
+    Answered(Box<Answer>),
+    Begun(Box<Task>),
+}
+
+pub(crate) struct Transfer<'m, 'a> {
+    pub mailbox: &'m mut Mailbox<'a>,
+    pub address: &'a Address,
+    pub id: TransferId,
+    pub timeline: Epoch,
+}
+
+impl Transfer<'_, '_> {
+    pub fn take(mut self, pages: &mut dyn WritePages, step: &Step) -> Result<Outcome> {
+        let (messages, bytes) = step.size();
+        if messages > MAX_STEP_MESSAGES || (messages > 1 && bytes > MAX_STEP_BYTES) {
+            return Err(Stop::over_limit("a step of a transfer is too large"));
+        }
+        match *step {
+            Step::Begin {
+                ref name,
+                seen,
+                uid_validity,
+                is_validity_shared,
+                is_vouched_for,
+            } => {
+                let traits = (is_validity_shared, is_vouched_for);
+                self.begin(pages, name, seen, uid_validity, traits)?;
+                let origins = self.mailbox.origins(pages, std::slice::from_ref(name))?;
+                return Ok(Outcome::Answered(Answer::Origins(origins).into()));
+            }
+            Step::Discard {
+                folder,
+                seen,
+                is_diverged,
+            } => self.discard(pages, folder, seen, is_diverged)?,
+            Step::CutOver => Past::edit(pages, self.mailbox.tree()?, |it| it.is_cut_over = true)?,
+            Step::BeginRestore => {
+                let tree = self.mailbox.ensure_tree(pages)?;
+                Past::edit(pages, tree, |it| it.restorer = Some(self.id))?;
+            }
+            Step::PutBack {
+                ref folder,
+                ref message,
+            } => {
+                let tree = self.mailbox.ensure_tree(pages)?;
+                if Past::read(pages, tree)?.restorer != Some(self.id) {
+                    return Err(Stop::invalid(
+                        "a later restore of this account has taken over",
+                    ));
+                }
+                self.mailbox.shows_closed_folders = false;
+                let answer = self.mailbox.append(pages, folder, message)?;
+                return Ok(Outcome::Answered(answer.into()));
+            }
+            Step::Add {
+                folder,
+                ref messages,
+            } => self.add(pages, folder, messages)?,
+            Step::Update {
+                folder,
+                ref messages,
+            } => self.update(pages, folder, messages)?,
+            Step::Remove { folder, ref uids } => self.remove(pages, folder, uids)?,
+            Step::Finish {
+                folder,
+                uid_next,
+                highest_modseq,
+            } => self.finish(pages, folder, uid_next, highest_modseq)?,
+            Step::Delete { ref name } => {
+                if let Some(named) = self.mailbox.named(pages, &canonical_name(name))? {
+                    self.held(pages, named.id, &[Phase::Discarded])?;
+                    let task = self.mailbox.begin_removal(pages, name)?;
+                    return Ok(Outcome::Begun(task.into()));
+                }
+            }
+        }
+        Ok(Outcome::Answered(Answer::Done.into()))
+    }
+
+    fn begin(
+        &mut self,
+        pages: &mut dyn WritePages,
+        name: &str,
+        seen: Option<TransferId>,
+        shown: UidValidity,
+        (is_validity_shared, is_vouched_for): (bool, bool),
+    ) -> Result<()> {
+        if shown.0 == 0 {
+            return Err(Stop::invalid("a UIDVALIDITY is not 0"));
+        }
+        let (name, tree) = (names::new_name(name)?, self.mailbox.ensure_tree(pages)?);
+        let mut listing = directory::require(pages, self.address)?;
+        let validity = listing.original_validity(shown, self.timeline);
+        // Later folders, and later accounts of this name, get higher UIDVALIDITYs.
+        if u64::from(validity.0) <= MAX_SEED {
+            let last = &mut self.mailbox.header.last_folder;
+            last.0 = last.0.max(validity.0);
+        }
+        if self.mailbox.named(pages, &name)?.is_none() {
+            self.mailbox.add_folder(pages, &name, Uses::NONE)?;
+        }
+        let before = self.mailbox.folder_named(pages, &name)?;
+        let last = self.mailbox.transferred(pages, &before)?;
+        let is_same = match before.origin.and_then(|it| it.renumbered_from()) {
+            Some(source) => source == shown,
+            None => crate::folder::validity::original(&before) == validity,
+        };
+        let (mut validity, mut is_kept) = (validity, true);
+        let (mut folder, is_empty) = (before, before.messages == 0);
+        expunges::forget_all(pages, tree, &mut folder)?;
+        let (uid_next, modseq) = match before.origin.zip(last) {
+            Some((it, _)) if it.transfer == self.id && it.phase != Phase::Discarded => {
+                return Ok(());
+            }
+            Some((it, _)) if it.transfer != self.id && Some(it.transfer) != seen => {
+                return Err(taken_over());
+            }
+            Some((it, last)) if is_same && it.phase != Phase::Discarded && !last.is_changed => {
+                (validity, is_kept) = (it.validity, it.renumbered_from().is_none());
+                (it.uid_next, it.modseq)
+            }
+            Some((it, _)) if is_empty && it.phase == Phase::Discarded => {
+                let kept_modseq = if is_same { it.modseq } else { ModSeq(0) };
+                folder = FolderState::new(folder.id);
+                folder.highest_modseq = folder.highest_modseq.max(kept_modseq);
+                (Uid(1), kept_modseq)
+            }
+            None if is_empty && (before.uid_next == Uid(1) || !is_same) => {
+                folder = FolderState::new(folder.id);
+                (Uid(1), ModSeq(0))
+            }
+            _ => return Err(Stop::invalid("the folder has other mail, or has changed")),
+        };
+        Past::edit(pages, tree, |it| {
+            it.timeline.get_or_insert(self.timeline);
+            it.is_cut_over |= before.origin.is_some_and(|it| it.may_hide_cut_over());
+            if before.origin.is_none() && before.uid_next > Uid(1) {
+                it.spent.insert(crate::folder::validity::original(&before));
+            }
+        })?;
+        // Sessions have seen none of its UIDs, so it is filled afresh.
+        if uid_next == Uid(1) && is_kept && self.is_spent(pages, shown, is_vouched_for)? {
+            let last = &mut self.mailbox.header.last_folder;
+            *last = folders::id_after(*last)?;
+            (validity, is_kept) = (UidValidity(last.0), false);
+        }
+        // An open session may know UIDs that are about to name other messages.
+        if folder.uid_next < before.uid_next {
+            listing.end_sessions();
+            directory::put(pages, self.address, &listing)?;
+        }
+        folder.origin = Some(Origin {
+            validity,
+            is_validity_shared,
+            transfer: self.id,
+            phase: Phase::Filling,
+            uid_next,
+            modseq,
+            is_renamed: false,
+            source: Some(SourceValidity {
+                validity: shown,
+                is_kept,
+            }),
+        });
+        self.save(pages, &before, &folder)
+    }
+
+    fn is_spent(
+        &self,
+        pages: &mut dyn ReadPages,
+        validity: UidValidity,
+        is_vouched_for: bool,
+    ) -> Result<bool> {
+        let own = Past::read(pages, self.mailbox.tree()?)?.spent_in(self.timeline);
+        let former = former::spent(pages, self.address)?;
+        let listing = directory::require(pages, self.address)?;
+        let is_doubtful = own.is_doubtful
+            || former.is_doubtful
+            || validity.0 <= graveyard::highest_forgotten(pages)?.0
+            || doubt::may_lack_history(pages, &listing, self.timeline)?;
+        Ok(own.contains(validity) || former.contains(validity) || (is_doubtful && !is_vouched_for))
+    }
+
+    fn discard(
+        &mut self,
+        pages: &mut dyn WritePages,
+        id: FolderId,
+        seen: TransferId,
+        is_diverged: bool,
+    ) -> Result<()> {
+        let before = self.mailbox.folder(pages, id)?;
+        let (mut folder, last) = (before, self.mailbox.transferred(pages, &before)?);
+        let origin = match before.origin.zip(last) {
+            Some((it, _)) if it.transfer == self.id => return Ok(()),
+            Some((it, _)) if it.transfer != seen => return Err(taken_over()),
+            Some((it, last)) if !last.has_own_mail => it,
+            _ => return Err(Stop::invalid("the folder has mail of its own")),
+        };
+        let listing = directory::require(pages, self.address)?;
+        if is_diverged || before.has_given_uids() || origin.is_shifted(&listing, self.timeline) {
+            Past::edit(pages, self.mailbox.tree()?, |past| {
+                past.spent.insert(origin.source_validity());
+                // An export has the folder's own.
+                past.spent.insert(origin.validity);
+            })?;
+        }
+        folder.origin = Some(Origin {
+            transfer: self.id,
+            phase: Phase::Discarded,
+            modseq: folder.highest_modseq,
+            ..origin
+        });
+        expunges::forget_all(pages, self.mailbox.tree()?, &mut folder)?;
+        self.save(pages, &before, &folder)
+    }
+
+    fn add(
+        &mut self,
+        pages: &mut dyn WritePages,
+        id: FolderId,
+        messages: &[(Uid, ModSeq, NewMessage)],
+    ) -> Result<()> {
+        let (folder, origin) = self.held(pages, id, &[Phase::Filling])?;
+        if !messages.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(Stop::invalid("the UIDs of a step must ascend"));
+        }
+        let (mut new, mut charge, mut disk_bytes) = (Vec::new(), Charge::default(), 0);
+        for (uid, modseq, message) in messages {
+            if !(origin.uid_next..Uid(u32::MAX)).contains(uid) {
+                return Err(Stop::invalid(format!("UID {} can't be used", uid.0)));
+            }
+            if self.find(pages, id, *uid)?.is_none() {
+                let flags = flags::checked(&message.flags)?;
+                charge = charge.plus(Charge {
+                    mail_bytes: append::checked_bytes(message)?,
+                    overhead_bytes: limits::overhead_bytes(message.structure.len() as u32, &flags),
+                });
+                disk_bytes += limits::stored_bytes(message.last_piece.len() as u64);
+                new.push((*uid, unseen_modseq(origin, *modseq)?, flags, message));
+            }
+        }
+        folder.check_room(0, new.len() as u64)?;
+        self.mailbox.require_room(charge)?;
+        disk_space::require(pages, disk_bytes + charge.overhead_bytes)?;
+        let mut edit = FolderEdit::new(self.mailbox.tree()?, folder, folder.highest_modseq);
+        for (uid, modseq, flags, message) in new {
+            let entry = self.mailbox.store(pages, message, flags, modseq)?;
+            edit.at(modseq).place(pages, uid, entry)?;
+        }
+        self.conclude(pages, edit)
+    }
+
+    fn update(
+        &mut self,
+        pages: &mut dyn WritePages,
+        id: FolderId,
+        messages: &[Update],
+    ) -> Result<()> {
+        let (folder, origin) = self.held(pages, id, &[Phase::Filling])?;
+        let mut edit = FolderEdit::new(self.mailbox.tree()?, folder, folder.highest_modseq);
+        let (mut charge, mut disk_bytes) = (Charge::default(), 0);
+        for update in messages {
+            let flags = flags::checked(&update.flags)?;
+            let modseq = unseen_modseq(origin, update.modseq)?;
+            if let Some(mut old) = self.find(pages, id, update.uid)? {
+                old.date = update.date;
+                let overhead_bytes = limits::overhead_bytes(old.structure_bytes, &flags);
+                charge.overhead_bytes += overhead_bytes.saturating_sub(old.overhead_bytes());
+                disk_bytes += disk_space::keyword_growth(&old.flags, &flags, folder.messages);
+                edit.at(modseq).set_flags(pages, update.uid, old, flags)?;
+            }
+        }
+        self.mailbox.require_room(charge)?;
+        disk_space::require_for_entries(pages, disk_bytes)?;
+        self.conclude(pages, edit)
+    }
+
+    fn remove(&mut self, pages: &mut dyn WritePages, id: FolderId, uids: &[Uid]) -> Result<()> {
+        let (folder, origin) = self.held(pages, id, &[Phase::Filling, Phase::Discarded])?;
+        let tree = self.mailbox.tree()?;
+        let mut edit = FolderEdit::new(tree, folder, unseen_modseq(origin, ModSeq(0))?);
+        for &uid in uids {
+            if let Some(entry) = self.find(pages, id, uid)? {
+                edit.remove(pages, uid, &entry)?;
+                stored::release(pages, tree, entry.stored)?;
+            }
+        }
+        self.conclude(pages, edit)
+    }
+
+    fn finish(
+        &mut self,
+        pages: &mut dyn WritePages,
+        id: FolderId,
+        uid_next: Uid,
+        highest_modseq: ModSeq,
+    ) -> Result<()> {
+        let (before, origin) = self.held(pages, id, &[Phase::Filling, Phase::Whole])?;
+        if origin.phase == Phase::Whole {
+            return Ok(());
+        }
+        let mut folder = before;
+        folder.uid_next = folder.uid_next.max(uid_next);
+        folder.highest_modseq = folder.highest_modseq.max(checked_modseq(highest_modseq)?);
+        (folder.first_recent, folder.recent) = (folder.uid_next, 0);
+        // Clients know the source's expunges up to any MODSEQ, and we know none of them.
+        expunges::forget_all(pages, self.mailbox.tree()?, &mut folder)?;
+        folder.origin = Some(Origin {
+            phase: Phase::Whole,
+            uid_next: folder.uid_next,
+            modseq: folder.highest_modseq,
+            ..origin
+        });
+        self.save(pages, &before, &folder)
+    }
+
+    /// The folder, if this transfer has it and has got to one of these phases.
+    fn held(
+        &self,
+        pages: &mut dyn ReadPages,
+        id: FolderId,
+        phases: &[Phase],
+    ) -> Result<(FolderState, Origin)> {
+        let folder = self.mailbox.folder(pages, id)?;
+        match folder.origin {
+            Some(it) if it.transfer == self.id && phases.contains(&it.phase) => Ok((folder, it)),
+            _ => Err(taken_over()),
+        }
+    }
+
+    fn find(&self, pages: &mut dyn ReadPages, id: FolderId, uid: Uid) -> Result<Option<Entry>> {
+        records::get(pages, self.mailbox.tree()?, &keys::entry(id, uid))
+    }
+
+    fn conclude(&mut self, pages: &mut dyn WritePages, mut edit: FolderEdit) -> Result<()> {
+        edit.forget_expunges();
+        edit.finish(pages, &mut self.mailbox.header)?;
+        self.mailbox.save(pages)
+    }
+
+    fn save(
+        &mut self,
+        pages: &mut dyn WritePages,
+        before: &FolderState,
+        folder: &FolderState,
+    ) -> Result<()> {
+        self.mailbox.header.recount(before, folder)?;
+        folder.save(pages, self.mailbox.tree()?)?;
+        self.mailbox.save(pages)
+    }
+}
+
+/// The source's MODSEQ, unless a client of this folder may think that it knows all up to there.
+fn unseen_modseq(origin: Origin, wanted: ModSeq) -> Result<ModSeq> {
+    Ok(checked_modseq(wanted)?.max(ModSeq(origin.modseq.0.saturating_add(1))))
+}
+
+fn checked_modseq(modseq: ModSeq) -> Result<ModSeq> {
+    match modseq <= MAX_KEPT_MODSEQ {
+        true => Ok(modseq),
+        false => Err(Stop::over_limit("a MODSEQ leaves no room for changes")),
+    }
+}
+
+fn taken_over() -> Stop {
+    Stop::invalid("another transfer has taken the folder over")
+}

@@ -1,0 +1,146 @@
+//! What a folder remembers of the transfer that filled it.
+
+use candor_store::{Epoch, ReadPages};
+use serde::{Deserialize, Serialize};
+
+use crate::account::directory::Listing;
+use crate::account::mailbox::Mailbox;
+use crate::folder::folders::FolderState;
+use crate::folder::marks::Mark;
+use crate::job::{Result, Stop};
+use crate::transfer::past_transfers::Past;
+use crate::{FolderOrigin, MAX_DESCRIBED, ModSeq, Phase, Refusal, TransferId};
+use crate::{Transferred, Uid, UidValidity, canonical_name};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// As `validity::original` gives it.
+    pub validity: UidValidity,
+    pub is_validity_shared: bool,
+    /// The only one whose steps are taken.
+    pub transfer: TransferId,
+    pub phase: Phase,
+    /// These two are what sessions last saw. A transfer adds and changes only above them.
+    pub uid_next: Uid,
+    pub modseq: ModSeq,
+    pub is_renamed: bool,
+    /// Absent in older records. It must stay the last field.
+    #[serde(with = "trailing")]
+    pub source: Option<SourceValidity>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SourceValidity {
+    pub validity: UidValidity,
+    /// Otherwise it was spent, and the folder got another.
+    pub is_kept: bool,
+}
+
+impl Origin {
+    pub fn source_validity(&self) -> UidValidity {
+        self.source.map_or(self.validity, |it| it.validity)
+    }
+
+    pub fn renumbered_from(&self) -> Option<UidValidity> {
+        self.source.filter(|it| !it.is_kept).map(|it| it.validity)
+    }
+
+    /// A build that kept no mark of a cut-over has filled it, so there may have been one.
+    pub fn may_hide_cut_over(&self) -> bool {
+        self.source.is_none() && self.uid_next > Uid(1)
+    }
+
+    /// A forced activation has changed its UIDVALIDITY, and may have given up UIDs under the old one.
+    pub fn is_shifted(&self, listing: &Listing, timeline: Epoch) -> bool {
+        listing.validity(self.validity, timeline) != self.source_validity()
+    }
+}
+
+impl FolderState {
+    /// A transfer is at work on it, or stopped half way.
+    pub fn is_closed(&self) -> bool {
+        self.origin.is_some_and(|it| it.phase != Phase::Whole)
+    }
+}
+
+impl Mailbox<'_> {
+    /// The view of a transfer, to which closed folders are open.
+    pub fn with_closed_folders(self) -> Self {
+        let mut mailbox = self;
+        mailbox.shows_closed_folders = true;
+        mailbox
+    }
+
+    /// Of those that exist, in the same order.
+    pub fn origins(
+        &self,
+        pages: &mut dyn ReadPages,
+        names: &[String],
+    ) -> Result<Vec<FolderOrigin>> {
+        if names.len() > MAX_DESCRIBED {
+            return Err(Stop::over_limit("too many folders are named at once"));
+        }
+        let mut origins = Vec::new();
+        for name in names {
+            let folder = match self.folder_named(pages, name) {
+                Err(Stop::Refused(Refusal::NoSuchFolder)) => continue,
+                folder => folder?,
+            };
+            origins.push(FolderOrigin {
+                transfer: self.transferred(pages, &folder)?,
+                folder: folder.describe(canonical_name(name)),
+            });
+        }
+        Ok(origins)
+    }
+
+    pub fn transferred(
+        &self,
+        pages: &mut dyn ReadPages,
+        folder: &FolderState,
+    ) -> Result<Option<Transferred>> {
+        let Some(origin) = folder.origin else {
+            return Ok(None);
+        };
+        let (is_whole, later) = (origin.phase == Phase::Whole, origin.uid_next.0..=u32::MAX);
+        Ok(Some(Transferred {
+            id: origin.transfer,
+            phase: origin.phase,
+            is_validity_shared: origin.is_validity_shared,
+            renumbered_from: origin.renumbered_from(),
+            is_cut_over: origin.may_hide_cut_over()
+                || !self.is_salvaged && Past::read(pages, self.tree()?)?.is_cut_over,
+            uid_next: origin.uid_next,
+            is_changed: is_whole && (origin.is_renamed || folder.highest_modseq != origin.modseq),
+            has_own_mail: is_whole
+                && !self.is_salvaged
+                && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),
+        }))
+    }
+}
+
+/// A field at the end of a record, which takes no bytes if it is absent. So a folder that no transfer
+/// has had is stored as it was before there were transfers.
+pub(crate) mod trailing {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Holds the place of an origin, or of its source, if more follows. Decoding either fails at the
+    /// second byte, which is no `bool`.
+    pub const ABSENT: [u8; 2] = [0, 2];
+
+    pub fn serialize<T: Serialize, S: Serializer>(
+        field: &Option<T>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        match field {
+            Some(field) => field.serialize(to),
+            None => to.serialize_unit(),
+        }
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Option<T>, D::Error> {
+        Ok(T::deserialize(from).ok())
+    }
+}

@@ -1,0 +1,164 @@
+//! What an account remembers of transfers and UIDVALIDITYs, beyond the life of any folder.
+//!
+//! A source's UIDVALIDITY is *spent* once a UID under it may have named other mail here than it does
+//! at the source. Apps remember that, so a folder that is filled afresh then gets another.
+//! Where the record of that may be missing, it is *doubtful*, and only an operator can say that it is not spent.
+
+use candor_store::{Epoch, Interrupt, ReadPages, WritePages};
+use candor_tree::Tree;
+use serde::{Deserialize, Serialize};
+
+use crate::account::directory::Listing;
+use crate::account::doubt;
+use crate::account::mailbox::Header;
+use crate::folder::folders::FolderState;
+use crate::folder::names::MAX_NAMES;
+use crate::folder::vacated::Vacated;
+use crate::folder::validity;
+use crate::job::stop::unless_damaged;
+use crate::job::{Result, Stop};
+use crate::schema::{keys, records};
+use crate::transfer::origin::Origin;
+use crate::{Phase, TransferId, Uid, UidValidity};
+
+/// Keeps the record small. Beyond it, all count as spent.
+const MAX_SPENT: usize = 64;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Past {
+    /// The source may have been cleared since.
+    pub is_cut_over: bool,
+    pub spent: Spent,
+    /// That of the first transfer.
+    pub timeline: Option<Epoch>,
+    /// A folder that a transfer filled has given up its name.
+    pub has_parted: bool,
+    /// The only restore whose messages are taken.
+    pub restorer: Option<TransferId>,
+    pub vacated: Vacated,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Spent {
+    listed: Vec<UidValidity>,
+    is_all: bool,
+    /// An account's history may have been given up, or never recorded, and its UIDs with it.
+    pub is_doubtful: bool,
+}
+
+impl Spent {
+    pub fn contains(&self, validity: UidValidity) -> bool {
+        self.is_all || self.listed.contains(&validity)
+    }
+
+    pub fn insert(&mut self, validity: UidValidity) {
+        match self.listed.len() {
+            _ if self.contains(validity) => {}
+            MAX_SPENT.. => self.is_all = true,
+            _ => self.listed.push(validity),
+        }
+    }
+
+    /// Takes in those of an account that is being deleted. A lost page does not hold that up.
+    pub fn inherit(
+        &mut self,
+        pages: &mut dyn ReadPages,
+        listing: &Listing,
+        timeline: Epoch,
+    ) -> Result<()> {
+        // If that word is lost, the doubt only returns.
+        let is_doubtful = unless_damaged(doubt::may_lack_history(pages, listing, timeline))?;
+        self.is_doubtful |= is_doubtful.unwrap_or(true);
+        let Some(tree) = listing.root.map(Tree::at) else {
+            return Ok(());
+        };
+        let mut read = || {
+            let spent = Past::read(pages, tree)?.spent_in(timeline);
+            self.is_all |= spent.is_all;
+            self.is_doubtful |= spent.is_doubtful;
+            spent.listed.into_iter().for_each(|it| self.insert(it));
+            for key in records::keys(pages, tree, keys::every::folder(), MAX_NAMES as usize + 1)? {
+                let folder: FolderState = records::require(pages, tree, &key)?;
+                let is_shifted =
+                    |it: Origin| it.renumbered_from().is_none() && it.is_shifted(listing, timeline);
+                match folder.origin {
+                    Some(it) if folder.has_given_uids() || is_shifted(it) => {
+                        self.insert(it.source_validity());
+                    }
+                    None if folder.uid_next > Uid(1) => {}
+                    _ => continue,
+                }
+                // An export may come back, which lacks the UIDs that were given out after it.
+                let own = validity::original(&folder);
+                self.insert(own);
+                self.insert(listing.validity(own, timeline));
+            }
+            Ok(())
+        };
+        match read() {
+            Err(Stop::Interrupted(Interrupt::Damaged(_))) => self.is_all = true,
+            other => other?,
+        }
+        Ok(())
+    }
+}
+
+impl Past {
+    /// A forced activation may have given up UIDs, of which a folder that is gone can't tell.
+    pub fn spent_in(mut self, timeline: Epoch) -> Spent {
+        self.spent.is_all |= self.has_parted && self.timeline != Some(timeline);
+        self.spent
+    }
+
+    /// Before a folder gives up its `name`, in the deletion of `from` or in its rename.
+    pub fn note_parting(
+        &mut self,
+        pages: &mut dyn WritePages,
+        tree: Tree,
+        (name, folder): (&str, &FolderState),
+        (from, to): (&str, Option<&str>),
+    ) -> Result<()> {
+        let own = validity::original(folder);
+        self.has_parted |= folder.origin.is_some();
+        if folder.has_given_uids() || (folder.origin.is_none() && folder.uid_next > Uid(1)) {
+            // An export has the folder's own.
+            self.spent.insert(own);
+            (folder.origin.into_iter()).for_each(|it| self.spent.insert(it.source_validity()));
+        }
+        self.vacated.note(pages, tree, name, (from, to), folder)
+    }
+
+    pub fn read(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {
+        records::get(pages, tree, keys::PAST_TRANSFERS)?
+            .map_or_else(|| Self::unrecorded(pages, tree), Ok)
+    }
+
+    /// Each deletion and transfer makes the record, so the traces of one are an earlier release's.
+    fn unrecorded(pages: &mut dyn ReadPages, tree: Tree) -> Result<Self> {
+        let header: Header = records::require(pages, tree, keys::HEADER)?;
+        let first = records::first_key(pages, tree, keys::every::folder())?;
+        let first = first.ok_or_else(|| Stop::broken("a mailbox has no INBOX"))?;
+        let inbox: FolderState = records::require(pages, tree, &first)?;
+        let ids = u64::from(header.last_folder.0.saturating_sub(inbox.id.0)) + 1;
+        let mut past = Self::default();
+        past.spent.is_doubtful = ids > header.folders.count() || inbox.origin.is_some();
+        Ok(past)
+    }
+
+    pub fn edit(
+        pages: &mut dyn WritePages,
+        tree: Tree,
+        edit: impl FnOnce(&mut Self),
+    ) -> Result<()> {
+        let mut past = Self::read(pages, tree)?;
+        edit(&mut past);
+        records::put(pages, tree, keys::PAST_TRANSFERS, &past)
+    }
+}
+
+impl FolderState {
+    /// Of its own, since a transfer filled it.
+    pub fn has_given_uids(&self) -> bool {
+        (self.origin).is_some_and(|it| it.phase == Phase::Whole && self.uid_next > it.uid_next)
+    }
+}

@@ -1,0 +1,103 @@
+//! Suspending accounts, and their app passwords.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use candor_auth::app_password;
+use candor_login::read_record;
+use candor_mail::{AccessEdit, AppPassword, Change};
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::{Admin, ApiError, Shared};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewAppPassword {
+    pub name: String,
+}
+
+/// The only time that it is shown.
+#[derive(Serialize, Deserialize)]
+pub struct MadeAppPassword {
+    pub password: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AppPasswords {
+    pub app_passwords: Vec<ListedAppPassword>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListedAppPassword {
+    pub name: String,
+    pub created_unix_seconds: u64,
+}
+
+pub(super) fn routes() -> Router<Arc<Admin>> {
+    Router::new()
+        .route("/v1/users/{address}/suspend", post(suspend))
+        .route("/v1/users/{address}/resume", post(resume))
+        .route("/v1/users/{address}/app-passwords", get(list).post(add))
+        .route("/v1/users/{address}/app-passwords/{name}", delete(revoke))
+}
+
+async fn suspend(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    edit(&admin, &address, AccessEdit::Suspend).await
+}
+
+async fn resume(State(admin): Shared, Path(address): Path<String>) -> Result<StatusCode, ApiError> {
+    edit(&admin, &address, AccessEdit::Resume).await
+}
+
+async fn list(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<Json<AppPasswords>, ApiError> {
+    let access = read_record(&admin.service, &address.parse()?).await?.access;
+    let listed = access
+        .app_passwords
+        .into_iter()
+        .map(|it| ListedAppPassword {
+            name: it.name,
+            created_unix_seconds: it.created_unix_seconds,
+        });
+    let app_passwords = listed.collect();
+    Ok(Json(AppPasswords { app_passwords }))
+}
+
+async fn add(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    body: Bytes,
+) -> Result<(StatusCode, Json<MadeAppPassword>), ApiError> {
+    let NewAppPassword { name } = parse_body(&body)?;
+    let (password, digest) = app_password::generate();
+    let new = AppPassword {
+        name,
+        digest,
+        created_unix_seconds: (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |it| it.as_secs()),
+    };
+    edit(&admin, &address, AccessEdit::AddAppPassword(new)).await?;
+    Ok((StatusCode::CREATED, Json(MadeAppPassword { password })))
+}
+
+async fn revoke(
+    State(admin): Shared,
+    Path((address, name)): Path<(String, String)>,
+) -> Result<StatusCode, ApiError> {
+    edit(&admin, &address, AccessEdit::RevokeAppPassword { name }).await
+}
+
+async fn edit(admin: &Admin, address: &str, edit: AccessEdit) -> Result<StatusCode, ApiError> {
+    (admin.change(&address.parse()?, Change::EditAccess(edit))).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,126 @@
+//! Failures, as a status code and `{"error": "..."}`.
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use bytesize::ByteSize;
+use candor_cluster::CoordinatorError;
+use candor_disk::DatabaseId;
+use candor_login::BadPassword;
+use candor_mail::{Address, BadAddress, Refusal};
+use candor_replica::{MoveRefusal, NodeId};
+use serde::de::DeserializeOwned;
+
+use super::faults::FaultError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error("the admin token is missing or wrong")]
+    BadToken,
+    #[error("{0}")]
+    BadRequest(String),
+    #[error(transparent)]
+    BadAddress(#[from] BadAddress),
+    #[error(transparent)]
+    BadPassword(#[from] BadPassword),
+    #[error("there is no database {0}")]
+    NoSuchDatabase(u32),
+    #[error("there is no node {0}")]
+    NoSuchNode(NodeId),
+    #[error(transparent)]
+    Coordinator(#[from] CoordinatorError),
+    #[error("{0} exists already")]
+    UserExists(Address),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("database {0} is not online; see `candor status`")]
+    Offline(DatabaseId),
+    #[error("the copy on node {0} could not write out its pages; see `candor status`")]
+    CheckpointFailed(NodeId),
+    #[error("{0}; nothing was moved")]
+    NoSuccessor(String),
+    #[error("node {0} has not taken over yet, and may still do so; see `candor status`")]
+    SwitchoverUnfinished(NodeId),
+    #[error("node {0} is not recorded as preferred yet, and may still be; see `candor status`")]
+    PreferenceUnrecorded(NodeId),
+    #[error("database {0}: {1}")]
+    Move(DatabaseId, MoveRefusal),
+    #[error("node {0} is down, so it cannot take a copy. Nothing was changed")]
+    TargetDown(NodeId),
+    #[error("node {node} has {spare} to spare, and the copy needs {needed}. Nothing was changed")]
+    TargetFull {
+        node: NodeId,
+        spare: ByteSize,
+        needed: ByteSize,
+    },
+    #[error("node {0} cannot be drained: {1}. Nothing was changed")]
+    CannotDrain(NodeId, candor_planner::DrainRefusal),
+    #[error("{0}. Nothing was changed")]
+    Misplaced(String),
+    #[error("{0}. Nothing was changed")]
+    CannotForce(String),
+    #[error("database {0} has not come online; see `candor status`, and try again if it waits")]
+    ForceUnfinished(DatabaseId),
+    #[error(
+        "node {0} was not started with faulty disks, so it takes no faults. For a test, use \
+         `candor dev --faulty-disks`, or `faulty_disks = true` in the node's configuration"
+    )]
+    HonestDisk(NodeId),
+    #[error("this node has no archive; see [archive] in its configuration")]
+    NoArchive,
+    #[error("{0}")]
+    Archive(String),
+    #[error(transparent)]
+    Fault(#[from] FaultError),
+}
+
+impl From<candor_archive::ArchiveError> for ApiError {
+    fn from(error: candor_archive::ArchiveError) -> Self {
+        Self::Archive(error.to_string())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = match &self {
+            Self::BadToken => StatusCode::UNAUTHORIZED,
+            Self::NoSuchDatabase(_)
+            | Self::NoSuchNode(_)
+            | Self::Refused(Refusal::NoSuchAccount) => StatusCode::NOT_FOUND,
+            Self::Move(_, MoveRefusal::NotRecorded) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::UserExists(_)
+            | Self::Move(..)
+            | Self::TargetDown(_)
+            | Self::TargetFull { .. }
+            | Self::NoSuccessor(_)
+            | Self::CannotDrain(..)
+            | Self::Misplaced(_)
+            | Self::CannotForce(_)
+            | Self::HonestDisk(_) => StatusCode::CONFLICT,
+            Self::Fault(FaultError::Disk(_)) | Self::Coordinator(_) => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            Self::NoArchive => StatusCode::CONFLICT,
+            Self::Archive(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Fault(_) => StatusCode::BAD_REQUEST,
+            Self::Refused(refusal) if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
+            Self::BadRequest(_) | Self::BadAddress(_) | Self::BadPassword(_) | Self::Refused(_) => {
+                StatusCode::BAD_REQUEST
+            }
+            Self::Offline(_)
+            | Self::CheckpointFailed(_)
+            | Self::SwitchoverUnfinished(_)
+            | Self::PreferenceUnrecorded(_)
+            | Self::ForceUnfinished(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        let body = serde_json::json!({ "error": self.to_string() });
+        (code, Json(body)).into_response()
+    }
+}
+
+/// Needs no content type, so a plain `curl -d` works. No body is the same as `{}`.
+pub fn parse_body<T: DeserializeOwned>(body: &Bytes) -> Result<T, ApiError> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+        .map_err(|error| ApiError::BadRequest(format!("bad JSON body: {error}")))
+}

@@ -1,0 +1,200 @@
+//! Drains, rebalancing, their progress, and whether a node may be stopped.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{Path, State};
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use candor_cluster::Orders;
+use candor_disk::DatabaseId;
+use candor_planner::{check_drain, stop_risks};
+use candor_replica::NodeId;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::status::MoveStatus;
+use super::{Admin, ApiError, Shared, members};
+use crate::overseer::Observation;
+
+#[derive(Serialize, Deserialize)]
+pub struct FleetStatus {
+    /// The node that plans, or last did.
+    pub planner: Option<NodeId>,
+    pub rebalancing: bool,
+    pub nodes: Vec<NodeLoad>,
+    pub moves: Vec<MoveUnderWay>,
+    /// Moves that are wanted and have not begun. Rebalancing finds its moves a few at a time.
+    pub queued: usize,
+    pub blocked: Vec<BlockedMove>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NodeLoad {
+    pub id: NodeId,
+    pub rack: String,
+    pub up: bool,
+    pub draining: bool,
+    /// With those that are moving to it.
+    pub copies: usize,
+    /// As in the status.
+    #[serde(default)]
+    pub old_copies: Vec<DatabaseId>,
+    pub actives: usize,
+    /// The databases that are active here when all is well.
+    pub preferred: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MoveUnderWay {
+    pub database: DatabaseId,
+    #[serde(flatten)]
+    pub status: MoveStatus,
+}
+
+/// A copy that should leave its node, and cannot yet.
+#[derive(Serialize, Deserialize)]
+pub struct BlockedMove {
+    pub database: DatabaseId,
+    pub node: NodeId,
+    pub reason: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StopVerdict {
+    pub safe: bool,
+    pub reasons: Vec<String>,
+}
+
+type Answer<T> = Result<Json<T>, ApiError>;
+
+pub(super) fn routes() -> Router<std::sync::Arc<Admin>> {
+    let (start, stop) = (|it| rebalance(it, true), |it| rebalance(it, false));
+    Router::new()
+        .route("/v1/fleet", get(show))
+        .route("/v1/rebalance", post(start).delete(stop))
+        .route("/v1/nodes", post(members::add))
+        .route("/v1/nodes/{id}", delete(members::remove))
+        .route("/v1/nodes/{id}/drain", post(drain).delete(cancel_drain))
+        .route("/v1/nodes/{id}/safe-to-stop", get(safe_to_stop))
+}
+
+async fn show(State(admin): Shared) -> Answer<FleetStatus> {
+    let orders = admin.coordinator.orders().await?;
+    let planner = admin.coordinator.planner_lease().await?.map(|it| it.holder);
+    let Observation {
+        fleet,
+        plan,
+        moves,
+        old_copies,
+    } = admin.overseer.observe(orders).await;
+    let load = |node: &candor_planner::Node| NodeLoad {
+        id: node.id,
+        rack: admin.overseer.rack_of(node.id),
+        up: node.is_up(),
+        draining: node.is_draining,
+        copies: 0,
+        old_copies: old_copies.get(&node.id).cloned().unwrap_or_default(),
+        actives: 0,
+        preferred: 0,
+    };
+    let mut nodes = BTreeMap::from_iter(fleet.nodes.iter().map(|it| (it.id, load(it))));
+    let mut count = |node, figure: fn(&mut NodeLoad) -> &mut usize| {
+        nodes.entry(node).and_modify(|it| *figure(it) += 1);
+    };
+    for database in &fleet.databases {
+        for node in (database.copies.into_iter()).chain(database.moving.map(|(_, to)| to)) {
+            count(node, |it| &mut it.copies);
+        }
+        count(database.preferred, |it| &mut it.preferred);
+        if let Some(active) = database.active {
+            count(active, |it| &mut it.actives);
+        }
+    }
+    let moves = moves.into_iter();
+    let blocked = plan
+        .blocked
+        .iter()
+        .map(|&(database, node, why)| BlockedMove {
+            database,
+            node,
+            reason: why.to_string(),
+        });
+    Ok(Json(FleetStatus {
+        planner,
+        rebalancing: fleet.is_rebalancing,
+        nodes: nodes.into_values().collect(),
+        moves: (moves.map(|(database, status)| MoveUnderWay { database, status })).collect(),
+        queued: plan.begin.len() + plan.queued.len(),
+        blocked: blocked.collect(),
+    }))
+}
+
+/// Answers once the order is recorded.
+async fn drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
+    let node = admin.node(id)?;
+    let mut fleet = admin.overseer.observe(Orders::default()).await.fleet;
+    // Checked within the swap, or two drains at once could each count on the other's node.
+    let change = |orders: &mut Orders| {
+        if !orders.draining.insert(node) {
+            return Ok(());
+        }
+        (fleet.nodes.iter_mut()).for_each(|it| it.is_draining = orders.draining.contains(&it.id));
+        check_drain(&fleet, node).map_err(|refusal| ApiError::CannotDrain(node, refusal))
+    };
+    Ok(Json(admin.coordinator.change_orders(change).await?))
+}
+
+/// The copies that have left stay where they are now.
+async fn cancel_drain(State(admin): Shared, Path(id): Path<u32>) -> Answer<Orders> {
+    let (host, node) = (admin.host(), admin.node(id)?);
+    let mut was_draining = false;
+    let change = |orders: &mut Orders| {
+        was_draining |= orders.draining.remove(&node);
+        Ok::<_, ApiError>(())
+    };
+    let orders = admin.coordinator.change_orders(change).await?;
+    let is_leaving = |&id: &DatabaseId| {
+        let moving = host.assignment(id).and_then(|it| it.moving);
+        was_draining && moving.is_some_and(|it| it.leaving == node)
+    };
+    let leaving = host.layout().database_ids().filter(is_leaving);
+    // A move that is not stopped in time finishes, which harms nothing.
+    join_all(leaving.map(|id| host.cancel_move(id))).await;
+    Ok(Json(orders))
+}
+
+async fn rebalance(State(admin): Shared, is_wanted: bool) -> Answer<Orders> {
+    let change = |orders: &mut Orders| {
+        orders.rebalancing = is_wanted;
+        Ok::<_, ApiError>(())
+    };
+    Ok(Json(admin.coordinator.change_orders(change).await?))
+}
+
+async fn safe_to_stop(State(admin): Shared, Path(id): Path<u32>) -> Answer<StopVerdict> {
+    let node = admin.node(id)?;
+    let fleet = admin.overseer.observe(Orders::default()).await.fleet;
+    let risks = stop_risks(&fleet, node);
+    let mut reasons: Vec<_> = risks.iter().map(ToString::to_string).collect();
+    let obstacles = admin.overseer.obstacles_without(node, &fleet);
+    let (obstacles, generation) = tokio::join!(obstacles, admin.coordinator.generation());
+    reasons.extend(obstacles);
+    for (id, database) in (0..).map(DatabaseId).zip(&fleet.databases) {
+        let record = admin.host().assignment(id);
+        let is_doubted = |&generation| record.is_some_and(|it| it.as_of(generation).doubted);
+        if database.copies.contains(&node) && generation.as_ref().is_ok_and(is_doubted) {
+            reasons.push(format!(
+                "database {id} could not fail over until its active has written its record to the coordinator"
+            ));
+        }
+    }
+    let problem = match generation {
+        Ok(_) => admin.coordinator.write_problem(),
+        Err(error) => Some(error.to_string()),
+    };
+    if fleet.databases.iter().any(|it| it.copies.contains(&node)) {
+        reasons.extend(problem.map(|it| format!("no database could fail over: {it}")));
+    }
+    let safe = reasons.is_empty();
+    Ok(Json(StopVerdict { safe, reasons }))
+}

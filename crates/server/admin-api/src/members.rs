@@ -1,0 +1,215 @@
+//! Adds a node to the cluster, or removes one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use candor_cluster::{Coordinator, Member, Orders, TokenHash};
+use candor_config::{OPERATOR, check_host_and_port, check_rack_name, new_token, token_hash};
+use candor_disk::DatabaseId;
+use candor_host::Host;
+use candor_planner::COPIES;
+use candor_replica::NodeId;
+use candor_store::Epoch;
+use futures_util::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::{ApiError, Holder, Shared};
+
+/// Beyond any numbers that were counted up, and wide enough that two skips do not meet.
+const SKIPS: Range<u32> = 1_000..10_000_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Added {
+    pub id: NodeId,
+    /// What its config must list: every node that the cluster has, or was made with.
+    pub nodes: BTreeMap<NodeId, Member>,
+    /// Absent if all nodes have the same.
+    pub token: Option<OwnToken>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OwnToken {
+    pub admin_token: String,
+    pub token_hashes: BTreeSet<TokenHash>,
+}
+
+/// The same request again gives the same id, so one whose answer was lost can be repeated. Once
+/// the node has run, only the operator may: another node would get a token that outlasts its own.
+pub(super) async fn add(
+    State(admin): Shared,
+    Extension(Holder(asker)): Extension<Holder>,
+    body: Bytes,
+) -> Result<Json<Added>, ApiError> {
+    let (member, overseer): (Member, _) = (parse_body(&body)?, &admin.overseer);
+    for address in [&member.peer, &member.admin] {
+        check_host_and_port(address).map_err(|why| ApiError::BadRequest(why.into()))?;
+    }
+    let rack = member.rack.as_deref().map(check_rack_name);
+    rack.transpose().map_err(ApiError::BadRequest)?;
+    let (host, generation) = (admin.host(), admin.coordinator.generation().await?);
+    let nodes = host.nodes();
+    let told = join_all(nodes.iter().map(|&node| host.highest_number_known_to(node))).await;
+    let silent = nodes.iter().zip(&told).filter(|(_, told)| told.is_none());
+    let silent = Vec::from_iter(silent.map(|(&node, _)| node));
+    let step = match may_know_more(&admin.coordinator, &silent, generation).await? {
+        true => random_skip(),
+        false => 1,
+    };
+    let members = overseer.members();
+    let same = nodes.iter().filter(|id| members.get(id) == Some(&member));
+    for &id in same.filter(|_| asker != OPERATOR) {
+        if !silent.contains(&id) || admin.coordinator.has_admitted(id).await? {
+            return Err(ApiError::Misplaced(format!(
+                "node {id} has the address {}, and has run. If its config is lost, repeat this \
+                 with a copy of --config whose `admin_token` is that of admin.token",
+                member.peer
+            )));
+        }
+    }
+    let (mut id, token) = (NodeId(0), overseer.has_own_token().then(new_token));
+    let change = |orders: &mut Orders| {
+        overseer.learn(&orders.members);
+        orders.members.merge(&overseer.membership());
+        let mut all = orders.members.added.clone();
+        all.extend(overseer.members());
+        let mut present = (all.iter()).filter(|(id, _)| !orders.members.removed.contains(id));
+        if member.rack.is_none() && present.clone().all(|(_, it)| it.rack.is_some()) {
+            let why = "every node has a rack, so this one needs one too";
+            return Err(ApiError::Misplaced(why.into()));
+        }
+        id = match present.find(|(_, it)| it.peer == member.peer) {
+            Some((&id, it)) if *it == member && orders.members.added.contains_key(&id) => id,
+            Some((id, _)) => {
+                let why = format!("node {id} has the address {}", member.peer);
+                return Err(ApiError::Misplaced(why));
+            }
+            None => {
+                let highest = all
+                    .keys()
+                    .chain(&orders.members.removed)
+                    .chain(told.iter().flatten())
+                    .max();
+                let next = highest.and_then(|it| it.0.checked_add(step)).map(NodeId);
+                orders.numbered_in = Some(generation);
+                next.ok_or_else(|| ApiError::Misplaced("no higher id is left".into()))?
+            }
+        };
+        orders.members.added.insert(id, member.clone());
+        if let Some(hash) = token.as_ref().map(|it| token_hash(id, it)) {
+            let (mut first, reissued) = (overseer.valid_tokens(), &mut orders.members.reissued);
+            // This runs again once the change is made, and then knows the new one too.
+            first.remove(&hash);
+            first.retain(|it| it.0 == id && reissued.iter().all(|(_, later)| later != it));
+            reissued.extend(first.into_iter().map(|it| (it, hash.clone())));
+            orders.members.token_hashes.insert(hash);
+        }
+        Ok(())
+    };
+    let orders = admin.coordinator.change_orders(change).await?;
+    overseer.learn(&orders.members);
+    let (mut nodes, first) = (overseer.members(), &admin.host().layout().nodes);
+    nodes.retain(|id, _| first.contains(id) || !orders.members.removed.contains(id));
+    let token = token.map(|admin_token| {
+        let mut token_hashes = overseer.valid_tokens();
+        token_hashes.insert(token_hash(id, &admin_token));
+        OwnToken {
+            admin_token,
+            token_hashes,
+        }
+    });
+    Ok(Json(Added { id, nodes, token }))
+}
+
+/// Whether any of these nodes may know of numbers that the coordinator has forgotten. A node that
+/// it has admitted since a wipe has put those back.
+async fn may_know_more(
+    coordinator: &Coordinator,
+    nodes: &[NodeId],
+    generation: u64,
+) -> Result<bool, ApiError> {
+    let numbered_in = coordinator.orders().await?.numbered_in;
+    if nodes.is_empty() || numbered_in == Some(generation) {
+        return Ok(false);
+    }
+    let admitted = try_join_all(nodes.iter().map(|&node| coordinator.has_admitted(node))).await?;
+    Ok(generation != 0 || admitted.contains(&false))
+}
+
+fn random_skip() -> u32 {
+    let random = getrandom::u32().expect("the operating system supplies random bytes");
+    SKIPS.start + random % (SKIPS.end - SKIPS.start)
+}
+
+/// A wiped or restored coordinator does not know where the copies are, until an active says so.
+fn is_placed(host: &Host, database: DatabaseId, generation: u64) -> bool {
+    let record = host.assignment(database).map(|it| it.as_of(generation));
+    record.is_some_and(|it| !it.doubted && it.published_epoch > Epoch(0))
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Removal {
+    /// Even if a copy that has moved away from the node may be the last source of a page.
+    #[serde(default)]
+    pub abandon_old_copies: bool,
+}
+
+/// Only a node without copies can go. Its process stops once it hears of this.
+pub(super) async fn remove(
+    State(admin): Shared,
+    Path(id): Path<u32>,
+    body: Bytes,
+) -> Result<Json<Orders>, ApiError> {
+    let (host, node) = (admin.host(), NodeId(id));
+    let removal = parse_body::<Option<Removal>>(&body)?;
+    if !admin.overseer.members().contains_key(&node) {
+        return Err(ApiError::NoSuchNode(node));
+    }
+    let generation = admin.coordinator.generation().await?;
+    let is_placed = |database| is_placed(host, database, generation);
+    let has_left = |database| is_placed(database) && !host.hosts(database).contains(&node);
+    let needed = match host.layout().database_ids().all(has_left) {
+        _ if removal.is_some_and(|it| it.abandon_old_copies) => None,
+        true => admin.readings.need_of(host, node).await,
+        false => Some(format!("node {node} had a copy a moment ago; try again")),
+    };
+    let change = |orders: &mut Orders| {
+        orders.members.merge(&admin.overseer.membership());
+        if orders.members.removed.contains(&node) {
+            return Ok(());
+        }
+        let databases = host.layout().database_ids();
+        let copies = databases.filter(|&it| host.hosts(it).contains(&node));
+        let in_doubt = host.layout().database_ids().find(|&it| !is_placed(it));
+        let mut others = host.nodes().to_vec();
+        others.retain(|it| *it != node && !orders.members.removed.contains(it));
+        let why = match copies.count() {
+            _ if others.len() < COPIES => format!("a cluster needs {COPIES} nodes"),
+            0 if let Some(database) = in_doubt => format!(
+                "node {node} may have a copy of database {database}, which has not been online since \
+                 the coordinator was made or restored; bring that online first"
+            ),
+            0 if let Some(why) = &needed => format!(
+                "{why}. To give up any mail that only it has, repeat this with --abandon-old-copies"
+            ),
+            // While it is not draining, the planner may be sending it a copy just now.
+            0 if orders.draining.remove(&node) => {
+                orders.members.removed.insert(node);
+                return Ok(());
+            }
+            0 => format!("node {node} may still be given copies; drain it first"),
+            copies => format!("node {node} has copies of {copies} databases; drain it first"),
+        };
+        Err(ApiError::Misplaced(why))
+    };
+    let orders = admin.coordinator.change_orders(change).await?;
+    // A node that removes itself hears of it from the coordinator, most often after this answer.
+    if node != host.me() {
+        admin.overseer.learn(&orders.members);
+    }
+    Ok(Json(orders))
+}

@@ -1,0 +1,133 @@
+//! Follows the set of nodes. The coordinator, the data folder and the config each know part or all
+//! of it, and a node puts back into the first two whatever they lack.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use candor_cluster::{CoordinatorError, Member, Membership, Orders, Roster, TokenHash};
+use candor_config::DataFolder;
+use candor_config::{OPERATOR, token_hash};
+use candor_replica::NodeId;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::Overseer;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const READ_PATIENCE: Duration = Duration::from_secs(15);
+/// No watch shows a record that was deleted.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
+
+impl Overseer {
+    pub fn membership(&self) -> Membership {
+        self.0.membership.borrow().clone()
+    }
+
+    /// With those that were removed. The config has the last word on addresses and racks.
+    pub fn members(&self) -> BTreeMap<NodeId, Member> {
+        let mut members = self.membership().added;
+        members.extend(self.0.cluster.members.clone());
+        members
+    }
+
+    pub fn has_own_token(&self) -> bool {
+        self.0.cluster.lists_own_token()
+    }
+
+    pub fn valid_tokens(&self) -> BTreeSet<TokenHash> {
+        self.0.cluster.valid_tokens(&self.0.membership.borrow())
+    }
+
+    /// Only hashes are compared, so the time that it takes tells nothing of a token.
+    pub async fn holder_of(&self, token: &str) -> Option<NodeId> {
+        let TokenHash(_, hash) = token_hash(OPERATOR, token);
+        let holder = || Some(self.valid_tokens().into_iter().find(|it| it.1 == hash)?.0);
+        // The data folder may know that another node was added or removed. But its disk may hang.
+        if !holder().is_some_and(|it| it == OPERATOR || it == self.0.host.me()) {
+            let mut has_read = self.0.has_read_members.subscribe();
+            _ = timeout(READ_PATIENCE, has_read.wait_for(|it| *it))
+                .await
+                .ok()?;
+        }
+        holder()
+    }
+
+    pub fn learn(&self, news: &Membership) {
+        let host = &self.0.host;
+        self.0.membership.send_if_modified(|known| {
+            let has_changed = known.merge(news);
+            known.removed.iter().for_each(|&it| host.remove_node(it));
+            (known.added.iter()).for_each(|(&node, it)| host.add_node(node, &it.peer));
+            has_changed
+        });
+    }
+
+    /// Ends, with the reason, if this node is removed.
+    pub async fn follow_members(&self, folder: PathBuf, roster: &Roster) -> String {
+        let (me, mut known) = (self.0.host.me(), self.0.membership.subscribe());
+        tokio::select! {
+            _ = known.wait_for(|it| it.removed.contains(&me)) => {}
+            () = self.follow_coordinator() => {}
+            () = self.keep_in_coordinator() => {}
+            () = self.keep_in_folder(folder, roster) => {}
+        }
+        format!(
+            "node {me} has been removed from the cluster, and its number is never used again. \
+             To bring this host back, use `candor node add`, with an empty data folder"
+        )
+    }
+
+    async fn follow_coordinator(&self) {
+        let mut orders = self.0.coordinator.seen_orders();
+        loop {
+            let members = orders.borrow_and_update().members.clone();
+            self.learn(&members);
+            (orders.changed().await).expect("the coordinator has the sender");
+        }
+    }
+
+    async fn keep_in_coordinator(&self) {
+        let (coordinator, mut changes) = (&self.0.coordinator, self.0.membership.subscribe());
+        let mut fresh_starts = coordinator.fresh_starts();
+        loop {
+            let known = changes.borrow_and_update().clone();
+            let restore = |orders: &mut Orders| {
+                orders.members.merge(&known);
+                Ok::<_, CoordinatorError>(())
+            };
+            if !known.is_empty() && coordinator.change_orders(restore).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            tokio::select! {
+                _ = changes.changed() => {}
+                _ = fresh_starts.changed() => {}
+                () = sleep(RECHECK_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// On threads, since the disk may hang.
+    async fn keep_in_folder(&self, folder: PathBuf, roster: &Roster) {
+        let (path, mut changes) = (folder.clone(), self.0.membership.subscribe());
+        let loaded = spawn_blocking(move || DataFolder::load_members(&path)).await;
+        let mut saved = loaded.unwrap_or_default();
+        self.learn(&saved);
+        roster.note_removals_read();
+        self.0.has_read_members.send_replace(true);
+        loop {
+            let known = changes.borrow_and_update().clone();
+            if known != saved {
+                let (path, members) = (folder.clone(), known.clone());
+                let saving = spawn_blocking(move || DataFolder::save_members(&path, &members));
+                if !matches!(saving.await, Ok(Ok(()))) {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+                saved = known;
+            }
+            (changes.changed().await).expect("`self` has the sender");
+        }
+    }
+}

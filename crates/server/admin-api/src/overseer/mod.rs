@@ -1,0 +1,77 @@
+//! Runs `candor_planner` on the living cluster: `docs/fleet.md`. Mail never waits for any of it.
+
+mod duty;
+mod members;
+mod observe;
+mod outages;
+mod stalls;
+mod stopping;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use candor_cluster::{Coordinator, Membership};
+use candor_config::Cluster;
+use candor_host::Host;
+use candor_planner::Policy;
+use candor_replica::NodeId;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub use observe::Observation;
+
+/// Every node has one, so that any can answer an operator, or take over the planning.
+#[derive(Clone)]
+pub struct Overseer(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    coordinator: Coordinator,
+    cluster: Cluster,
+    membership: watch::Sender<Membership>,
+    has_read_members: watch::Sender<bool>,
+    outages: Mutex<BTreeMap<NodeId, outages::Outages>>,
+    bad_disk_since: Mutex<BTreeMap<NodeId, Instant>>,
+    stalls: Mutex<stalls::Stalls>,
+}
+
+impl Overseer {
+    pub fn start(host: Host, coordinator: Coordinator, cluster: Cluster) -> Self {
+        let mut membership = Membership::default();
+        let added = cluster
+            .added
+            .iter()
+            .map(|id| (*id, cluster.members[id].clone()));
+        membership.added.extend(added);
+        let hashes = cluster.valid_tokens(&membership).into_iter();
+        membership.token_hashes = hashes.filter(|it| cluster.added.contains(&it.0)).collect();
+        let overseer = Self(Arc::new(Shared {
+            host,
+            coordinator,
+            cluster,
+            membership: watch::Sender::new(membership),
+            has_read_members: watch::Sender::new(false),
+            outages: Mutex::default(),
+            bad_disk_since: Mutex::default(),
+            stalls: Mutex::default(),
+        }));
+        tokio::spawn(duty::run(overseer.clone()));
+        overseer
+    }
+
+    /// A node without one is its own rack, under a name that no config can give.
+    pub fn rack_of(&self, node: NodeId) -> String {
+        let added = &self.0.membership.borrow().added;
+        let member = self.0.cluster.members.get(&node).or(added.get(&node));
+        (member.and_then(|it| it.rack.clone())).unwrap_or_else(|| format!("node {node}"))
+    }
+
+    pub fn policy(&self) -> Policy {
+        Policy::new(self.0.host.nodes().len(), self.rebuild_after())
+    }
+
+    fn rebuild_after(&self) -> Duration {
+        Duration::from_secs(self.0.cluster.fleet.rebuild_after_seconds.into())
+    }
+}

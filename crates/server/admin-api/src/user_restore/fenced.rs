@@ -1,0 +1,57 @@
+//! The way by which one run of a restore changes an account.
+//!
+//! Its changes are refused once the address has another account, and its messages once a later run
+//! has begun, on whichever node. That one lists the account afterwards, so nothing is put back twice.
+
+use candor_mail::{Address, Answer, Change, Incarnation, Operation, Query, Refusal, Reply};
+use candor_mail::{Request, Step, TransferId};
+use candor_protocol::MailService;
+use candor_service::HostService;
+use candor_store::Epoch;
+
+#[derive(Clone)]
+pub(super) struct Fenced {
+    service: HostService,
+    incarnation: Incarnation,
+    run: TransferId,
+}
+
+impl Fenced {
+    pub async fn new(service: &HostService, user: &Address) -> Result<Self, Refusal> {
+        let account = service.ask(user, Operation::Query(Query::Account)).await?;
+        let Answer::Account(_, incarnation) = account else {
+            return Err(Refusal::Unavailable);
+        };
+        Ok(Self {
+            service: service.clone(),
+            incarnation,
+            run: TransferId(getrandom::u64().expect("the system has random numbers")),
+        })
+    }
+
+    pub fn timeline(&self) -> Epoch {
+        self.incarnation.timeline()
+    }
+
+    pub async fn begin(&self, user: &Address) -> Result<(), Refusal> {
+        let (transfer, step) = (self.run, Step::BeginRestore);
+        self.change(user, Change::Transfer { transfer, step })
+            .await
+            .map(drop)
+    }
+
+    pub async fn change(&self, user: &Address, change: Change) -> Result<Answer, Refusal> {
+        self.ask(user, Operation::Change(change)).await
+    }
+}
+
+impl MailService for Fenced {
+    async fn call(&self, mut request: Request) -> Result<Reply, Refusal> {
+        request.incarnation = Some(self.incarnation);
+        if let Operation::Change(Change::Append { folder, message }) = request.operation {
+            let (transfer, step) = (self.run, Step::PutBack { folder, message });
+            request.operation = Operation::Change(Change::Transfer { transfer, step });
+        }
+        self.service.call(request).await
+    }
+}

@@ -1,0 +1,213 @@
+//! One account, as it is now or as the archive has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::body::Bytes;
+use candor_archive::Snapshot;
+use candor_host::Host;
+use candor_mail::{Address, Answer, Flags, Folder, FolderId, InternalDate, ListedName};
+use candor_mail::{MAX_DESCRIBED, ModSeq, Offline, Operation, PIECE_BYTES, Query, Request};
+use candor_mail::{Uid, UidSet, Unanswered};
+
+use crate::ApiError;
+
+const MAX_LISTING_ROUNDS: usize = 64;
+
+pub(super) enum Reader<'a> {
+    Now(&'a Host, &'a Address),
+    Then(Box<(Snapshot, Offline)>, &'a Address),
+    #[cfg(test)]
+    Local(&'a mut (dyn FnMut(Query) -> Answer + Send)),
+}
+
+#[derive(Clone)]
+pub(super) struct Message {
+    pub folder: FolderId,
+    pub uid: Uid,
+    pub flags: Flags,
+    pub date: InternalDate,
+    pub bytes: u64,
+}
+
+pub(super) struct Inventory {
+    pub names: Vec<ListedName>,
+    pub folders: Vec<Folder>,
+    pub messages: Messages,
+}
+
+/// By folder and UID.
+type Messages = BTreeMap<(u32, Uid), Message>;
+
+pub(super) fn unexpected() -> ApiError {
+    ApiError::Archive("a database gave an answer that makes no sense".to_owned())
+}
+
+impl Reader<'_> {
+    pub async fn ask(&mut self, query: Query) -> Result<Answer, ApiError> {
+        let request = |address: &Address| Request {
+            account: address.clone(),
+            incarnation: None,
+            operation: Operation::Query(query.clone()),
+            watch: None,
+        };
+        let ((snapshot, pages), request) = match self {
+            Self::Now(host, address) => return Ok(host.call(request(address)).await?.answer),
+            Self::Then(then, address) => (&mut **then, request(address)),
+            #[cfg(test)]
+            Self::Local(answer) => return Ok(answer(query)),
+        };
+        loop {
+            match pages.query(&request, &query) {
+                Ok(reply) => return Ok(reply.answer),
+                Err(Unanswered::Needs(wanted)) => pages.load(snapshot.read(&wanted).await?),
+                Err(Unanswered::Refused(refusal)) => return Err(refusal.into()),
+                Err(Unanswered::Broken(problem)) => return Err(ApiError::Archive(problem)),
+            }
+        }
+    }
+
+    /// A message that is moved meanwhile is in neither folder's list. So each further round lists the
+    /// UIDs that have been given out since, until one finds them all.
+    pub async fn inventory(&mut self) -> Result<Inventory, ApiError> {
+        let (mut messages, mut listed_until) = (BTreeMap::new(), BTreeMap::new());
+        for _ in 0..MAX_LISTING_ROUNDS {
+            let (names, folders) = self.folders().await?;
+            let mut has_all = !listed_until.is_empty() && folders.len() == names.len();
+            let mut new = BTreeMap::new();
+            for folder in &folders {
+                let from = (listed_until.insert(folder.id.0, folder.uid_next)).unwrap_or(Uid(1));
+                let (mut uids, before) = (UidSet::new(), new.len());
+                uids.insert_range(from.0..folder.uid_next.0);
+                let given_out = uids.len();
+                self.list(folder.id, uids, &mut new).await?;
+                has_all &= (new.len() - before) as u64 == given_out;
+            }
+            has_all &= self.forget_moved(&mut messages, &new, &folders).await?;
+            messages.append(&mut new);
+            if has_all || matches!(self, Self::Then(..)) {
+                return Ok(Inventory {
+                    names,
+                    folders,
+                    messages,
+                });
+            }
+        }
+        let why = "its mail keeps being moved or deleted, so nothing was put back. Run this again";
+        Err(ApiError::Archive(why.to_owned()))
+    }
+
+    async fn folders(&mut self) -> Result<(Vec<ListedName>, Vec<Folder>), ApiError> {
+        let query = Query::Names {
+            with_subscriptions: true,
+            even_if_many: true,
+        };
+        let Answer::Names(mut names) = self.ask(query).await? else {
+            return Err(unexpected());
+        };
+        names.retain(|listed| listed.is_folder);
+        let mut folders = Vec::new();
+        for some in names.chunks(MAX_DESCRIBED) {
+            let names = some.iter().map(|listed| listed.name.clone()).collect();
+            match self.ask(Query::Folders { names }).await? {
+                Answer::Folders(described) => folders.extend(described),
+                _ => return Err(unexpected()),
+            }
+        }
+        Ok((names, folders))
+    }
+
+    /// Drops the places from which `new` messages may have come, if those are empty now.
+    /// Returns false if any was: its message may have gone to a UID that is not listed yet.
+    async fn forget_moved(
+        &mut self,
+        all: &mut Messages,
+        new: &Messages,
+        folders: &[Folder],
+    ) -> Result<bool, ApiError> {
+        let outlines = BTreeSet::from_iter(new.values().map(|it| (it.date, it.bytes)));
+        let is_alike = |it: &Message| outlines.contains(&(it.date, it.bytes));
+        let mut doubted = BTreeMap::<_, UidSet>::new();
+        for (&(folder, uid), it) in all.iter() {
+            if is_alike(it) {
+                doubted.entry(folder).or_default().insert(uid.0);
+            }
+        }
+        let mut stayed = BTreeMap::new();
+        for folder in folders {
+            let uids = doubted.get(&folder.id.0).cloned().unwrap_or_default();
+            self.list(folder.id, uids, &mut stayed).await?;
+        }
+        let before = all.len();
+        all.retain(|place, it| !is_alike(it) || stayed.contains_key(place));
+        Ok(all.len() == before)
+    }
+
+    async fn list(
+        &mut self,
+        folder: FolderId,
+        mut uids: UidSet,
+        all: &mut Messages,
+    ) -> Result<(), ApiError> {
+        while !uids.is_empty() {
+            let query = Query::Messages {
+                folder,
+                uids: uids.clone(),
+                changed_since: ModSeq(0),
+                with_structure: false,
+                content_bytes: 0,
+            };
+            let Answer::Messages { messages, next } = self.ask(query).await? else {
+                return Err(unexpected());
+            };
+            for found in messages {
+                let message = Message {
+                    folder,
+                    uid: found.uid,
+                    flags: found.flags,
+                    date: found.date,
+                    bytes: found.bytes,
+                };
+                all.insert((folder.0, found.uid), message);
+            }
+            uids.remove_range(..next.map_or(u32::MAX, |next| next.0));
+        }
+        Ok(())
+    }
+
+    pub async fn scripts(&mut self) -> Result<Vec<String>, ApiError> {
+        match self.ask(Query::Scripts).await? {
+            Answer::Scripts(scripts) => Ok(scripts.names),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn script(&mut self, name: &str) -> Result<Bytes, ApiError> {
+        match self.ask(Query::Script { name: name.into() }).await? {
+            Answer::Script(Ok(source)) => Ok(source),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Some bytes from `offset` on, which lies within the message.
+    pub async fn piece(&mut self, message: &Message, offset: u64) -> Result<Vec<u8>, ApiError> {
+        let query = Query::Content {
+            folder: message.folder,
+            uid: message.uid,
+            offset,
+            length: PIECE_BYTES as u64,
+        };
+        let Answer::Content(packed) = self.ask(query).await? else {
+            return Err(unexpected());
+        };
+        let piece = packed.unpack_from(offset).ok();
+        piece.filter(|it| !it.is_empty()).ok_or_else(unexpected)
+    }
+
+    pub async fn digest(&mut self, message: &Message) -> Result<[u8; 32], ApiError> {
+        let mut hasher = blake3::Hasher::new();
+        while hasher.count() < message.bytes {
+            hasher.update(&self.piece(message, hasher.count()).await?);
+        }
+        Ok(hasher.finalize().into())
+    }
+}

@@ -1,0 +1,197 @@
+//! Accounts, one at a time.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{self, Path, State};
+use axum::http::StatusCode;
+use candor_disk::DatabaseId;
+use candor_login::{Secret, read_record};
+use candor_mail::{Account, Address, Answer, Change, Operation, Query, Refusal};
+use candor_protocol::MailService;
+use serde::{Deserialize, Serialize};
+
+use super::error::parse_body;
+use super::{Admin, ApiError, Shared};
+
+/// Long enough for a failover.
+const SHOW_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewUser {
+    pub address: Address,
+    pub password: Option<String>,
+    pub password_hash: Option<String>,
+    pub quota_bytes: Option<u64>,
+}
+
+/// Has either field, as a [`NewUser`] has.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewPassword {
+    pub password: Option<String>,
+    /// As Dovecot stores it.
+    pub password_hash: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewQuota {
+    /// Null lifts the quota. It may not be left out, lest an empty body do that.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct User {
+    pub address: Address,
+    pub database: DatabaseId,
+    /// False if the database did not answer. Then all that is known is where the account belongs,
+    /// which is just what an operator asks during an outage.
+    pub available: bool,
+    pub messages: Option<u64>,
+    pub bytes: Option<u64>,
+    pub suspended: Option<bool>,
+    pub quota_bytes: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Cursor {
+    /// The last address of the previous page.
+    pub after: Option<Address>,
+}
+
+/// By database, then by address. An empty page is the end.
+#[derive(Serialize, Deserialize)]
+pub struct UserPage {
+    pub users: Vec<Address>,
+}
+
+impl Admin {
+    pub(super) async fn change(
+        &self,
+        account: &Address,
+        change: Change,
+    ) -> Result<Answer, Refusal> {
+        self.service.ask(account, Operation::Change(change)).await
+    }
+
+    pub(super) async fn hash(&self, secret: Secret) -> Result<String, Refusal> {
+        match secret {
+            Secret::Clear(password) => self.passwords.hash(&password).await,
+            Secret::Hashed(hash) => Ok(hash),
+        }
+    }
+
+    /// False if the account exists already. Then it is left as it is.
+    pub(super) async fn create(
+        &self,
+        address: &Address,
+        secret: Secret,
+        quota_bytes: Option<u64>,
+    ) -> Result<bool, Refusal> {
+        let account = Account {
+            password_hash: self.hash(secret).await?,
+            quota_bytes,
+        };
+        let create = Change::CreateAccounts(vec![(address.clone(), account)]);
+        Ok(self.change(address, create).await? != Answer::Created(0))
+    }
+}
+
+fn secret(password: Option<String>, hash: Option<String>) -> Result<Secret, ApiError> {
+    match (password, hash) {
+        (Some(password), None) => Ok(Secret::clear(password.into())?),
+        (None, Some(hash)) => Ok(Secret::import(&hash, None)?),
+        _ => Err(ApiError::BadRequest(
+            "give either `password` or `password_hash`".into(),
+        )),
+    }
+}
+
+pub(super) async fn add(State(admin): Shared, body: Bytes) -> Result<StatusCode, ApiError> {
+    let user: NewUser = parse_body(&body)?;
+    let secret = secret(user.password, user.password_hash)?;
+    match admin
+        .create(&user.address, secret, user.quota_bytes)
+        .await?
+    {
+        true => Ok(StatusCode::CREATED),
+        false => Err(ApiError::UserExists(user.address)),
+    }
+}
+
+pub(super) async fn list(
+    State(admin): Shared,
+    extract::Query(Cursor { mut after }): extract::Query<Cursor>,
+) -> Result<Json<UserPage>, ApiError> {
+    let host = admin.host();
+    let first = after.as_ref().map_or(0, |last| host.database_of(last).0);
+    for database in (first..host.layout().databases).map(DatabaseId) {
+        let users = host.accounts(database, after.take()).await?;
+        if !users.is_empty() {
+            return Ok(Json(UserPage { users }));
+        }
+    }
+    Ok(Json(UserPage { users: Vec::new() }))
+}
+
+pub(super) async fn show(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<Json<User>, ApiError> {
+    let address: Address = address.parse()?;
+    let details = async {
+        tokio::try_join!(
+            read_record(&admin.service, &address),
+            admin.service.ask(&address, Operation::Query(Query::Usage))
+        )
+    };
+    let details = match tokio::time::timeout(SHOW_PATIENCE, details).await {
+        Ok(Ok((record, Answer::Usage { messages, bytes }))) => Some((record, messages, bytes)),
+        Ok(Err(refusal)) if !refusal.is_temporary() => return Err(refusal.into()),
+        _ => None,
+    };
+    Ok(Json(User {
+        database: admin.host().database_of(&address),
+        address,
+        available: details.is_some(),
+        messages: details.as_ref().map(|&(_, messages, _)| messages),
+        bytes: details.as_ref().map(|&(_, _, bytes)| bytes),
+        suspended: details.as_ref().map(|(it, ..)| it.access.is_suspended),
+        quota_bytes: details.and_then(|(it, ..)| it.account.quota_bytes),
+    }))
+}
+
+pub(super) async fn set_password(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    body: Bytes,
+) -> Result<StatusCode, ApiError> {
+    let new: NewPassword = parse_body(&body)?;
+    let hash = admin.hash(secret(new.password, new.password_hash)?).await?;
+    edit(&admin, &address, Change::SetPassword { hash }).await
+}
+
+pub(super) async fn set_quota(
+    State(admin): Shared,
+    Path(address): Path<String>,
+    body: Bytes,
+) -> Result<StatusCode, ApiError> {
+    let NewQuota { quota_bytes: bytes } = parse_body(&body)?;
+    edit(&admin, &address, Change::SetQuota { bytes }).await
+}
+
+pub(super) async fn delete(
+    State(admin): Shared,
+    Path(address): Path<String>,
+) -> Result<StatusCode, ApiError> {
+    edit(&admin, &address, Change::DeleteAccount).await
+}
+
+async fn edit(admin: &Admin, address: &str, change: Change) -> Result<StatusCode, ApiError> {
+    admin.change(&address.parse()?, change).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,447 @@
+//! What a data folder says of itself (I11): whose it is, which one it is, and for which layout.
+//!
+//! Both files lie on a disk that may lie, so only an intact one can refuse a node. If the owner file
+//! is lost, the folder gets a new id, and counts as new until its copies have caught up.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use candor_cluster::{Layout, Membership};
+use candor_process::files::FolderLock;
+use candor_process::random_bytes;
+use candor_replica::{FolderId, NodeId};
+
+const OWNER_FILE: &str = "owner";
+const NEXT_OWNER_FILE: &str = "owner.new";
+/// Written once a copy here has a commit. Until then a wrong config may still be corrected.
+const LAYOUT_FILE: &str = "layout";
+/// Ends the layout file. Builds that would drop suspensions take it for another layout, and refuse.
+const NEWER_RELEASE: &str = ", and only a newer release may open it";
+/// Absent until a node is added or removed.
+const MEMBERS_FILE: &str = "members";
+const MAX_FILE_BYTES: u64 = 1 << 20;
+const READ_TRIES: usize = 5;
+const READ_RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub struct DataFolder {
+    pub path: PathBuf,
+    pub id: FolderId,
+    /// Names the lock that this process holds on it.
+    pub lock_key: u64,
+    /// It had no intact owner file, so `id` has just been drawn.
+    pub is_new: bool,
+    /// Its owner file could not be read, so `id` is on no disk, and the next start will not have it.
+    pub is_unread: bool,
+    /// It has held mail under the config's layout, which is therefore the right one.
+    pub knows_layout: bool,
+    /// An older build wrote its layout file, and would still open it.
+    pub admits_older_builds: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    #[error("the data folder {0} is in use by another process; stop that one first")]
+    InUse(PathBuf),
+    #[error(
+        "the data folder {folder} belongs to another cluster ({found}); nothing was changed. \
+         Check `data_dir`, and which disk is mounted there"
+    )]
+    OtherCluster { folder: PathBuf, found: String },
+    #[error(
+        "the data folder {folder} belongs to another node (node {found}); nothing was changed. \
+         Check `node` and `data_dir`, and which disk is mounted there"
+    )]
+    OtherNode { folder: PathBuf, found: NodeId },
+    #[error(
+        "the data folder {folder} holds mail under a layout of {found}, but the config has \
+         {configured}. That mail would not be found, so nothing was changed. Correct the config"
+    )]
+    OtherLayout {
+        folder: PathBuf,
+        found: String,
+        configured: String,
+    },
+    #[error(
+        "this cluster was restored for another layout than the config's, which has {0}. Its mail \
+         would not be found, so nothing was changed. Correct the config, or restore again and give \
+         --hosts the list that `candor init` got"
+    )]
+    RestoredForAnother(String),
+    #[error("cannot use the data folder {folder}: {cause}")]
+    Unusable { folder: PathBuf, cause: io::Error },
+}
+
+struct Owner {
+    cluster_id: [u8; 16],
+    node: NodeId,
+    folder: FolderId,
+}
+
+impl DataFolder {
+    pub fn claim(
+        path: &Path,
+        node: NodeId,
+        layout: &Layout,
+    ) -> Result<(Self, FolderLock), FolderError> {
+        if layout.is_id_bound_to_another() {
+            return Err(FolderError::RestoredForAnother(describe(layout)));
+        }
+        let folder = path.to_owned();
+        let unusable = |cause| FolderError::Unusable {
+            folder: path.to_owned(),
+            cause,
+        };
+        let lock = FolderLock::take(path).map_err(unusable)?;
+        let lock = lock.ok_or_else(|| FolderError::InUse(path.to_owned()))?;
+        let owner_text = read_checked(&path.join(OWNER_FILE));
+        let is_readable = owner_text.is_ok();
+        let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
+        let stored_layout = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
+        let knows_layout = stored_layout.is_some();
+        let admits_older_builds =
+            (stored_layout.as_ref()).is_some_and(|it| !it.ends_with(NEWER_RELEASE));
+        let stored_layout = stored_layout.map(|it| it.trim_end_matches(NEWER_RELEASE).to_owned());
+        if let Some(owner) = &owner {
+            owner.check(path, node, layout)?;
+        }
+        let configured = describe(layout);
+        if let Some(found) = stored_layout.filter(|found| *found != configured) {
+            return Err(FolderError::OtherLayout {
+                folder,
+                found,
+                configured,
+            });
+        }
+        let is_new = owner.is_none();
+        let owner = owner.unwrap_or_else(|| Owner {
+            cluster_id: layout.cluster_id,
+            node,
+            folder: FolderId(u64::from_le_bytes(random_bytes())),
+        });
+        // A file that cannot be read now may be readable at the next start, so it is left alone.
+        if is_new && is_readable {
+            match write_checked(path, OWNER_FILE, &owner.to_text()) {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    return Err(unusable(error));
+                }
+                // A node with a failing disk can still pass requests on, and lend its pages.
+                Err(error) => {
+                    tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
+                }
+            }
+        }
+        let claimed = Self {
+            path: folder,
+            id: owner.folder,
+            lock_key: candor_process::files::inode_key(path, ""),
+            is_new,
+            is_unread: !is_readable,
+            knows_layout,
+            admits_older_builds,
+        };
+        Ok((claimed, lock))
+    }
+
+    /// The id in the owner file, if that can be read now and is intact.
+    pub fn read_id(
+        path: &Path,
+        node: NodeId,
+        layout: &Layout,
+    ) -> Result<Option<FolderId>, FolderError> {
+        let text = read_checked(&path.join(OWNER_FILE)).ok().flatten();
+        let owner = text.and_then(|it| Owner::parse(&it));
+        (owner.map(|it| it.check(path, node, layout).map(|()| it.folder))).transpose()
+    }
+
+    /// For a folder that was emptied while the node ran. Its copies catch up under `folder`, so the
+    /// next start must find that id.
+    pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+        if matches!(path.join(OWNER_FILE).try_exists(), Ok(false)) {
+            Self::write_owner(path, OWNER_FILE, node, layout, folder);
+        }
+    }
+
+    /// Reads the owner file from the disk, and writes it again if it is damaged, unreadable or gone.
+    /// Otherwise the next start would take a full folder for a new one.
+    pub fn scrub_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
+        let owner = path.join(OWNER_FILE);
+        if let Ok(file) = File::open(&owner) {
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        let written = match read_checked(&owner) {
+            Ok(Some(_)) => return,
+            // A folder that has been emptied is new indeed.
+            Ok(None) if !owner.exists() && !has_copies(path) => return,
+            Ok(None) => OWNER_FILE,
+            // It may be intact, so it stays until its successor is known to be.
+            Err(_) => NEXT_OWNER_FILE,
+        };
+        tracing::warn!(folder = %path.display(), "the owner file is damaged, and is written again");
+        Self::write_owner(path, written, node, layout, folder);
+        let next = path.join(NEXT_OWNER_FILE);
+        if written == NEXT_OWNER_FILE && matches!(read_checked(&next), Ok(Some(_))) {
+            let moved = std::fs::rename(next, owner).and_then(|()| File::open(path)?.sync_all());
+            if let Err(error) = moved {
+                tracing::warn!(%error, folder = %path.display(), "cannot replace the owner file");
+            }
+        }
+    }
+
+    fn write_owner(path: &Path, name: &str, node: NodeId, layout: &Layout, folder: FolderId) {
+        let owner = Owner {
+            cluster_id: layout.cluster_id,
+            node,
+            folder,
+        };
+        if let Err(error) = write_checked(path, name, &owner.to_text()) {
+            tracing::warn!(%error, folder = %path.display(), "cannot write the owner file");
+        }
+    }
+
+    /// Empty if the file is lost or torn. The coordinator and the other nodes know the same.
+    pub fn load_members(path: &Path) -> Membership {
+        let text = read_checked(&path.join(MEMBERS_FILE)).ok().flatten();
+        (text.and_then(|it| serde_json::from_str(&it).ok())).unwrap_or_default()
+    }
+
+    pub fn save_members(path: &Path, members: &Membership) -> io::Result<()> {
+        write_checked(path, MEMBERS_FILE, &serde_json::to_string(members)?)
+    }
+
+    /// From now on the folder refuses any other layout, and older builds.
+    pub fn remember(&self, layout: &Layout) -> io::Result<()> {
+        write_checked(&self.path, LAYOUT_FILE, &(describe(layout) + NEWER_RELEASE))
+    }
+}
+
+fn has_copies(path: &Path) -> bool {
+    let mut entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    entries.any(|it| it.path().join("log").exists())
+}
+
+/// This is stored and compared, so its wording is part of the format.
+fn describe(layout: &Layout) -> String {
+    let nodes: Vec<_> = layout.nodes.iter().map(NodeId::to_string).collect();
+    let racks = match layout.racks.numbers() {
+        [] => String::new(),
+        numbers => format!(" in the racks {numbers:?}"),
+    };
+    format!(
+        "{} databases, logs of {} bytes, nodes {}{racks} and the storage_secret with fingerprint {}",
+        layout.databases,
+        layout.log_bytes,
+        nodes.join(" "),
+        hex::encode(layout.secret_fingerprint)
+    )
+}
+
+impl Owner {
+    fn check(&self, path: &Path, node: NodeId, layout: &Layout) -> Result<(), FolderError> {
+        let folder = path.to_owned();
+        if self.cluster_id != layout.cluster_id {
+            let found = hex::encode(self.cluster_id);
+            return Err(FolderError::OtherCluster { folder, found });
+        }
+        if self.node != node {
+            let found = self.node;
+            return Err(FolderError::OtherNode { folder, found });
+        }
+        Ok(())
+    }
+
+    fn to_text(&self) -> String {
+        let cluster = hex::encode(self.cluster_id);
+        format!(
+            "cluster {cluster}\nnode {}\nfolder {}",
+            self.node, self.folder
+        )
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut values = text.split_whitespace().skip(1).step_by(2);
+        Some(Self {
+            cluster_id: hex::FromHex::from_hex(values.next()?).ok()?,
+            node: NodeId(values.next()?.parse().ok()?),
+            folder: FolderId(u64::from_str_radix(values.next()?, 16).ok()?),
+        })
+    }
+}
+
+fn with_checksum(body: &str) -> String {
+    format!("{body}\nchecksum {}\n", blake3::hash(body.as_bytes()))
+}
+
+/// `None` if the file is missing or garbled.
+pub fn read_checked(path: &Path) -> io::Result<Option<String>> {
+    let read = || -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        (File::open(path)?.take(MAX_FILE_BYTES)).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    };
+    let mut tries = 1;
+    let text = loop {
+        match read() {
+            Ok(bytes) => break String::from_utf8(bytes).unwrap_or_default(),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if tries == READ_TRIES => {
+                tracing::warn!(%error, "cannot read {}", path.display());
+                return Err(error);
+            }
+            Err(_) => std::thread::sleep(READ_RETRY_PAUSE),
+        }
+        tries += 1;
+    };
+    let body = text.rsplit_once("\nchecksum ").map(|(body, _)| body);
+    Ok((body.filter(|body| with_checksum(body) == text)).map(str::to_owned))
+}
+
+/// In place, since a torn file is written again.
+pub fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
+    let mut file = File::create(folder.join(name))?;
+    file.write_all(with_checksum(body).as_bytes())?;
+    file.sync_all()?;
+    File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    const ME: NodeId = NodeId(1);
+
+    fn layout() -> Layout {
+        Layout {
+            cluster_id: [7; 16],
+            secret_fingerprint: [1; 16],
+            racks: Default::default(),
+            nodes: [1, 2, 3].map(NodeId).into(),
+            databases: 3,
+            log_bytes: 32 << 20,
+        }
+    }
+
+    fn claim(path: &Path) -> Result<DataFolder, FolderError> {
+        DataFolder::claim(path, ME, &layout()).map(|(folder, _)| folder)
+    }
+
+    #[test]
+    fn a_new_folder_or_a_fresh_mount_is_taken_and_keeps_its_id() {
+        let root = tempfile::tempdir().unwrap();
+        let first = claim(&root.path().join("new/data")).unwrap();
+        fs::create_dir_all(root.path().join("mount/lost+found")).unwrap();
+        let second = claim(&root.path().join("mount")).unwrap();
+        assert!(first.is_new && second.is_new && first.id != second.id);
+        let again = claim(&first.path).unwrap();
+        assert!(!again.is_new && again.id == first.id);
+    }
+
+    #[test]
+    fn a_folder_in_use_is_refused_until_it_is_let_go() {
+        let folder = tempfile::tempdir().unwrap();
+        let held = DataFolder::claim(folder.path(), ME, &layout()).unwrap();
+        assert!(matches!(claim(folder.path()), Err(FolderError::InUse(_))));
+        drop(held);
+        claim(folder.path()).unwrap();
+    }
+
+    #[test]
+    fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let id = claim(folder.path()).unwrap().id;
+        let refusal = DataFolder::claim(folder.path(), NodeId(2), &layout());
+        assert!(matches!(refusal, Err(FolderError::OtherNode { found, .. }) if found == ME));
+        let other = Layout {
+            cluster_id: [8; 16],
+            ..layout()
+        };
+        let refusal = DataFolder::claim(folder.path(), ME, &other);
+        assert!(matches!(refusal, Err(FolderError::OtherCluster { .. })));
+        assert_eq!(claim(folder.path()).unwrap().id, id);
+    }
+
+    #[test]
+    fn another_layout_is_refused_once_the_folder_has_held_mail() {
+        let folder = tempfile::tempdir().unwrap();
+        let [mut count, mut log, mut nodes, mut secret] = [(); 4].map(|()| layout());
+        secret.secret_fingerprint[0] += 1;
+        count.databases += 1;
+        log.log_bytes *= 2;
+        nodes.nodes.push(NodeId(4));
+        DataFolder::claim(folder.path(), ME, &count).unwrap();
+        claim(folder.path()).unwrap().remember(&layout()).unwrap();
+        for other in [count, log, nodes, secret] {
+            let refusal = DataFolder::claim(folder.path(), ME, &other);
+            assert!(matches!(refusal, Err(FolderError::OtherLayout { .. })));
+        }
+        assert!(claim(folder.path()).unwrap().knows_layout);
+    }
+
+    #[test]
+    fn an_older_builds_folder_is_taken_and_then_closed_to_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let accepted_by_older = describe(&layout());
+        write_checked(folder.path(), LAYOUT_FILE, &accepted_by_older).unwrap();
+        let old = claim(folder.path()).unwrap();
+        assert!(old.knows_layout && old.admits_older_builds);
+        old.remember(&layout()).unwrap();
+        let stored = read_checked(&folder.path().join(LAYOUT_FILE)).unwrap();
+        assert_ne!(stored.unwrap(), accepted_by_older);
+        let new = claim(folder.path()).unwrap();
+        assert!(new.knows_layout && !new.admits_older_builds);
+    }
+
+    #[test]
+    fn a_restored_cluster_refuses_another_layout_even_in_an_empty_folder() {
+        let (folder, mut restored) = (tempfile::tempdir().unwrap(), layout());
+        restored.bind_id();
+        let mut other = restored.clone();
+        other.nodes.push(NodeId(4));
+        let refusal = DataFolder::claim(folder.path(), NodeId(4), &other);
+        assert!(matches!(refusal, Err(FolderError::RestoredForAnother(_))));
+        DataFolder::claim(folder.path(), ME, &restored).unwrap();
+    }
+
+    #[test]
+    fn the_scrub_mends_an_owner_file_that_is_gone_or_unreadable_unless_the_folder_is_empty() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, owner) = (folder.path(), folder.path().join(OWNER_FILE));
+        let id = claim(path).unwrap().id;
+        let scrubbed = || {
+            DataFolder::scrub_owner(path, ME, &layout(), id);
+            DataFolder::read_id(path, ME, &layout()).unwrap()
+        };
+        fs::remove_file(&owner).unwrap();
+        assert_eq!(scrubbed(), None);
+        fs::create_dir(path.join("db0")).unwrap();
+        fs::write(path.join("db0/log"), "").unwrap();
+        assert_eq!(scrubbed(), Some(id));
+        // A link to itself gives an error at every read.
+        fs::remove_file(&owner).unwrap();
+        std::os::unix::fs::symlink(&owner, &owner).unwrap();
+        assert_eq!(scrubbed(), Some(id));
+    }
+
+    #[test]
+    fn a_garbled_owner_file_is_written_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(OWNER_FILE);
+        claim(folder.path()).unwrap();
+        let good = fs::read(&path).unwrap();
+        let flipped = (0..good.len()).map(|index| {
+            let mut bytes = good.clone();
+            bytes[index] ^= 2;
+            bytes
+        });
+        for garbled in flipped.chain([vec![], vec![0; 4096], vec![0xff; 100]]) {
+            fs::write(&path, garbled).unwrap();
+            assert!(claim(folder.path()).unwrap().is_new);
+            assert!(!claim(folder.path()).unwrap().is_new);
+        }
+    }
+}

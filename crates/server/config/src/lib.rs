@@ -1,0 +1,203 @@
+//! A node's configuration file.
+
+mod accounts;
+mod archive;
+mod auth;
+pub mod certificates;
+pub mod data_folder;
+mod etcd;
+mod fleet;
+mod proxies;
+mod read;
+mod repair;
+mod security;
+#[cfg(test)]
+mod tests;
+mod tokens;
+mod write;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use candor_cluster::{CoordinatorAddress, FirstRacks, Layout, Secret, StorageSecret, TokenHash};
+use candor_process::random_bytes;
+use candor_replica::{NodeId, RepairSettings};
+use candor_tls::Connector;
+use serde::{Deserialize, Serialize};
+
+pub use accounts::{Delivery, Logins};
+pub use archive::{Archive, ArchiveOptions, check_archive_url, read_archive_key};
+pub use auth::Auth;
+pub use candor_cluster::Member;
+pub use candor_planner::COPIES;
+pub use data_folder::DataFolder;
+pub use etcd::{Etcd, EtcdPaths, check_etcd_url};
+pub use fleet::{FleetSettings, check_host_and_port, check_rack_name, number_racks};
+pub use proxies::Proxies;
+pub use repair::RepairTable;
+pub use security::{Network, NodeFiles, Security, TlsFiles};
+pub use tokens::{OPERATOR, new_token, token_hash};
+
+pub const DEFAULT_CACHE_MIB: u64 = 1024;
+pub const MAX_CACHE_MIB: u64 = 1 << 24;
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, PartialEq)]
+pub struct Config {
+    pub node: NodeId,
+    pub data_dir: PathBuf,
+    pub cache_mib: u64,
+    // Lets `candor fault` make this node's disk lie. Off, since the admin token could then destroy
+    // mail, and the injector does without io_uring (journal/threads-or-io-uring.md). Turn it on for
+    // tests and drills alone. Its cost was not measured. What it found is in
+    // journal/fault-suite.md.
+    pub faulty_disks: bool,
+    pub listen: Listen,
+    pub tls: TlsFiles,
+    pub security: Security,
+    pub limits: Limits,
+    pub logins: Logins,
+    pub auth: Auth,
+    pub delivery: Delivery,
+    pub proxies: Proxies,
+    pub repair: RepairSettings,
+    pub archive: Option<Archive>,
+    pub cluster: Cluster,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Listen {
+    pub imap: SocketAddr,
+    /// IMAP with TLS from the first byte.
+    pub imaps: Option<SocketAddr>,
+    /// ManageSieve.
+    pub sieve: Option<SocketAddr>,
+    pub lmtp: SocketAddr,
+    pub admin: SocketAddr,
+    pub peer: SocketAddr,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Limits {
+    pub max_message_bytes: u64,
+    pub imap_connections: u64,
+    pub lmtp_connections: u64,
+}
+
+/// Said of settings that lack a storage secret, after the name of the file.
+pub const NO_STORAGE_SECRET: &str = "there is no `storage_secret`. If this cluster was made before \
+    format 3, its mail has format 2 or older, which this program cannot read; run the Candor that \
+    wrote it. Otherwise copy the secret from another node's config. Nothing was changed";
+
+/// The part that is the same on every node, but for the admin token.
+#[derive(Clone, PartialEq)]
+pub struct Cluster {
+    pub keys: Keys,
+    pub token_hashes: BTreeSet<TokenHash>,
+    pub databases: u32,
+    pub log_mib: u64,
+    pub first_racks: FirstRacks,
+    pub fleet: FleetSettings,
+    pub coordinator: CoordinatorChoice,
+    pub members: BTreeMap<NodeId, Member>,
+    /// The members that joined later, and so are no part of the layout.
+    pub added: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Keys {
+    #[serde(with = "hex")]
+    pub cluster_id: [u8; 16],
+    #[serde(with = "hex")]
+    pub storage_secret: [u8; 32],
+    #[serde(with = "hex")]
+    pub peer_secret: [u8; 32],
+    pub admin_token: String,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum CoordinatorChoice {
+    Etcd(Etcd),
+    BuiltIn(String),
+}
+
+impl Config {
+    pub fn cache_bytes(&self) -> usize {
+        usize::try_from(self.cache_mib * MIB).unwrap_or(usize::MAX)
+    }
+}
+
+impl Listen {
+    pub const PORTS: u16 = 4;
+
+    /// `None` if the ports would not all be valid.
+    pub fn from_port(ip: IpAddr, first: u16) -> Option<Self> {
+        let port = |index| Some(SocketAddr::new(ip, first.checked_add(index)?));
+        (first > 0).then_some(Self {
+            imap: port(0)?,
+            imaps: None,
+            sieve: None,
+            lmtp: port(1)?,
+            admin: port(2)?,
+            peer: port(3)?,
+        })
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_message_bytes: 64 * MIB,
+            imap_connections: 30_000,
+            lmtp_connections: 2_000,
+        }
+    }
+}
+
+impl Cluster {
+    pub fn layout(&self) -> Layout {
+        Layout {
+            cluster_id: self.keys.cluster_id,
+            secret_fingerprint: self.storage_secret().fingerprint(),
+            nodes: (self.members.keys().copied())
+                .filter(|it| !self.added.contains(it))
+                .collect(),
+            racks: self.first_racks.clone(),
+            databases: self.databases,
+            log_bytes: self.log_mib * MIB,
+        }
+    }
+
+    pub fn storage_secret(&self) -> StorageSecret {
+        StorageSecret(self.keys.storage_secret)
+    }
+
+    pub fn secret(&self) -> Secret {
+        Secret(self.keys.peer_secret)
+    }
+
+    pub fn coordinator_address(&self, tls: Option<Connector>) -> CoordinatorAddress {
+        match &self.coordinator {
+            CoordinatorChoice::Etcd(etcd) => CoordinatorAddress::Etcd {
+                urls: etcd.urls.clone(),
+                tls,
+            },
+            CoordinatorChoice::BuiltIn(address) => CoordinatorAddress::BuiltIn {
+                address: address.clone(),
+                secret: self.secret(),
+            },
+        }
+    }
+}
+
+impl Keys {
+    pub fn generate() -> Self {
+        Self {
+            cluster_id: random_bytes(),
+            storage_secret: random_bytes(),
+            peer_secret: random_bytes(),
+            admin_token: new_token(),
+        }
+    }
+}

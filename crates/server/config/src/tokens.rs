@@ -1,0 +1,60 @@
+//! Admin tokens. Each node's config has its own, and only the hashes of the others. So a token can
+//! end with its node, and nobody has to change a config.
+
+use std::collections::BTreeSet;
+
+use candor_cluster::{Membership, TokenHash};
+use candor_process::random_bytes;
+use candor_replica::NodeId;
+
+use super::{Cluster, Keys};
+
+/// Holds the token that is on no node.
+pub const OPERATOR: NodeId = NodeId(0);
+
+pub fn new_token() -> String {
+    hex::encode(random_bytes::<24>())
+}
+
+pub fn token_hash(holder: NodeId, token: &str) -> TokenHash {
+    TokenHash(holder, blake3::hash(token.as_bytes()).to_string())
+}
+
+impl Keys {
+    /// From the operator's, which it does not reveal.
+    fn token_of(&self, node: NodeId) -> String {
+        let material = format!("{node} {}", self.admin_token);
+        hex::encode(&blake3::derive_key("candor node token 1", material.as_bytes())[..24])
+    }
+}
+
+impl Cluster {
+    /// What a node's config gets, if `self` has the operator's token.
+    pub fn as_given_to(&self, node: NodeId) -> Self {
+        let mut given = self.clone();
+        let hashes = (self.members.keys()).map(|&it| token_hash(it, &self.keys.token_of(it)));
+        let operators = token_hash(OPERATOR, &self.keys.admin_token);
+        given.token_hashes = hashes.chain([operators]).collect();
+        given.keys.admin_token = self.keys.token_of(node);
+        given
+    }
+
+    /// Otherwise it is an older config, or its token was changed by hand, and no other counts.
+    pub fn lists_own_token(&self) -> bool {
+        let own = &self.keys.admin_token;
+        (self.token_hashes.iter()).any(|it| *it == token_hash(it.0, own))
+    }
+
+    /// The config has the last word on the nodes that it lists. But a token that was given in place
+    /// of a listed one counts as long as that does.
+    pub fn valid_tokens(&self, known: &Membership) -> BTreeSet<TokenHash> {
+        if !self.lists_own_token() {
+            return [token_hash(OPERATOR, &self.keys.admin_token)].into();
+        }
+        let is_new = |it: &&TokenHash| self.token_hashes.iter().all(|listed| listed.0 != it.0);
+        let all = (self.token_hashes.iter()).chain(known.token_hashes.iter().filter(is_new));
+        let reissued = (known.reissued.iter()).filter(|it| self.token_hashes.contains(&it.0));
+        let all = all.chain(reissued.map(|it| &it.1));
+        (all.filter(|it| !known.removed.contains(&it.0)).cloned()).collect()
+    }
+}

@@ -1,0 +1,207 @@
+//! One connection's way in: where it comes from, and the seat that it takes. `proof` judges its claims.
+
+mod proof;
+#[cfg(test)]
+mod tests;
+
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use candor_cluster::Origin;
+use candor_config::Logins;
+use candor_mail::{Address, Incarnation};
+use candor_protocol::{Claim, Denial, Login, MailService};
+use tokio::time::{Instant, sleep_until};
+
+use super::seats::{Seat, Seats};
+use super::throttle::Throttle;
+use super::{Authorities, Passwords};
+
+/// Longer than any hash that we take, so that a failure does not show the account's scheme.
+const FAILURE_TIME: Duration = Duration::from_secs(1);
+/// A site may have as many connections that have not logged in as this many addresses.
+const ADDRESSES_PER_SITE: u32 = 10;
+/// ManageSieve has few connections in all, so an address gets this part of its usual limit.
+const SIEVE_DIVISOR: u32 = 20;
+const SIEVE_ADDRESSES_PER_SITE: u32 = 3;
+
+/// Sessions from before a change of password can linger, and must not use up the owner's seats.
+type Holder = (Address, Incarnation);
+
+/// The master user who logged in on a connection, if one did.
+pub type Master = Arc<OnceLock<Holder>>;
+
+pub struct Gate<Service> {
+    service: Service,
+    passwords: Passwords,
+    authorities: Authorities,
+    throttle: Throttle,
+    delays_failures: bool,
+    by_origin: Seats<Origin>,
+    by_site: Seats<Origin>,
+    by_account: Seats<Holder>,
+    sieve_by_origin: Seats<Origin>,
+    sieve_by_site: Seats<Origin>,
+}
+
+pub struct Visitor<Service> {
+    gate: Arc<Gate<Service>>,
+    peer: IpAddr,
+    /// For whom a trusted peer speaks.
+    named: Option<IpAddr>,
+    standing: Standing,
+    master: Master,
+    expiry: Option<Instant>,
+}
+
+enum Standing {
+    Stranger {
+        _seats: [Seat<Origin>; 2],
+    },
+    /// From a trusted network.
+    Webmail,
+    /// On the SASL port. It only asks, and so takes no seat.
+    MailServer,
+    LoggedIn {
+        _seat: Seat<Holder>,
+    },
+}
+
+/// Where a claim comes from.
+#[derive(Clone, Copy)]
+struct Client {
+    address: IpAddr,
+    /// The address is a trusted peer's own, with many users behind it.
+    is_shared: bool,
+    protocol: &'static str,
+}
+
+impl<Service: MailService> Gate<Service> {
+    pub fn new(
+        service: Service,
+        passwords: Passwords,
+        authorities: Authorities,
+        settings: Logins,
+    ) -> Arc<Self> {
+        let per_site = (settings.connections_per_address).saturating_mul(ADDRESSES_PER_SITE);
+        let per_sieve_origin = settings.connections_per_address.div_ceil(SIEVE_DIVISOR);
+        Arc::new(Self {
+            service,
+            passwords,
+            authorities,
+            throttle: Throttle::new(settings.throttle),
+            delays_failures: settings.throttle,
+            by_origin: Seats::new(settings.connections_per_address),
+            by_site: Seats::new(per_site),
+            by_account: Seats::new(settings.connections_per_account),
+            sieve_by_origin: Seats::new(per_sieve_origin),
+            sieve_by_site: Seats::new(per_sieve_origin * SIEVE_ADDRESSES_PER_SITE),
+        })
+    }
+
+    /// `None` if the address or its site has too many connections that have not logged in.
+    pub fn admit(self: &Arc<Self>, peer: IpAddr) -> Option<Visitor<Service>> {
+        if self.authorities.trusts(peer) {
+            return Some(self.visitor(peer, Standing::Webmail));
+        }
+        let origin = Origin::from(peer);
+        let seats = [
+            self.by_origin.take(&origin)?,
+            self.by_site.take(&origin.site())?,
+        ];
+        Some(self.visitor(peer, Standing::Stranger { _seats: seats }))
+    }
+
+    /// The caller has made sure that it is one of the operator's own.
+    pub fn admit_mail_server(self: &Arc<Self>, peer: IpAddr) -> Visitor<Service> {
+        self.visitor(peer, Standing::MailServer)
+    }
+
+    fn visitor(self: &Arc<Self>, peer: IpAddr, standing: Standing) -> Visitor<Service> {
+        Visitor {
+            gate: self.clone(),
+            peer,
+            named: None,
+            standing,
+            master: Master::default(),
+            expiry: None,
+        }
+    }
+}
+
+impl<Service> Visitor<Service> {
+    pub fn master(&self) -> Master {
+        self.master.clone()
+    }
+
+    /// To hold for a whole ManageSieve session. `None` if the address or its site has too many.
+    pub fn take_sieve_seats(&self) -> Option<Vec<Seat<Origin>>> {
+        if self.is_trusted() {
+            return Some(Vec::new());
+        }
+        let origin = Origin::from(self.peer);
+        Some(vec![
+            self.gate.sieve_by_origin.take(&origin)?,
+            self.gate.sieve_by_site.take(&origin.site())?,
+        ])
+    }
+
+    fn is_trusted(&self) -> bool {
+        matches!(self.standing, Standing::Webmail | Standing::MailServer)
+    }
+
+    fn client(&self) -> Client {
+        Client {
+            address: self.named.unwrap_or(self.peer),
+            // Webmail submits mail too, and then the mail server names the webmail host.
+            is_shared: (self.named)
+                .map_or(self.is_trusted(), |it| self.gate.authorities.trusts(it)),
+            protocol: match self.standing {
+                Standing::MailServer => "SMTP",
+                _ => "IMAP",
+            },
+        }
+    }
+}
+
+impl<Service: MailService> Login for Visitor<Service> {
+    async fn check(&mut self, claim: Claim) -> Result<Holder, Denial> {
+        let (gate, client, began) = (&self.gate, self.client(), Instant::now());
+        let outcome = gate.check(client, claim).await;
+        if outcome.is_err() && gate.delays_failures {
+            sleep_until(began + FAILURE_TIME).await;
+        }
+        let proof::Entry {
+            holder,
+            master,
+            expiry,
+        } = outcome?;
+        if matches!(self.standing, Standing::MailServer) {
+            return Ok(holder);
+        }
+        let Some(seat) = gate.by_account.take(&holder) else {
+            let (client, account) = (client.address, &holder.0);
+            tracing::info!(%client, %account, "an account has too many connections");
+            return Err(Denial::TooManySessions);
+        };
+        self.standing = Standing::LoggedIn { _seat: seat };
+        self.expiry = expiry;
+        if let Some(master) = master {
+            self.master.get_or_init(|| master);
+        }
+        Ok(holder)
+    }
+
+    fn expiry(&self) -> Option<Instant> {
+        self.expiry
+    }
+
+    fn takes_tokens(&self) -> bool {
+        self.gate.authorities.issuer.is_some()
+    }
+
+    fn name_client(&mut self, client: Option<IpAddr>) {
+        self.named = client.filter(|_| self.is_trusted());
+    }
+}

@@ -1,0 +1,245 @@
+//! Judges a claim. The account is read every time, so a change to it holds at once, everywhere.
+//!
+//! | the account | a password is checked against |
+//! |---|---|
+//! | has a hash | its app passwords, then that hash |
+//! | is external | its app passwords, unless LDAP has no entry; then LDAP; without LDAP it is wrong |
+//! | does not exist | LDAP, if that may create it; otherwise it is wrong, after as much work |
+
+use std::time::Duration;
+
+use candor_auth::app_password;
+use candor_auth::ldap::Outcome;
+use candor_auth::oauth::Rejection;
+use candor_mail::{Account, Address, Change, Operation, Refusal};
+use candor_protocol::{Claim, Denial, MailService};
+use tokio::time::{Instant, timeout};
+
+use super::{Client, Gate, Holder};
+use crate::schemes::EXTERNAL;
+use crate::{Record, Undecided, Verdict, read_record};
+
+const REHASH_TIMEOUT: Duration = Duration::from_secs(2);
+/// No clock can count to every `exp`.
+const MAX_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+#[derive(PartialEq)]
+enum Proof {
+    Password,
+    AppPassword,
+}
+
+pub(super) struct Entry {
+    /// Whose mail is opened.
+    pub holder: Holder,
+    pub master: Option<Holder>,
+    pub expiry: Option<Instant>,
+}
+
+impl<Service: MailService> Gate<Service> {
+    pub(super) async fn check(&self, client: Client, claim: Claim) -> Result<Entry, Denial> {
+        let (account, password, acting_as) = match claim {
+            Claim::Token { account, token } => {
+                return self.check_token(client, account, &token).await;
+            }
+            Claim::Password {
+                account,
+                password,
+                acting_as,
+            } => (account, password, acting_as),
+        };
+        // First, so that no credit is held while a database fails over.
+        let found = self.find(&account).await?;
+        let proof = self
+            .judge(client, &account, &password, found.as_ref())
+            .await;
+        if let Err(denial @ (Denial::Wrong | Denial::Throttled)) = proof {
+            // No other name: people type their password there, and it may have an @ in it.
+            let account = found.is_some().then(|| tracing::field::display(&account));
+            tracing::info!(client = %client.address, ?denial, account, "an {} login failed", client.protocol);
+        }
+        let proof = proof?;
+        let holder = self.let_in(client, account, found).await?;
+        let (holder, master) = match acting_as {
+            Some(other) => {
+                let opened = self.act_as(client, &holder.0, proof, other).await?;
+                (opened, Some(holder))
+            }
+            None => (holder, None),
+        };
+        Ok(Entry {
+            holder,
+            master,
+            expiry: None,
+        })
+    }
+
+    /// A token cannot be guessed, so it is not throttled: one that has expired must lock nobody out.
+    async fn check_token(
+        &self,
+        client: Client,
+        wanted: Option<Address>,
+        token: &str,
+    ) -> Result<Entry, Denial> {
+        let refuse = |why: &str| {
+            tracing::info!(client = %client.address, why, "an {} login's token was refused", client.protocol);
+            Denial::Wrong
+        };
+        let issuer = self.authorities.issuer.as_ref().ok_or(Denial::Wrong)?;
+        let bearer = match issuer.check(token).await {
+            Ok(bearer) => bearer,
+            Err(Rejection::Invalid(why)) => return Err(refuse(why)),
+            Err(Rejection::Undecided) => return Err(Denial::Unavailable),
+        };
+        let expiry = Instant::now() + bearer.lifetime.min(MAX_TOKEN_LIFETIME);
+        let account: Address =
+            (bearer.address.parse()).map_err(|_| refuse("it names no address"))?;
+        if wanted.is_some_and(|wanted| wanted != account) {
+            return Err(refuse("it is for another user"));
+        }
+        match self.find(&account).await? {
+            None if !self.authorities.creates_accounts => Err(refuse("its user has no account")),
+            found => Ok(Entry {
+                holder: self.let_in(client, account, found).await?,
+                master: None,
+                expiry: Some(expiry),
+            }),
+        }
+    }
+
+    async fn find(&self, account: &Address) -> Result<Option<Record>, Denial> {
+        match read_record(&self.service, account).await {
+            Ok(record) => Ok(Some(record)),
+            Err(Refusal::NoSuchAccount) => Ok(None),
+            Err(_) => Err(Denial::Unavailable),
+        }
+    }
+
+    /// For a client that has proved who it is.
+    async fn let_in(
+        &self,
+        client: Client,
+        account: Address,
+        found: Option<Record>,
+    ) -> Result<Holder, Denial> {
+        let record = match found {
+            Some(record) => record,
+            None => self.create(&account).await.ok_or(Denial::Unavailable)?,
+        };
+        if record.access.is_suspended {
+            tracing::info!(client = %client.address, %account, "a suspended account tried to log in");
+            return Err(Denial::Suspended);
+        }
+        Ok((account, record.incarnation))
+    }
+
+    async fn create(&self, address: &Address) -> Option<Record> {
+        assert!(
+            self.authorities.creates_accounts,
+            "nothing else proves a missing account"
+        );
+        let account = Account {
+            password_hash: EXTERNAL.into(),
+            quota_bytes: None,
+        };
+        let create = Change::CreateAccounts(vec![(address.clone(), account)]);
+        (self.service.ask(address, Operation::Change(create)).await).ok()?;
+        tracing::info!(account = %address, "created an account at its first login");
+        // An operator may have been quicker, and given it a password that LDAP has no say over.
+        let record = self.find(address).await.ok()??;
+        (record.account.password_hash == EXTERNAL).then_some(record)
+    }
+
+    /// A suspended account is open to a master, who may have to look into it or move it.
+    async fn act_as(
+        &self,
+        client: Client,
+        master: &Address,
+        proof: Proof,
+        account: Address,
+    ) -> Result<Holder, Denial> {
+        let (client, protocol) = (client.address, client.protocol);
+        // An app password lies on a device, and is for that user's own mail.
+        if proof != Proof::Password || !self.authorities.masters.contains(master) {
+            tracing::info!(%client, protocol, user = %master, "refused to let a user act as another");
+            return Err(Denial::NotMaster);
+        }
+        let record = self.find(&account).await?.ok_or(Denial::NotMaster)?;
+        tracing::warn!(%client, protocol, %master, %account, "a master user logged in");
+        Ok((account, record.incarnation))
+    }
+
+    async fn judge(
+        &self,
+        client: Client,
+        account: &Address,
+        password: &[u8],
+        found: Option<&Record>,
+    ) -> Result<Proof, Denial> {
+        let origin = client.address.into();
+        let attempt = match client.is_shared {
+            true => self.throttle.begin_shared(origin, account).await?,
+            false => self.throttle.begin(origin, account).await?,
+        };
+        let app_passwords = found.iter().flat_map(|it| &it.access.app_passwords);
+        let stored = found.map(|it| it.account.password_hash.as_str());
+        let hash = stored.filter(|&it| it != EXTERNAL);
+        if app_password::fits_any(app_passwords.map(|it| &it.digest), password) {
+            attempt.succeed();
+            let (None, Some(directory)) = (hash, &self.authorities.directory) else {
+                return Ok(Proof::AppPassword);
+            };
+            return match directory.check_entry(account.as_str()).await {
+                Outcome::Right => Ok(Proof::AppPassword),
+                Outcome::Wrong => Err(Denial::Wrong),
+                Outcome::Undecided { .. } => Err(Denial::Unavailable),
+            };
+        }
+        let (passwords, rank) = (&self.passwords, attempt.rank);
+        let guess = passwords.fingerprint(hash.unwrap_or(account.as_str()), password);
+        let (name, exists) = (account.as_str(), found.is_some());
+        let may_enter = exists || self.authorities.creates_accounts;
+        let verdict = match (hash, &self.authorities.directory) {
+            // Also for a name that cannot enter, or an outage would tell who has an account.
+            (None, Some(directory)) => match directory.check(name, password, exists).await {
+                Outcome::Right if may_enter => Ok(Verdict::Right),
+                Outcome::Right | Outcome::Wrong => Ok(Verdict::Wrong),
+                Outcome::Undecided { was_tried } => Err(Undecided {
+                    was_guess: was_tried,
+                }),
+            },
+            // A repetition runs up no debt, so it must not cost a hash either.
+            _ if attempt.last_wrong == Some(guess) => Ok(Verdict::Wrong),
+            (Some(hash), _) => passwords.verify(hash, password, rank).await,
+            (None, None) => passwords.pretend_to_verify(account, password, rank).await,
+        };
+        match verdict {
+            Ok(Verdict::Wrong) => {
+                attempt.fail(guess);
+                Err(Denial::Wrong)
+            }
+            Ok(verdict) => {
+                attempt.succeed();
+                if let (Verdict::RightButWeak(better), Some(hash)) = (verdict, hash) {
+                    self.rehash(account, hash.into(), better).await;
+                }
+                Ok(Proof::Password)
+            }
+            // It is not noted as wrong, since the right one may have been remembered only just now.
+            Err(Undecided { was_guess: true }) => {
+                drop(attempt);
+                Err(Denial::Unavailable)
+            }
+            Err(Undecided { was_guess: false }) => {
+                attempt.withdraw();
+                Err(Denial::Unavailable)
+            }
+        }
+    }
+
+    async fn rehash(&self, account: &Address, from: String, to: String) {
+        let change = Operation::Change(Change::Rehash { from, to });
+        // If this fails, the next login tries again.
+        let _ = timeout(REHASH_TIMEOUT, self.service.ask(account, change)).await;
+    }
+}

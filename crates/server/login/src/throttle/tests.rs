@@ -1,0 +1,113 @@
+use std::net::IpAddr;
+
+use candor_process::random_bytes;
+use futures_util::future::join_all;
+
+use super::*;
+
+const HASHING: Duration = Duration::from_millis(40);
+
+async fn begin<'a>(throttle: &'a Throttle, from: &str, user: &str) -> Result<Attempt<'a>, Denial> {
+    let account = format!("{user}@example.test").parse().unwrap();
+    let attempt = throttle
+        .begin(from.parse::<IpAddr>().unwrap().into(), &account)
+        .await?;
+    sleep(HASHING).await;
+    Ok(attempt)
+}
+
+async fn logs_in(throttle: &Throttle, from: &str, user: &str) -> bool {
+    begin(throttle, from, user)
+        .await
+        .map(Attempt::succeed)
+        .is_ok()
+}
+
+/// How many of a hundred guesses, all made at once, are looked at.
+async fn guesses(throttle: &Throttle, who: impl Fn(u32) -> (String, String)) -> u32 {
+    let guess = async |(from, user): (String, String)| {
+        let attempt = begin(throttle, &from, &user).await;
+        u32::from(
+            attempt
+                .map(|it| it.fail(random_bytes::<16>().into()))
+                .is_ok(),
+        )
+    };
+    join_all((0..100).map(who).map(guess)).await.iter().sum()
+}
+
+async fn guesses_at_ann(throttle: &Throttle, from: &str) -> u32 {
+    guesses(throttle, |_| (from.into(), "ann".into())).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn parallel_connections_win_no_guesses_and_time_gives_them_back() {
+    let throttle = Throttle::new(true);
+    assert_eq!(guesses_at_ann(&throttle, "192.0.2.1").await, PAIR.credit);
+    assert!(!logs_in(&throttle, "::ffff:192.0.2.1", "ann").await);
+    sleep(PAIR.repayment * 2).await;
+    assert_eq!(guesses_at_ann(&throttle, "192.0.2.1").await, 2);
+    assert!(throttle.books.lock().held.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_is_abandoned_counts() {
+    let throttle = Throttle::new(true);
+    for _ in 0..PAIR.credit {
+        drop(begin(&throttle, "192.0.2.1", "ann").await.unwrap());
+    }
+    assert!(!logs_in(&throttle, "192.0.2.1", "ann").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_ipv6_network_is_one_origin_but_its_regulars_still_get_in() {
+    let throttle = Throttle::new(true);
+    assert!(logs_in(&throttle, "2001:db8::1", "ann").await);
+    let spray = |number| (format!("2001:db8::{number}:1"), format!("user{number}"));
+    assert_eq!(guesses(&throttle, spray).await, ORIGIN.credit);
+    assert!(!logs_in(&throttle, "2001:db8::1", "bob").await);
+    assert!(logs_in(&throttle, "2001:db8::1", "ann").await);
+    assert!(logs_in(&throttle, "2001:db8:0:1::1", "bob").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attack_from_many_origins_is_slowed_and_does_not_lock_the_owner_out() {
+    let throttle = Throttle::new(true);
+    let mut allowed = Vec::new();
+    for number in 1..=5 {
+        allowed.push(guesses_at_ann(&throttle, &format!("192.0.2.{number}")).await);
+    }
+    assert_eq!(allowed, [10, 10, 2, 2, 2]);
+    let owner = begin(&throttle, "198.51.100.1", "ann").await.unwrap();
+    assert_eq!(owner.rank, Rank::FIRST);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_crowd_of_right_logins_nor_one_stale_password_is_throttled() {
+    let throttle = Throttle::new(true);
+    let users = Vec::from_iter((0..200).map(|number| format!("user{}", number % 50)));
+    let crowd = users
+        .iter()
+        .map(|user| logs_in(&throttle, "192.0.2.1", user));
+    assert_eq!(join_all(crowd).await, [true; 200]);
+    for _ in 0..100 {
+        let attempt = begin(&throttle, "192.0.2.1", "ann").await;
+        attempt.unwrap().fail([7; 16].into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn switched_off_it_refuses_nobody_but_still_ranks() {
+    let throttle = Throttle::new(false);
+    assert_eq!(guesses_at_ann(&throttle, "192.0.2.1").await, 100);
+    assert!(begin(&throttle, "192.0.2.1", "bob").await.unwrap().rank > Rank::FIRST);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_goes_before_a_neighbour_who_guesses_at_a_familiar_account() {
+    let throttle = Throttle::new(false);
+    assert!(logs_in(&throttle, "192.0.2.1", "ann").await);
+    guesses_at_ann(&throttle, "192.0.2.1").await;
+    let guesser = begin(&throttle, "192.0.2.1", "ann").await.unwrap();
+    assert!(begin(&throttle, "192.0.2.1", "bob").await.unwrap().rank < guesser.rank);
+}

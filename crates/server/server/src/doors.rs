@@ -1,0 +1,276 @@
+//! The listeners for clients, and what serves each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_admin_api::Connections;
+use candor_admin_api::faults::Injector;
+use candor_admin_api::overseer::Overseer;
+use candor_admin_api::{self as admin, Admin};
+use candor_cluster::{Coordinator, Crowd};
+use candor_config::Config;
+use candor_disk::FileKind;
+use candor_login::{Authorities, Gate, Passwords, start_keepers};
+use candor_protocol::intake::Budget;
+use candor_protocol::{filter, imap, lmtp, managesieve, sasl};
+use candor_service::HostService;
+use candor_tls::Acceptor;
+
+use super::entrance::{AdminEntrance, ImapEntrance, LmtpEntrance, SaslEntrance};
+use super::listener::{Door, bind};
+use super::sieve;
+use super::tls::NodeTls;
+
+/// For all the messages on their way in, however many and large they are.
+const INTAKE_BYTES: usize = 128 << 20;
+const INTAKE_PATIENCE: Duration = Duration::from_secs(30);
+const ADMIN_SESSIONS: usize = 256;
+/// With room for displaced sessions that have yet to close.
+const ADMIN_CONNECTIONS: u64 = ADMIN_SESSIONS as u64 + 128;
+/// Postfix has one for each `smtpd` process.
+const SASL_CONNECTIONS: u64 = 1024;
+const FILES_PER_ADMIN_CONNECTION: u64 = 2;
+const FILES_PER_PEER: u64 = 8;
+const SPARE_FILES: u64 = 64;
+
+const IMAP_REFUSAL: &str = "* BYE [UNAVAILABLE] Too many connections; try again later\r\n";
+const IMAP_CROWDED: &str = "* BYE [UNAVAILABLE] Too many connections from your address\r\n";
+/// Words in the clear would look like a broken handshake, and a handshake costs too much.
+const TLS_REFUSAL: &str = "";
+/// The protocol has no words for it.
+const SASL_REFUSAL: &str = "";
+const LMTP_REFUSAL: &str = "421 4.3.2 Too many connections; try again later\r\n";
+const HTTP_REFUSAL: &str =
+    "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+
+pub struct Doors {
+    imap: Door,
+    imaps: Option<Door>,
+    lmtp: Door,
+    admin: Door,
+    sasl: Option<Door>,
+    filter: filter::Settings,
+}
+
+impl Doors {
+    pub async fn bind(config: &Config, open_files: Option<u64>) -> anyhow::Result<Self> {
+        let door = async |address, purpose, limit, refusal| {
+            anyhow::Ok(Door {
+                listener: bind(address, purpose).await?,
+                limit,
+                refusal,
+                connections: Connections::default(),
+                has_time: Box::new(|| true),
+            })
+        };
+        let listen = config.listen;
+        let [imap, lmtp] = connection_limits(config, open_files);
+        let imap = door(listen.imap, "IMAP", imap, IMAP_REFUSAL).await?;
+        let imaps = match listen.imaps {
+            // The two ports share one limit.
+            Some(address) => Some(Door {
+                connections: imap.connections.clone(),
+                ..door(address, "IMAPS", imap.limit, TLS_REFUSAL).await?
+            }),
+            None => None,
+        };
+        let sasl = match &config.auth.sasl {
+            Some(sasl) => Some(door(sasl.listen, "SASL", SASL_CONNECTIONS, SASL_REFUSAL).await?),
+            None => None,
+        };
+        Ok(Self {
+            filter: sieve::filter_settings(config)?,
+            sasl,
+            imap,
+            imaps,
+            lmtp: door(listen.lmtp, "LMTP", lmtp, LMTP_REFUSAL).await?,
+            admin: door(listen.admin, "admin", ADMIN_CONNECTIONS, HTTP_REFUSAL).await?,
+        })
+    }
+
+    pub fn open(
+        mut self,
+        config: &Config,
+        tls: NodeTls,
+        service: HostService,
+        coordinator: Coordinator,
+        injector: Option<Injector>,
+        shutdown: &lmtp::Shutdown,
+    ) -> anyhow::Result<Overseer> {
+        let overseer = Overseer::start(
+            service.host.clone(),
+            coordinator.clone(),
+            config.cluster.clone(),
+        );
+        let passwords = Passwords::start(start_keepers(&service.host, &config.cluster.secret().0))?;
+        for door in [&mut self.imap, &mut self.lmtp]
+            .into_iter()
+            .chain(&mut self.imaps)
+        {
+            let host = service.host.clone();
+            door.has_time = Box::new(move || host.takes_connection());
+        }
+        let hurried = |acceptor: Acceptor| {
+            let host = service.host.clone();
+            acceptor.hurried_when(move || host.is_short_of_time())
+        };
+        let (imap_tls, lmtp_tls) = (tls.imap.map(hurried), tls.lmtp.map(hurried));
+        let budget = Budget::new(INTAKE_BYTES, INTAKE_PATIENCE);
+        let (max_message_bytes, security) = (config.limits.max_message_bytes, &config.security);
+
+        let admin = Admin {
+            readings: Default::default(),
+            service: service.clone(),
+            overseer: overseer.clone(),
+            shutdown: shutdown.clone(),
+            coordinator,
+            injector: injector.map(Arc::new),
+            passwords: passwords.clone(),
+            certificates: tls.certificates,
+            connections: vec![
+                ("imap", self.imap.connections.clone()),
+                ("lmtp", self.lmtp.connections.clone()),
+                ("admin", self.admin.connections.clone()),
+            ],
+        };
+        let router = admin.into_router();
+        let entrance = AdminEntrance {
+            tls: tls.admin,
+            allows_cleartext: security.allow_cleartext_admin,
+        };
+        // Anybody may stay for ever by asking for `/healthz`, so a plain limit would not do.
+        let crowd = Crowd::new(ADMIN_SESSIONS);
+        let host = service.host.clone();
+        tokio::spawn(self.admin.serve(move |stream, peer| {
+            let (entrance, router, host) = (entrance.clone(), router.clone(), host.clone());
+            crowd.admit(peer.ip(), async move {
+                let socket = socket2::SockRef::from(&stream).try_clone().ok()?;
+                admin::serve(entrance.admit(stream).await?, socket, router, host)
+                    .await
+                    .ok()
+            })
+        }));
+
+        let turns = self.filter.turns.clone();
+        let settings = Arc::new(lmtp::Settings {
+            hostname: rustix::system::uname().nodename().to_string_lossy().into(),
+            max_message_bytes,
+            requires_tls: security.lmtp_requires_tls,
+            delimiters: config.delivery.delimiters.clone().into(),
+            shutdown: shutdown.clone(),
+            detail_folders: config.delivery.detail_folders,
+            filter: self.filter,
+            ..Default::default()
+        });
+        let entrance = Arc::new(LmtpEntrance {
+            proxies: config.proxies.lmtp_proxies.clone(),
+            networks: security.lmtp_networks.clone(),
+            tls: lmtp_tls,
+        });
+        let shared = (entrance, settings, service.clone(), budget.clone());
+        tokio::spawn(self.lmtp.serve(move |stream, peer| {
+            let (entrance, settings, service, budget) = shared.clone();
+            async move {
+                if let Some((stream, client)) = entrance.admit(stream, peer).await {
+                    lmtp::serve(stream, client, settings, service, budget).await;
+                }
+            }
+        }));
+
+        let authorities = Authorities::start(&config.auth)?;
+        let gate = Gate::new(service.clone(), passwords, authorities, config.logins);
+        if let Some((door, settings)) = self.sasl.zip(config.auth.sasl.as_ref()) {
+            let (networks, gate) = (settings.networks.clone(), gate.clone());
+            let entrance = SaslEntrance { networks, gate };
+            tokio::spawn(door.serve(move |stream, peer| {
+                let login = entrance.admit(&stream, peer);
+                async move {
+                    if let Some(login) = login {
+                        sasl::dovecot::serve(stream, login).await;
+                    }
+                }
+            }));
+        }
+
+        let settings = Arc::new(imap::Settings {
+            max_message_bytes,
+            requires_tls: !security.allow_cleartext_passwords,
+            ..Default::default()
+        });
+        let entrance = Arc::new(ImapEntrance {
+            proxies: config.proxies.imap_proxies.clone(),
+            gate: gate.clone(),
+            tls: imap_tls.clone(),
+            crowded: IMAP_CROWDED,
+        });
+        if let Some(address) = config.listen.sieve {
+            let entrance = ImapEntrance {
+                proxies: config.proxies.imap_proxies.clone(),
+                gate,
+                tls: imap_tls,
+                crowded: sieve::REFUSAL,
+            };
+            let settings = managesieve::Settings {
+                requires_tls: settings.requires_tls,
+                has_relay: config.delivery.relay.is_some(),
+                turns,
+            };
+            tokio::spawn(sieve::serve(
+                address,
+                entrance.into(),
+                settings,
+                service.clone(),
+            ));
+        }
+        let shared = (entrance, settings, service, budget);
+        let imaps = self.imaps.map(|door| (door, true));
+        for (door, starts_with_tls) in [(self.imap, false)].into_iter().chain(imaps) {
+            let shared = shared.clone();
+            tokio::spawn(door.serve(move |stream, peer| {
+                let (entrance, settings, service, budget) = shared.clone();
+                async move {
+                    let admitted = entrance.admit(stream, peer, starts_with_tls).await;
+                    if let Some((stream, client, login)) = admitted {
+                        let service = service.under(login.master());
+                        imap::serve(stream, client, settings, service, login, budget).await;
+                    }
+                }
+            }));
+        }
+        Ok(overseer)
+    }
+}
+
+/// For IMAP and LMTP. Clients must never take the descriptors that disk and peers need.
+fn connection_limits(config: &Config, open_files: Option<u64>) -> [u64; 2] {
+    let wanted = [
+        config.limits.imap_connections,
+        config.limits.lmtp_connections,
+    ];
+    let layout = config.cluster.layout();
+    let copies = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
+    let files = (copies.count() * FileKind::ALL.len()) as u64;
+    let kept = files
+        + config.cluster.members.len() as u64 * FILES_PER_PEER
+        + ADMIN_CONNECTIONS * FILES_PER_ADMIN_CONNECTION
+        + SPARE_FILES;
+    let kept = kept + (config.auth.sasl.as_ref()).map_or(0, |_| SASL_CONNECTIONS);
+    let kept = kept + config.listen.sieve.map_or(0, |_| sieve::CONNECTIONS);
+    let relay = config.delivery.relay.as_ref();
+    let kept = kept + relay.map_or(0, |_| filter::Relay::MAX_CONNECTIONS as u64);
+    let (room, total) = (
+        open_files.unwrap_or(u64::MAX).saturating_sub(kept),
+        wanted.iter().sum(),
+    );
+    if room >= total {
+        return wanted;
+    }
+    let [imap, lmtp] = wanted.map(|limit| (limit * room / total).max(1));
+    tracing::warn!(
+        open_files,
+        imap,
+        lmtp,
+        "too few open files allowed; lowering connection limits"
+    );
+    [imap, lmtp]
+}

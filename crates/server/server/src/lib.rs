@@ -1,0 +1,219 @@
+//! `candor node`: joins the disk, the host, the protocols and the admin API into one process.
+
+mod applicant;
+mod deleted_files;
+mod doors;
+mod entrance;
+mod known_archive;
+mod layout;
+mod listener;
+mod memory;
+mod mounts;
+mod parting;
+mod proxy;
+mod seldom;
+mod shutdown;
+mod sieve;
+mod stream;
+mod tls;
+
+use std::convert::Infallible;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use candor_admin_api::faults::Injector;
+use candor_cluster::{Coordinator, Roster};
+use candor_config::Config;
+use candor_config::DataFolder;
+use candor_disk::{Disk, FaultOptions, FaultyDisk, FileDisk};
+use candor_host::{Host, HostSettings};
+use candor_process::{self as process, StopSignals};
+use candor_service::Floor;
+use candor_service::HostService;
+
+use deleted_files::DeletedFiles;
+use doors::Doors;
+use mounts::Mounts;
+use shutdown::Shutdown;
+use tls::NodeTls;
+
+pub use listener::bind;
+
+const EARLIER_WRITES_PATIENCE: Duration = Duration::from_secs(60);
+const EARLY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub fn run(file: &Path) -> anyhow::Result<()> {
+    memory::set_up();
+    process::queue_output()?;
+    process::log_to_stderr("info");
+    let config = Config::load(file)?;
+    if std::fs::metadata(file).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
+        tracing::warn!(file = %file.display(), "others may read the secrets; chmod it to 0600");
+    }
+    let floor = Arc::new(Floor::default());
+    let runtime = floor.runtime(memory::tidy_up)?;
+    let shutdown = Shutdown::default();
+    let outcome = runtime.block_on(async {
+        let mut signals = StopSignals::catch()?;
+        tokio::select! {
+            () = shutdown.after(&mut signals) => Ok(()),
+            failure = serve(config, floor, &shutdown) => failure.map(|never| match never {}),
+        }
+    });
+    // All that was acknowledged is on disk, so there is nothing to wait for.
+    runtime.shutdown_background();
+    if let Some(files) = shutdown.files.into_inner() {
+        files.put_back();
+    }
+    outcome
+}
+
+async fn serve(
+    config: Config,
+    floor: Arc<Floor>,
+    shutdown: &Shutdown,
+) -> anyhow::Result<Infallible> {
+    let tls = NodeTls::start(&config)?;
+    let archive = match &config.archive {
+        Some(table) => Some((table.history(&config.cluster)?, table.settings())),
+        None => None,
+    };
+    let open_files = process::raise_open_file_limit();
+    let (path, node, layout) = (
+        config.data_dir.clone(),
+        config.node,
+        config.cluster.layout(),
+    );
+    // On a thread, so that a hung disk does not keep a signal from being heard.
+    let claim = move || DataFolder::claim(&path, node, &layout);
+    let (folder, lock) = tokio::task::spawn_blocking(claim).await??;
+    if let Some((history, _)) = &archive {
+        let members = &config.cluster.members;
+        history.set_rank(members.range(..node).count(), members.len());
+        known_archive::keep(history, folder.path.clone()).await?;
+    }
+    let mounts = Arc::new(Mounts::new(&config, folder.clone(), lock));
+    tokio::spawn(mounts.clone().keep_scrubbing_owner());
+    let settings = config.clone();
+    let disk = tokio::task::spawn_blocking(move || open_disk(&settings)).await??;
+    let databases = config.cluster.layout().database_ids().collect();
+    let files = (shutdown.files).get_or_init(|| DeletedFiles { disk, databases });
+    let (disk, injector) = add_injector(&config, files.disk.clone());
+    let peer_listener = bind(config.listen.peer, "peers").await?;
+    let doors = Doors::bind(&config, open_files).await?;
+
+    let layout = config.cluster.layout();
+    let address = config.cluster.coordinator_address(tls.etcd.clone());
+    let coordinator = Coordinator::new(address, layout.clone())?;
+    let roster = Roster::before_reading_removals();
+    let admission = applicant::describe(&config, &folder).run(coordinator.clone(), roster.clone());
+    let mut refusal = Box::pin(admission);
+    // A wrong layout or a twin is best caught before any copy opens, but a coordinator that is down
+    // must not keep a node from passing requests on.
+    let early = async {
+        layout::check(&coordinator, folder.knows_layout).await?;
+        // The folder lacks those that were removed while this node was away.
+        let removed = coordinator
+            .orders()
+            .await
+            .unwrap_or_default()
+            .members
+            .removed;
+        removed.into_iter().for_each(|it| roster.note_removal(it));
+        tokio::select! {
+            refusal = &mut refusal => bail!(refusal),
+            () = roster.await_admission() => Ok(()),
+        }
+    };
+    if let Ok(outcome) = tokio::time::timeout(EARLY_CHECK_TIMEOUT, early).await {
+        outcome?;
+    }
+    if folder.is_new {
+        tracing::warn!(
+            "the data folder {} is empty, or has no owner file. If this node has run before, check \
+             that its disk is mounted",
+            folder.path.display()
+        );
+    }
+
+    let members = config.cluster.members.iter();
+    let settings = HostSettings {
+        tidy_up: memory::tidy_up,
+        me: config.node,
+        layout,
+        peers: members.map(|(&id, node)| (id, node.peer.clone())).collect(),
+        secret: config.cluster.secret(),
+        storage_secret: config.cluster.storage_secret(),
+        tls: tls.peers.clone(),
+        cache_bytes: memory::for_pages(config.cache_bytes()),
+        repair: config.repair,
+        data_folder: config.data_dir.clone(),
+        identify_folder: Arc::new(move || mounts.identify().map_err(|error| error.to_string())),
+        roster: roster.clone(),
+    };
+    let host = Host::start(settings, disk, peer_listener, coordinator.clone())?;
+    tokio::spawn(files.clone().keep_looking(host.clone()));
+    memory::keep_within_bound(host.clone(), config.cache_bytes() as u64)?;
+    if let Some((history, settings)) = archive {
+        host.start_archiving(history, settings)?;
+    }
+    let overseer = doors.open(
+        &config,
+        tls,
+        HostService {
+            host: host.clone(),
+            floor,
+            master: Default::default(),
+            patience: None,
+        },
+        coordinator.clone(),
+        injector,
+        &shutdown.lmtp,
+    )?;
+    shutdown.host.get_or_init(|| host.clone());
+    tracing::info!(
+        node = %config.node,
+        version = env!("CARGO_PKG_VERSION"),
+        data_dir = %config.data_dir.display(),
+        imap = %config.listen.imap,
+        lmtp = %config.listen.lmtp,
+        admin = %config.listen.admin,
+        "started"
+    );
+    tokio::select! {
+        reason = host.fatal() => bail!(reason),
+        refusal = refusal => bail!(refusal),
+        removal = overseer.follow_members(folder.path.clone(), &roster) => bail!(removal),
+        mismatch = layout::keep(&host, &coordinator, &folder) => Err(mismatch.into()),
+    }
+}
+
+fn open_disk(config: &Config) -> anyhow::Result<Arc<FileDisk>> {
+    let folder = &config.data_dir;
+    let disk =
+        FileDisk::open(folder).with_context(|| format!("cannot open {}", folder.display()))?;
+    let layout = config.cluster.layout();
+    disk.wait_for_earlier_writes(layout.database_ids(), EARLIER_WRITES_PATIENCE)?;
+    Ok(Arc::new(disk))
+}
+
+fn add_injector(config: &Config, disk: Arc<dyn Disk>) -> (Arc<dyn Disk>, Option<Injector>) {
+    if !config.faulty_disks {
+        return (disk, None);
+    }
+    let layout = config.cluster.layout();
+    let seed = u64::from_le_bytes(process::random_bytes());
+    tracing::warn!(
+        seed,
+        "the fault injector is in place; this is for tests only"
+    );
+    // A cache fault spills into nameless files, which vanish with the fault or the process.
+    let options = FaultOptions::server(seed, std::env::temp_dir());
+    let disk = Arc::new(FaultyDisk::new(disk, options));
+    let hosted = (layout.database_ids()).filter(|&id| layout.copies(id).contains(&config.node));
+    let injector = Injector::new(disk.clone(), hosted.collect());
+    (disk, Some(injector))
+}

@@ -1,0 +1,97 @@
+//! Which data folder lies at a running node's path (I11).
+//!
+//! A disk that is mounted late, or unmounted, changes that. Each copy notices at its next checkpoint,
+//! and opens again in the other folder. It must answer under that folder's id from then on: a
+//! failover would otherwise look for its commits in the wrong one.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_cluster::Layout;
+use candor_config::Config;
+use candor_config::data_folder::{DataFolder, FolderError};
+use candor_process::files::{FolderLock, Inode};
+use candor_replica::{FolderId, NodeId};
+use parking_lot::Mutex;
+
+const OWNER_SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Mounts {
+    path: PathBuf,
+    node: NodeId,
+    layout: Layout,
+    /// Every folder that this process has claimed at the path.
+    claimed: Mutex<Vec<(Inode, DataFolder)>>,
+}
+
+impl Mounts {
+    pub fn new(config: &Config, first: DataFolder, lock: FolderLock) -> Self {
+        Self {
+            path: config.data_dir.clone(),
+            node: config.node,
+            layout: config.cluster.layout(),
+            claimed: Mutex::new(vec![(hold(lock), first)]),
+        }
+    }
+
+    /// Never returns. A disk can lose the owner file's one write like any other.
+    pub async fn keep_scrubbing_owner(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(OWNER_SCRUB_INTERVAL).await;
+            let mounts = self.clone();
+            let _ = tokio::task::spawn_blocking(move || mounts.scrub_owner()).await;
+        }
+    }
+
+    fn scrub_owner(&self) {
+        let inode = std::fs::metadata(&self.path).ok().map(|it| Inode::of(&it));
+        let id = (self.claimed.lock().iter())
+            .find(|(known, folder)| Some(*known) == inode && !folder.is_unread)
+            .map(|(_, folder)| folder.id);
+        if let Some(id) = id {
+            DataFolder::scrub_owner(&self.path, self.node, &self.layout, id);
+        }
+    }
+
+    /// Claims the folder, as a start would, if it is not one that this process knows.
+    pub fn identify(&self) -> Result<FolderId, FolderError> {
+        let mut claimed = self.claimed.lock();
+        let inode = match std::fs::metadata(&self.path) {
+            Ok(metadata) => Some(Inode::of(&metadata)),
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(cause) => {
+                let folder = self.path.clone();
+                return Err(FolderError::Unusable { folder, cause });
+            }
+        };
+        if let Some((_, folder)) = claimed.iter_mut().find(|(known, _)| Some(*known) == inode) {
+            // After the next start, commits made under an id that is on no disk would seem to be elsewhere.
+            if folder.is_unread
+                && let Some(id) = DataFolder::read_id(&self.path, self.node, &self.layout)?
+            {
+                (folder.id, folder.is_unread) = (id, false);
+            }
+            DataFolder::restore_owner(&self.path, self.node, &self.layout, folder.id);
+            return Ok(folder.id);
+        }
+        let (folder, lock) = DataFolder::claim(&self.path, self.node, &self.layout)?;
+        tracing::warn!(
+            "the data folder {} has been replaced by another ({}) while the node ran. If a disk was \
+             unmounted, mount it again. The copies catch up from the others",
+            self.path.display(),
+            folder.id
+        );
+        let id = folder.id;
+        claimed.push((hold(lock), folder));
+        Ok(id)
+    }
+}
+
+/// Disk threads may write until the process has ended, so only its end may release a folder.
+fn hold(lock: FolderLock) -> Inode {
+    let inode = lock.inode;
+    std::mem::forget(lock);
+    inode
+}

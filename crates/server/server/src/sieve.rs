@@ -1,0 +1,77 @@
+//! The ManageSieve listener, and the settings of filtering.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use candor_admin_api::Connections;
+use candor_config::Config;
+use candor_protocol::filter::{self, Memory, Relay, Script};
+use candor_protocol::managesieve;
+use candor_service::HostService;
+use tokio::io::AsyncWriteExt;
+
+use super::entrance::ImapEntrance;
+use super::listener::{Door, bind};
+
+pub const CONNECTIONS: u64 = 256;
+pub const REFUSAL: &str = "BYE (TRYLATER) \"Too many connections; try again later\"\r\n";
+const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+pub fn filter_settings(config: &Config) -> anyhow::Result<filter::Settings> {
+    let hostname = rustix::system::uname().nodename().to_string_lossy().into();
+    let relay = (config.delivery.relay.clone()).map(|it| Relay::new(it.into(), hostname));
+    let site_script = config.delivery.site_script.as_ref().map(|file| {
+        let read = || anyhow::Ok(Script::compile(&std::fs::read(file)?, relay.is_some())?);
+        read().with_context(|| format!("cannot use the site_script {}", file.display()))
+    });
+    Ok(filter::Settings {
+        site_script: site_script.transpose()?.map(Arc::new),
+        relay,
+        compiled: Default::default(),
+        turns: Default::default(),
+        memory: Memory::for_messages_of(config.limits.max_message_bytes as usize),
+    })
+}
+
+/// Mail does not wait for this port: scripts run without it.
+pub async fn serve(
+    address: SocketAddr,
+    entrance: Arc<ImapEntrance>,
+    settings: managesieve::Settings,
+    service: HostService,
+) {
+    let mut has_warned = false;
+    let listener = loop {
+        match bind(address, "ManageSieve").await {
+            Ok(listener) => break listener,
+            Err(_) if std::mem::replace(&mut has_warned, true) => {}
+            Err(error) => tracing::warn!("{error:#}; serving mail without it, and trying on"),
+        }
+        tokio::time::sleep(BIND_RETRY_INTERVAL).await;
+    };
+    let host = service.host.clone();
+    let door = Door {
+        listener,
+        limit: CONNECTIONS,
+        refusal: REFUSAL,
+        has_time: Box::new(move || host.takes_connection()),
+        connections: Connections::default(),
+    };
+    let session = move |stream, peer| {
+        let (entrance, settings, service) = (entrance.clone(), settings.clone(), service.clone());
+        async move {
+            let Some((mut stream, _, login)) = entrance.admit(stream, peer, false).await else {
+                return;
+            };
+            let service = service.under(login.master());
+            match login.take_sieve_seats() {
+                Some(_seats) => managesieve::serve(stream, settings, service, login).await,
+                // A new socket has room for one line.
+                None => _ = stream.write_all(REFUSAL.as_bytes()).await,
+            }
+        }
+    };
+    door.serve(session).await;
+}

@@ -1,0 +1,136 @@
+//! One thread does a busy node's work, for as long as it keeps up.
+//!
+//! The runtime wakes another thread whenever two tasks are ready. That costs more than most tasks
+//! do, and spreads over many cores what one core's cache would hold. So one thread *has the floor*.
+//! Any other that runs out of work stands by, where the runtime cannot wake it, until the holder
+//! has not run out of work for a while. Then it takes the floor, and both work.
+
+use std::io;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+
+/// About the longest that work waits behind other work while there is a thread to spare.
+const PATIENCE: Duration = Duration::from_millis(1);
+/// Each thread keeps memory of its own, and a full server's mail needs less than one.
+const MAX_THREADS: usize = 8;
+/// While a thread stands by, work from outside the runtime waits for the next packet. With fewer
+/// calls under way than this, packets are rare.
+const BUSY_CALLS: usize = 3;
+/// Polling less often than the usual 61 makes larger batches.
+const TASKS_BETWEEN_POLLS: u32 = 127;
+
+#[derive(Default)]
+pub struct Floor {
+    calls: AtomicUsize,
+    /// And when it last ran out of work.
+    holder: Mutex<Option<(ThreadId, Instant)>>,
+    /// Only the first in line watches the clock.
+    line: Mutex<()>,
+}
+
+/// A client's call that is under way.
+pub struct Busy<'a>(&'a Floor);
+
+impl Drop for Busy<'_> {
+    fn drop(&mut self) {
+        self.0.calls.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Floor {
+    /// Each thread calls `tidy_up` when it runs out of work.
+    pub fn runtime(self: &Arc<Self>, tidy_up: fn()) -> io::Result<Runtime> {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let floor = self.clone();
+        Builder::new_multi_thread()
+            .worker_threads(cores.min(MAX_THREADS))
+            .event_interval(TASKS_BETWEEN_POLLS)
+            .on_thread_park(move || {
+                tidy_up();
+                floor.stand_by();
+            })
+            .enable_all()
+            .build()
+    }
+
+    pub fn busy(&self) -> Busy<'_> {
+        self.calls.fetch_add(1, Relaxed);
+        Busy(self)
+    }
+
+    fn stand_by(&self) {
+        let wait = || self.claim(thread::current().id(), Instant::now());
+        if wait().is_some() {
+            let _first = self.line.lock();
+            while let Some(time) = wait() {
+                thread::sleep(time);
+            }
+        }
+    }
+
+    /// For a thread that is out of work: how long it must stand by before it asks again.
+    fn claim(&self, me: ThreadId, now: Instant) -> Option<Duration> {
+        if self.calls.load(Relaxed) < BUSY_CALLS {
+            return None;
+        }
+        let mut holder = self.holder.lock();
+        match *holder {
+            Some((other, since)) if other != me && now < since + PATIENCE => {
+                Some(since + PATIENCE - now)
+            }
+            _ => {
+                *holder = Some((me, now));
+                None
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    fn two_threads() -> [ThreadId; 2] {
+        [(); 2].map(|()| thread::spawn(|| ()).thread().id())
+    }
+
+    #[test]
+    fn others_stand_by_only_while_the_node_is_busy_and_the_holder_keeps_up() {
+        let (floor, [first, second], start) = (Floor::default(), two_threads(), Instant::now());
+        let mut calls: Vec<_> = (0..BUSY_CALLS).map(|_| floor.busy()).collect();
+        assert_eq!(floor.claim(first, start), None);
+        assert_eq!(floor.claim(second, start), Some(PATIENCE));
+        assert_eq!(floor.claim(first, start + PATIENCE / 2), None);
+        assert_eq!(floor.claim(second, start + PATIENCE), Some(PATIENCE / 2));
+
+        let late = start + 2 * PATIENCE;
+        assert_eq!(floor.claim(second, late), None);
+        assert_eq!(floor.claim(first, late), Some(PATIENCE));
+        calls.pop();
+        assert_eq!(floor.claim(first, late), None);
+    }
+
+    #[test]
+    fn every_thread_joins_in_when_tasks_do_not_end() {
+        let floor = Arc::new(Floor::default());
+        let _calls: Vec<_> = (0..BUSY_CALLS).map(|_| floor.busy()).collect();
+        let runtime = floor.runtime(|| ()).unwrap();
+        let threads = runtime.metrics().num_workers();
+        for _ in 0..20 {
+            let all = Arc::new(Barrier::new(threads));
+            let meet = |all: Arc<Barrier>| runtime.spawn(async move { _ = all.wait() });
+            let tasks: Vec<_> = std::iter::repeat_n(all, threads).map(meet).collect();
+            let met = futures_util::future::join_all(tasks);
+            let met = async { tokio::time::timeout(Duration::from_secs(60), met).await };
+            runtime.block_on(met).expect("a thread stayed away");
+        }
+    }
+}

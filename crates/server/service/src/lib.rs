@@ -1,0 +1,111 @@
+//! The host, as sessions know it.
+
+mod floor;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_host::Host;
+use candor_login::Master;
+use candor_mail::{Address, Operation, Query, Refusal, Reply, Request};
+use candor_protocol::{Caller, Lookout, MailService, Pass, Patience, Push};
+
+pub use floor::Floor;
+
+#[derive(Clone)]
+pub struct HostService {
+    pub host: Host,
+    pub floor: Arc<Floor>,
+    pub master: Master,
+    pub patience: Option<Patience>,
+}
+
+pub struct HostLookout(candor_host::Lookout, HostService);
+
+struct HostCaller<'a, C>(&'a mut C);
+
+impl<C: Caller> candor_host::Caller for HostCaller<'_, C> {
+    fn still_waits(&mut self, awake: Duration) -> impl Future<Output = bool> + Send {
+        self.0.still_waits(awake)
+    }
+}
+
+impl candor_host::Caller for &HostService {
+    async fn still_waits(&mut self, _: Duration) -> bool {
+        true
+    }
+
+    fn is_patient(&self) -> bool {
+        self.patience.as_ref().is_none_or(Patience::lasts)
+    }
+}
+
+impl HostService {
+    /// For one connection, whose calls must end when its master's own sessions would.
+    pub fn under(self, master: Master) -> Self {
+        Self { master, ..self }
+    }
+
+    async fn check_master(&self) -> Result<(), Refusal> {
+        let Some((account, incarnation)) = self.master.get() else {
+            return Ok(());
+        };
+        let request = Request {
+            account: account.clone(),
+            incarnation: Some(*incarnation),
+            operation: Operation::Query(Query::Account),
+            watch: None,
+        };
+        // Boxed, or every session's future would have room for it.
+        Box::pin(self.host.call(request)).await.map(drop)
+    }
+}
+
+impl MailService for HostService {
+    async fn admit(&self, account: &Address, is_change: bool) -> Result<Pass, Refusal> {
+        Ok(Box::new(self.host.admit(account, is_change).await?))
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, Refusal> {
+        let _busy = self.floor.busy();
+        // A master is checked before a change and after a read, which may have waited.
+        if matches!(request.operation, Operation::Change(_)) {
+            self.check_master().await?;
+            return self.host.call_for(request, self).await;
+        }
+        let reply = self.host.call_for(request, self).await?;
+        self.check_master().await.map(|()| reply)
+    }
+
+    async fn call_for(&self, request: Request, caller: &mut impl Caller) -> Result<Reply, Refusal> {
+        let _busy = self.floor.busy();
+        self.check_master().await?;
+        self.host.call_for(request, HostCaller(caller)).await
+    }
+
+    fn with_patience(&self, patience: Patience) -> Self {
+        Self {
+            patience: Some(patience),
+            ..self.clone()
+        }
+    }
+}
+
+impl Push for HostService {
+    type Lookout = HostLookout;
+
+    fn lookout(&self, account: &Address) -> HostLookout {
+        HostLookout(self.host.lookout(account), self.clone())
+    }
+}
+
+impl Lookout for HostLookout {
+    async fn call(&mut self, request: Request) -> Result<Reply, Refusal> {
+        let reply = self.0.call(request).await?;
+        self.1.check_master().await.map(|()| reply)
+    }
+
+    fn stirred(&mut self) -> impl Future<Output = ()> + Send {
+        self.0.stirred()
+    }
+}
