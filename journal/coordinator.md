@@ -47,4 +47,4 @@ and from 112 to 180 CPU-seconds (one run each).
 - A node's notes are one value, of about 22 bytes a database, and each read or swap fetches three. That is
   wasteful beyond a few thousand databases a node, and at 65,536 it is close to etcd's 1.5 MiB limit.
 - The built-in coordinator rewrites its whole file, and a draft of it, for each batch of swaps.
-- TLS to etcd, with a client certificate, came later: [tls.md](../docs/tls.md). Without it, keep etcd on a private network: its keys show the cluster id.
+- TLS to etcd, with a client certificate, came later: [tls.md](../docs/operating/tls.md). Without it, keep etcd on a private network: its keys show the cluster id.

@@ -1,6 +1,6 @@
 # Making the comparison fair
 
-**Problem.** [docs/performance.md](../docs/performance.md) rests on `candor-bench mix`, which Candor's own authors wrote.
+**Problem.** [docs/reference/performance.md](../docs/reference/performance.md) rests on `candor-bench mix`, which Candor's own authors wrote.
 So it was read again, and tried, for whatever flatters one side.
 
 ## What flattered Candor, and is corrected
@@ -16,7 +16,7 @@ So it was read again, and tried, for whatever flatters one side.
 - A storm was at first timed from the injector's answer. That came seconds after the loss, when 5,000 pages were repaired
   already. It is now timed from the order, and counts only the first open of each lost message.
 
-What is still not alike is listed in docs/performance.md.
+What is still not alike is listed in docs/reference/performance.md.
 
 ## What made the other servers slow to measure
 

@@ -50,7 +50,7 @@ The search before it:
 | `store` | 500 from 27,000,000, with 97,906 faults | | |
 | `deep` | 4 of its 19 searches: the archive's, two restores and two restarts, three liars, and two failovers with an acker change and a liar | | |
 
-On ca4d6e9, 205 of 212 [proofs](../docs/promise-check.md) passed. The other seven skip themselves, or take a step for granted that a fix prevents. They passed with that step changed.
+On ca4d6e9, 205 of 212 [proofs](promise-check.md) passed. The other seven skip themselves, or take a step for granted that a fix prevents. They passed with that step changed.
 
 **A failover that looked slow.** With a flood of 3 MB messages, mail twice took 3.2 to 4 s to flow again after
 a kill, against a limit of 3 s, on a machine that was busy with other work. We guessed at a lagging passive.

@@ -1,6 +1,6 @@
 # What no design keeps
 
-Each row of "Mail can be lost" in [promises.md](../docs/promises.md), and the last case of [read-errors.md](read-errors.md): what was tried, and why the rest has no fix.
+Each row of "Mail can be lost" in [promises.md](../docs/reference/promises.md), and the last case of [read-errors.md](read-errors.md): what was tried, and why the rest has no fix.
 
 **The argument** is always the same. Take two runs that leave the same bytes on every disk and in etcd, and no process running that saw them differ.
 No program can act differently in the two. So if a promise demands an answer in one, that answer is given in the other.

@@ -8,6 +8,6 @@
 
 **Cause** of the first two. If any partner names an archive, a node uploads only if a partner names its own (`Archiver::sees`, `History::is_shared`). An empty share has none, and an earlier word of the node that is down does not count.
 
-**Not fixed.** No fix was tried. The refusal is what keeps uploads out of a bare mount point, and mail is still saved on the copies. The error names [the cure](../../docs/archive.md#beginning-anew), which was not tried in this case.
+**Not fixed.** No fix was tried. The refusal is what keeps uploads out of a bare mount point, and mail is still saved on the copies. The error names [the cure](../../docs/operating/archive.md#beginning-anew), which was not tried in this case.
 
 **Test,** expected to fail: `an_archive_in_a_partners_mount_point_stops_no_upload_to_the_share`. It shows the first two.

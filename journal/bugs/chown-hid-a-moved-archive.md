@@ -14,7 +14,7 @@ that only adds an object. Every node looks every 30 s.
 **Wrong guesses.** The time of birth alone would do, but NFS 3 has none. And a node must write its object in the first folder too: else one that was added after the move takes the old files for a new copy.
 
 **Cost.** `known-archive` has more fields, and a folder gets `<cluster>/visits/`, with an empty file for each node and move. A copy that was made before a node first saw the folder, and not brought up to date,
-needs the operator's [word](../../docs/archive.md#beginning-anew). So does one that leaves those files out. A clone of the whole volume keeps its inodes, and is not told from the original.
+needs the operator's [word](../../docs/operating/archive.md#beginning-anew). So does one that leaves those files out. A clone of the whole volume keeps its inodes, and is not told from the original.
 
 **Tests.** `a_backup_by_hard_links_does_not_make_the_old_files_pass_for_the_later_copy`, `a_copy_that_is_mounted_under_a_session_gets_the_log_that_it_lacks`.
 

@@ -1,6 +1,6 @@
 # Equally slow disks passed databases round
 
-**Found by** a review, as the "cause unknown" of docs/performance.md: with three saturated disks, 540 handovers in 36 s, and up to 39 of 48 databases offline.
+**Found by** a review, as the "cause unknown" of docs/reference/performance.md: with three saturated disks, 540 handovers in 36 s, and up to 39 of 48 databases offline.
 
 **Cause.** A disk counted as hung once any request of a copy was 2 s old, even one that only stood in the node's queue. The active then went to a passive
 whose requests happened to be younger, and each activation added writes to the same queues.

@@ -8,6 +8,6 @@
 count as two disks that are not mounted (`failover::folders`), whatever the others hold. That was read from the last state. The faults before it were not traced.
 
 **No fix was tried.** A restored record does not know which copies hold the newest mail, so it might lie under those two mount points.
-Check the mounts, and if the disks really are empty, [force it](../../docs/forced-activation.md).
+Check the mounts, and if the disks really are empty, [force it](../../docs/operating/forced-activation.md).
 
 **Test.** `two_whole_copies_go_on_beside_two_empty_ones_after_a_restore_in_a_move`, expected to fail.

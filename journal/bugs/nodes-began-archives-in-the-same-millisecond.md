@@ -13,4 +13,4 @@ So nodes whose configs list the same members cannot tie. A random offset would h
 **Test.** `nodes_that_begin_in_the_same_millisecond_take_no_other_folder_for_their_own`. With the tester's script, nothing was uploaded to the mount point in 42 starts.
 
 **What it leaves.** If the node without the share begins first, as in 15 of the tester's 58 starts, the others do not begin in their empty share, and [nobody archives](bare-mount-point-stopped-all-uploads.md). The status says so, and `flush` fails.
-Mounting the share and restarting that node did not end it in 2 of 3 tries. The error names [the cure](../../docs/archive.md#beginning-anew), deleting `known-archive`, which was not tried in this case.
+Mounting the share and restarting that node did not end it in 2 of 3 tries. The error names [the cure](../../docs/operating/archive.md#beginning-anew), deleting `known-archive`, which was not tried in this case.

@@ -14,6 +14,6 @@ record in the coordinator, or after a swap that was proposed since. An active pu
 echoed a fresh probe. Both only take behaviour away, so the model leaves them out and still covers it.
 
 **What remains.** If the backup holds the old active's very last record, and the only copy that knows
-better is away, nobody can tell. See `docs/promises.md`.
+better is away, nobody can tell. See `docs/reference/promises.md`.
 
 **Test.** `a_replaced_active_does_not_put_its_record_back_on_the_word_of_an_empty_copy`.

@@ -18,7 +18,7 @@ That left a copy that is seeded straight after a restart, whose last changes are
 not known to be committed. The seed itself shows how much of that log was, so it is applied first,
 once it is written: a later reading of the code found that records still in memory were skipped.
 
-A copy that still lacks pages after a seed counts as harmed (`docs/promises.md`). If another disk fails
+A copy that still lacks pages after a seed counts as harmed (`docs/reference/promises.md`). If another disk fails
 then, and the log that bridges them is recycled, those mailboxes are quarantined.
 
 **Tests.** The two `the_last_whole_copy_keeps_its_pages` scenarios.

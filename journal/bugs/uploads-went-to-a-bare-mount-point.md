@@ -22,7 +22,7 @@ It tells nodes that have forgotten, which then begin none either. Nodes that beg
 `an_older_archive_in_the_mount_point_does_not_pass_for_the_known_one`, `nodes_that_begin_at_once_agree_on_the_time`,
 `lost_descriptions_are_written_again_and_pass_with_every_node`, `the_old_file_stays_whole_until_the_new_one_is`.
 
-**Cost.** A folder that was really emptied is not filled again until the operator [says so](../../docs/archive.md#beginning-anew). So it is with going back from a copy to its original. Each look at the description takes one more `stat`. If the nodes of a new cluster describe it
+**Cost.** A folder that was really emptied is not filled again until the operator [says so](../../docs/operating/archive.md#beginning-anew). So it is with going back from a copy to its original. Each look at the description takes one more `stat`. If the nodes of a new cluster describe it
 at the same moment, on a share without hard links and with times that are over a second apart, some may need that word too. Nodes that have never seen the real archive under this release cannot know of it.
 Expected to fail: `a_node_that_has_noted_no_archive_begins_none_in_its_mount_point`.
 A folder that an earlier release has filled again needs that word too, as the tester of upgrades found in session 3: that release filled a bare mount point in the same way, and noted neither.

@@ -18,7 +18,7 @@ pub struct Import {
     /// Import the good lines even if there are bad ones
     // Imports the rest of a flawed file. Off, since mail for the users that are left out would
     // bounce. Give it once you have read the lines that a first run names. Nothing was measured,
-    // and it has no journal entry: see docs/accounts.md.
+    // and it has no journal entry: see docs/operating/accounts.md.
     #[arg(long)]
     skip_bad_lines: bool,
 }

@@ -13,7 +13,7 @@ pub const KINDS: &str = "Kinds of damage:
   corrupt                             a write was torn, or bits have flipped
   ahead                               the page is newer than the log, whose tail was lost
   unreadable                          the disk reports an error
-  forced, diverged                    the database gave up changes; see docs/forced-activation.md
+  forced, diverged                    the database gave up changes; see docs/operating/forced-activation.md
 
 A version is epoch:position in the log. The whole record is in `incidents` in each data folder.";
 

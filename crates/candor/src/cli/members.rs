@@ -131,7 +131,7 @@ pub async fn remove(client: &Client, node: NodeId, removal: Removal) -> anyhow::
     say(format_args!(
         "Node {node} is removed, and stops if it still runs. Leave the other nodes' configs as they \
          are. Its own config holds the cluster's secrets, so wipe that. If you cannot, change \
-         `peer_secret`, and `admin_token` too if other configs have the same: see docs/tls.md."
+         `peer_secret`, and `admin_token` too if other configs have the same: see docs/operating/tls.md."
     ));
     Ok(())
 }

@@ -92,7 +92,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             "restored. Serve it with:\n  candor dev --dir {}",
             dir.display()
         )),
-        false => say("restored. docs/archive.md says how to put it on those hosts"),
+        false => say("restored. docs/operating/archive.md says how to put it on those hosts"),
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Decides where copies and actives belong: `docs/fleet.md` and `journal/placement.md`.
+//! Decides where copies and actives belong: `docs/operating/fleet.md` and `journal/placement.md`.
 //!
 //! Everything here is a pure function, and nothing bears on what is safe. A database's active
 //! carries out each move, and drops the old copy only once the new one is verified.

@@ -21,7 +21,7 @@ pub struct Delivery {
     pub delimiters: Delimiters,
     // Files `user+lists` into the folder `lists` with no Sieve script. Off, since any sender could
     // then choose the folder. Turn it on if users had that on their old server. Nothing was
-    // measured, and it has no journal entry: see docs/accounts.md.
+    // measured, and it has no journal entry: see docs/operating/accounts.md.
     pub detail_folders: bool,
     pub site_script: Option<PathBuf>,
     pub relay: Option<RelayAddress>,

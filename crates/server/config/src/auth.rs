@@ -11,7 +11,7 @@ use super::{Network, Security};
 
 const HINT: &str =
     "# An [auth] table adds master users, trusted networks, LDAP, OAuth and SASL for Postfix.
-# See docs/accounts.md.
+# See docs/operating/accounts.md.
 ";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

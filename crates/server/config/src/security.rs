@@ -35,19 +35,19 @@ pub struct Security {
     /// Put mail off until its sender has used STARTTLS
     // Keeps mail from crossing the network in the clear. Off, since only loopback may deliver by
     // default, and a sender without STARTTLS would get 451 for good. Turn it on with any wider
-    // `lmtp_networks`. Its cost was not measured, and it has no journal entry: see docs/tls.md.
+    // `lmtp_networks`. Its cost was not measured, and it has no journal entry: see docs/operating/tls.md.
     #[arg(long)]
     pub lmtp_requires_tls: bool,
     /// Take IMAP passwords without TLS
     // Lets clients without TLS log in. Off, since anyone on the path reads the password. Turn it on
     // behind a proxy that ends TLS, on a trusted network. No gain in speed was measured, and it has
-    // no journal entry: see docs/tls.md.
+    // no journal entry: see docs/operating/tls.md.
     #[arg(long)]
     pub allow_cleartext_passwords: bool,
     /// Answer plain HTTP on the admin port too, where it shows the token
     // Serves tools that cannot use TLS. Off, since the token opens every account. Turn it on only
     // if the admin port is on loopback or a trusted network. No gain in speed was measured, and it
-    // has no journal entry: see docs/tls.md.
+    // has no journal entry: see docs/operating/tls.md.
     #[arg(long)]
     pub allow_cleartext_admin: bool,
     /// Send all mail between the nodes without TLS

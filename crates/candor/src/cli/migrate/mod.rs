@@ -34,7 +34,7 @@ pub use salvage::{PartlySalvaged, Salvage};
 #[derive(clap::Args)]
 #[command(
     after_help = "Run it again to resume, or to bring over what has changed. \
-                        docs/migration.md takes a whole site across."
+                        docs/operating/migration.md takes a whole site across."
 )]
 pub struct Options {
     /// The account here, which must exist
@@ -201,7 +201,7 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
             bytes as f64 / 1e6 / seconds
         ));
     }
-    eprintln!("Sieve scripts, ACLs and METADATA are not copied: docs/migration.md");
+    eprintln!("Sieve scripts, ACLs and METADATA are not copied: docs/operating/migration.md");
     if failed > 0 {
         bail!(
             "{failed} of {all} accounts failed. A folder that is not whole answers \"try again\" \

@@ -1,4 +1,4 @@
-//! Runs `candor_planner` on the living cluster: `docs/fleet.md`. Mail never waits for any of it.
+//! Runs `candor_planner` on the living cluster: `docs/operating/fleet.md`. Mail never waits for any of it.
 
 mod duty;
 mod members;

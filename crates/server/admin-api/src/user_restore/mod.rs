@@ -94,7 +94,7 @@ async fn restore(
         Err(error @ ArchiveError::NoRestorePoint { .. }) => {
             return Err(ApiError::Archive(format!(
                 "{error}. Only this cluster's own history was read. If `candor restore` made the \
-                 cluster, earlier times are in the history that it came from: see docs/archive.md"
+                 cluster, earlier times are in the history that it came from: see docs/operating/archive.md"
             )));
         }
         snapshot => snapshot?,

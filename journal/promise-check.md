@@ -134,11 +134,11 @@ faults. *The audit* lists every folder and fetches every message after the fault
 
 | # | Promise | Source | Check | Verdict 1 | Verdict 2 | Verdict 3 | Verdict 4 | Verdict 5 |
 |---|---|---|---|---|---|---|---|---|
-| 77 | Under load, a node's memory stays within `cache_mib` and 64 MiB for each copy (384 MiB in `candor dev`), also with 50 MB messages | README, promises | Sample resident memory under load and faults | **Broken**. One copy and a cache of 8 MiB took 139 MiB, not 72: `test_bounds`. [Below](#what-holds-the-memory) is why. Since [a fix](../journal/bugs/allocator-took-a-node-past-its-bound.md), 81 between bursts, and since [another](../journal/bugs/disk-threads-kept-memory.md) 69, with 80 in their midst. Six copies stayed within their bound | **Broken**. Known: one copy in bursts, and a large database's map | **Broken**. Known: one copy in bursts, and a large database's map | **Broken**. One copy in bursts; the case of 80. Known: a large database's map | **Broken**. One copy in bursts. Known: a large database's map |
+| 77 | Under load, a node's memory stays within `cache_mib` and 64 MiB for each copy (384 MiB in `candor dev`), also with 50 MB messages | README, promises | Sample resident memory under load and faults | **Broken**. One copy and a cache of 8 MiB took 139 MiB, not 72: `test_bounds`. [Below](#what-holds-the-memory) is why. Since [a fix](bugs/allocator-took-a-node-past-its-bound.md), 81 between bursts, and since [another](bugs/disk-threads-kept-memory.md) 69, with 80 in their midst. Six copies stayed within their bound | **Broken**. Known: one copy in bursts, and a large database's map | **Broken**. Known: one copy in bursts, and a large database's map | **Broken**. One copy in bursts; the case of 80. Known: a large database's map | **Broken**. One copy in bursts. Known: a large database's map |
 | 78 | Expunged mail gives its space back. An account with a quota can make the store hold only a bounded multiple of it. An unfinished upload is freed when its client hangs up, or 30 s after its node dies | promises, accounts | File sizes under steady delivery and deletion, and under abandoned uploads | Holds. `test_bounds`, `test_space.OneAccount` | Holds. Suite | Holds. Suite | Holds. Suite | Holds. Suite |
 | 79 | Everything within imap.md's limits works: a message of 64 MiB; an APPEND of 5,000 messages and 256 MiB; a folder of a million; one change of 100,000 scattered UIDs or a million close ones; 10,000 folders. Beyond each limit comes its listed reply | imap | Send each at and beyond its limit | **Broken**. An APPEND of 256 MiB is refused, and one of 255 taken: `test_bounds`. The message, the folders, and a million messages in one folder and change held, at and beyond the limit. Not tried: scattered UIDs | Holds. Suite, with an APPEND of 256 MiB. Not tried: a million messages, scattered UIDs | Holds. A million messages in a folder and in one change, and a MOVE of 100,000 scattered UIDs; suite | Holds. A million messages in a folder and in one change, and a MOVE of 100,000 scattered UIDs; suite | Holds. Suite. Not tried: a million messages, scattered UIDs |
 | 80 | Bad input on any port crashes nothing. A hostile client leaves others served, and memory bounded. A message is never refused for its shape | promises, imap | Noise, fuzzing and floods beside the checked load | Holds. Noise on every port; `test_hostile`; the proofs of hostile Sieve scripts. No fuzzing | Holds. Suite | Holds. Suite | **Broken**. 2,280 clients that closed their sending half and did not read made a node hold 1.2 GiB | Holds. Suite; 7,200 clients that closed their sending half and did not read |
-| 81 | A greedy account is refused before its messages are read, and its neighbours stay within 25 ms at p99. At five times capacity the rate holds, and what is accepted takes 500 ms at most. A crowd that waits for a failover is not refused | promises | `candor-bench neighbours` and `overload` | **Broken**. Known: [performance.md](performance.md) has the times as missed. They were not measured here. `test_overload` held | **Broken**. Neighbours had a p99 of up to 138 ms. At five times capacity the rate fell to 83% | **Broken**. Neighbours had a p99 of up to 384 ms, and of 43 with nobody greedy. At five times capacity the rate fell to 76% | **Broken**. Neighbours had a p99 of 29 ms, and of 15 with nobody greedy; not every greed was measured. At five times capacity the rate fell to 90%, with a p99 of 674 ms | **Broken**. Known: the times are missed. Not measured again |
+| 81 | A greedy account is refused before its messages are read, and its neighbours stay within 25 ms at p99. At five times capacity the rate holds, and what is accepted takes 500 ms at most. A crowd that waits for a failover is not refused | promises | `candor-bench neighbours` and `overload` | **Broken**. Known: [performance.md](../docs/reference/performance.md) has the times as missed. They were not measured here. `test_overload` held | **Broken**. Neighbours had a p99 of up to 138 ms. At five times capacity the rate fell to 83% | **Broken**. Neighbours had a p99 of up to 384 ms, and of 43 with nobody greedy. At five times capacity the rate fell to 76% | **Broken**. Neighbours had a p99 of 29 ms, and of 15 with nobody greedy; not every greed was measured. At five times capacity the rate fell to 90%, with a p99 of 674 ms | **Broken**. Known: the times are missed. Not measured again |
 
 ## H. Security
 
@@ -238,7 +238,7 @@ the records beside the project's, but for three soaks. It knows the rules of 1, 
 | Among those, new: *sites* of a node and a member each, under overlapping kills, pauses, cuts and one harmed disk; an *archive beside moves*, liars and a restored etcd; restores after 16 s of each of twelve faults | The breach of 65; with the older ones, those of 39 and 70. One older script failed since `coordinator not-restored` now raises UIDVALIDITYs, and passed on the same seed once it allowed just that |
 | Many long STOREs on one account | The first breach of 22 |
 | 19 scripts by others, each aimed at one weak spot in the code, run again | Each showed its breach. They are the source of all other breaches that are not *known*, but for 8 and 81 |
-| `candor-bench storm`, `neighbours` and `overload`, on the real disk | The breaches of 8 and 81, whose times say little at this load. In one of three runs of `--greed keywords`, a node closed a greedy session. A rerun showed how: the starved nodes hand the database over, a waiting STORE is then in doubt, and gets the `BYE` that [imap.md](imap.md) describes. The bench does not log in again |
+| `candor-bench storm`, `neighbours` and `overload`, on the real disk | The breaches of 8 and 81, whose times say little at this load. In one of three runs of `--greed keywords`, a node closed a greedy session. A rerun showed how: the starved nodes hand the database over, a waiting STORE is then in doubt, and gets the `BYE` that [imap.md](../docs/reference/imap.md) describes. The bench does not log in again |
 
 More promises are broken than in check 2 since more was aimed at them, and since more known issues are counted. Whether these bugs are new was not examined.
 
@@ -297,12 +297,12 @@ Both checkers of check 3 judged the records, but for the scripts of Sieve and of
 | After the round's last fix, bccf60b: restores to a time, a soak of 90 s, seeds 9770701 and 2, and six chains of forcings | 3ad273a | 113,000 requests, no violation. Of 52 moments in those chains, 39 were restored exactly, and 6 were refused as a known issue says. 7 lacked the last message, which a forcing had given up before it was archived |
 
 **Not run again**, and taken from check 4 and the README's known issues: the times of 8 and 81. Every other breach that is marked *known* is taken from the known issues,
-but for that of 26, which [imap.md](imap.md) states.
+but for that of 26, which [imap.md](../docs/reference/imap.md) states.
 
 **Not in the README's known issues** at 0c18721:
 
 - 75: keywords beyond a Maildir's 26th are not migrated. The pass names that under *left out*, and still says `identical`.
-- 70: a time between two forcings was refused in one run of two, though `--accept-data-loss` then restored all its mail. Earlier builds did so too: [the cause](../journal/bugs/time-between-two-forcings-was-refused.md).
+- 70: a time between two forcings was refused in one run of two, though `--accept-data-loss` then restored all its mail. Earlier builds did so too: [the cause](bugs/time-between-two-forcings-was-refused.md).
 - 26: only a part of ISO-2022-JP-2 and -3 is decoded. This was not compared with Dovecot here.
 
 The `250` that a paused node holds up (70) is listed there, but the test of that row shows only the stalled commit.
