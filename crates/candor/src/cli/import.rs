@@ -6,6 +6,7 @@ use anyhow::{Context, bail};
 use candor_admin_api::import::{Imported, Lines, MAX_ENTRIES};
 use candor_login::passwd_file::{Defaults, Entry, PasswdFile};
 use candor_process::{complain, say};
+use candor_text::{MAX_LIST_BYTES, Text};
 use reqwest::Method;
 
 use super::client::Client;
@@ -32,7 +33,8 @@ struct Tally {
 impl Import {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         let name = self.file.display();
-        let text = std::fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let text = Text::read(&self.file, MAX_LIST_BYTES)
+            .with_context(|| format!("cannot read {name}"))?;
         let file = PasswdFile::parse(&text, &self.defaults);
         for line in &file.bad_lines {
             complain(format_args!("{name}, {line}"));

@@ -234,8 +234,9 @@ impl Password {
 
 fn ask_for_password() -> anyhow::Result<String> {
     if !io::stdin().is_terminal() {
-        let line = io::stdin().lines().next();
-        return Ok(line.context("give --password, or a line on standard input")??);
+        let line = candor_text::read_first_line(io::stdin().lock());
+        return (line.context("cannot read the password from standard input")?)
+            .context("give --password, or a line on standard input");
     }
     let password = rpassword::prompt_password("Password: ")?;
     if password != rpassword::prompt_password("Again: ")? {

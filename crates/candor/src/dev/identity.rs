@@ -65,7 +65,7 @@ impl Identity {
         }
         let file = dir.join(FILE);
         let unreadable = || format!("cannot read {}", file.display());
-        let text = match std::fs::read_to_string(&file) {
+        let text = match candor_text::read_settings(&file) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Self::invent(options),
             text => text.with_context(unreadable)?,
         };

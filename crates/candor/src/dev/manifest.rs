@@ -42,7 +42,7 @@ pub struct NodeEntry {
 impl Manifest {
     pub fn load(dir: &Path) -> anyhow::Result<Self> {
         let file = dir.join(FILE);
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&file)?)?);
+        let read = || anyhow::Ok(serde_json::from_str(&candor_text::read_settings(&file)?)?);
         read().with_context(|| format!("cannot read {}", file.display()))
     }
 

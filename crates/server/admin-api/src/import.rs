@@ -5,6 +5,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use candor_login::passwd_file::{Defaults, PasswdFile};
 use candor_mail::Address;
+use candor_text::Text;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,8 @@ pub struct Imported {
 /// Does nothing if any line is bad.
 pub(super) async fn run(State(admin): Shared, body: Bytes) -> Result<Json<Imported>, ApiError> {
     let lines: Lines = parse_body(&body)?;
-    let file = PasswdFile::parse(lines.text.as_bytes(), &lines.defaults);
+    let text = Text::decode(lines.text.as_bytes());
+    let file = PasswdFile::parse(&text, &lines.defaults);
     if file.entries.len() + file.bad_lines.len() > MAX_ENTRIES {
         let rule = format!("nothing was imported: send at most {MAX_ENTRIES} accounts at once");
         return Err(ApiError::BadRequest(rule));

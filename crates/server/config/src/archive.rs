@@ -81,7 +81,7 @@ pub fn read_archive_key(file: Option<&Path>) -> anyhow::Result<Key> {
     let Some(file) = file else {
         return Ok(Key::NONE);
     };
-    let text = std::fs::read_to_string(file)
+    let text = candor_text::read_settings(file)
         .with_context(|| format!("cannot read the archive's key from {}", file.display()))?;
     let mut key = Key::NONE;
     let decoded = hex::decode_to_slice(text.trim(), &mut key.0).ok();

@@ -70,7 +70,7 @@ pub fn equip(
         std::fs::create_dir_all(folder)?;
         files::replace_private(
             &folder.join("ca.pem"),
-            &std::fs::read_to_string(&ca.certificate)?,
+            &candor_text::read_settings(&ca.certificate)?,
         )
     };
     copy().with_context(|| format!("cannot write to {}", folder.display()))?;

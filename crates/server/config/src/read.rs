@@ -122,7 +122,7 @@ struct NodeTable {
 
 impl Config {
     pub fn load(file: &Path) -> Result<Self, ConfigError> {
-        let text = std::fs::read_to_string(file).map_err(|cause| ConfigError::Unreadable {
+        let text = candor_text::read_settings(file).map_err(|cause| ConfigError::Unreadable {
             file: file.to_owned(),
             cause,
         })?;

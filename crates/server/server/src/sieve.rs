@@ -23,7 +23,10 @@ pub fn filter_settings(config: &Config) -> anyhow::Result<filter::Settings> {
     let hostname = rustix::system::uname().nodename().to_string_lossy().into();
     let relay = (config.delivery.relay.clone()).map(|it| Relay::new(it.into(), hostname));
     let site_script = config.delivery.site_script.as_ref().map(|file| {
-        let read = || anyhow::Ok(Script::compile(&std::fs::read(file)?, relay.is_some())?);
+        let read = || {
+            let source = candor_text::read_settings(file)?;
+            anyhow::Ok(Script::compile(source.as_bytes(), relay.is_some())?)
+        };
         read().with_context(|| format!("cannot use the site_script {}", file.display()))
     });
     Ok(filter::Settings {

@@ -1,11 +1,10 @@
 //! From PEM files to checked certificates and keys.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use candor_text::{MAX_SETTINGS_BYTES, Text};
 use rustls::RootCertStore;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -14,8 +13,6 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 
 use crate::TlsError;
 
-/// Several times a bundle of all the public CAs.
-const MAX_FILE_BYTES: u64 = 2 << 20;
 const CERTIFICATES: &str = "one or more certificates";
 const KEY: &str = "a private key without a passphrase";
 
@@ -41,11 +38,9 @@ pub fn provider() -> Arc<CryptoProvider> {
 impl Material {
     pub fn read(files: &[PathBuf]) -> Result<Self, TlsError> {
         let read = |file: &PathBuf| {
-            let mut bytes = Vec::new();
-            let read =
-                File::open(file).and_then(|it| it.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
-            match read {
-                Ok(_) => Ok((file.clone(), bytes)),
+            // What stands between PEM's blocks may be in any encoding.
+            match Text::read(file, MAX_SETTINGS_BYTES) {
+                Ok(text) => Ok((file.clone(), text.unchecked().into())),
                 Err(cause) => Err(TlsError::Unreadable {
                     file: file.clone(),
                     cause,

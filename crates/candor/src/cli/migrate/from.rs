@@ -115,8 +115,9 @@ pub fn ask_for_password() -> anyhow::Result<String> {
     if io::stdin().is_terminal() {
         return Ok(rpassword::prompt_password("Password at the source: ")?);
     }
-    let line = io::stdin().lines().next();
-    Ok(line.context("give --source-password, or a line on standard input")??)
+    let line = candor_text::read_first_line(io::stdin().lock());
+    (line.context("cannot read the password from standard input")?)
+        .context("give --source-password, or a line on standard input")
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ use bytesize::ByteSize;
 use candor_admin_api::status::ClusterStatus;
 use candor_mail::{Address, ModSeq};
 use candor_process::say;
+use candor_text::{MAX_LIST_BYTES, Text};
 use candor_transfer::imap::{Credentials, ImapSource};
 use candor_transfer::maildir::MaildirSource;
 use candor_transfer::{
@@ -219,8 +220,10 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
 impl Options {
     fn entries(&self) -> anyhow::Result<Vec<Entry>> {
         if let Some(file) = &self.list {
-            let text = std::fs::read_to_string(file).map_err(anyhow::Error::from);
-            let entries = text.and_then(|text| from::parse_list(&text));
+            let text = Text::read(file, MAX_LIST_BYTES).and_then(Text::checked);
+            let entries = text
+                .map_err(Into::into)
+                .and_then(|it| from::parse_list(&it));
             return entries.with_context(|| format!("cannot read {}", file.display()));
         }
         let entry = |address: &Address| Entry {

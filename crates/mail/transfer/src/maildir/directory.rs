@@ -11,6 +11,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use candor_text::Text;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat};
 use rustix::fs::{fstat, openat, readlinkat, statat};
 use rustix::io::Errno;
@@ -155,7 +156,8 @@ impl Directory {
     }
 
     pub fn read_text(&self, name: &str) -> Result<Option<String>> {
-        Ok((self.read(name)?).map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
+        let text = (self.read(name)?).map(|bytes| Text::decode(&bytes).checked());
+        text.transpose().map_err(Error::file(self.path.join(name)))
     }
 
     fn open(&self, name: &str, wanted: FileType) -> Result<Option<(OwnedFd, Stat)>> {

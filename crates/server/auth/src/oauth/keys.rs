@@ -118,7 +118,12 @@ impl Source {
     async fn fetch(&self) -> Result<Vec<u8>, String> {
         let (client, url) = match self {
             Self::Url(client, url) => (client, url),
-            Self::File(path) => return (tokio::fs::read(path).await).map_err(|it| it.to_string()),
+            Self::File(path) => {
+                let path = path.clone();
+                let read = tokio::task::spawn_blocking(move || candor_text::read_settings(&path));
+                let text = read.await.unwrap_or_else(|error| Err(error.into()));
+                return text.map(Vec::from).map_err(|it| it.to_string());
+            }
         };
         let explain = |error: reqwest::Error| format!("{error:?}");
         let response = client.get(url).send().await.map_err(explain)?;

@@ -6,6 +6,7 @@ mod tests;
 use std::collections::{BTreeSet, HashSet};
 
 use candor_mail::{Address, BadAddress};
+use candor_text::{Flaw, Text};
 use serde::{Deserialize, Serialize};
 
 use super::{BadPassword, Secret};
@@ -19,6 +20,8 @@ const RESTRICTIONS: [&str; 6] = [
     "noauthenticate",
     "nologin",
 ];
+
+const FIELD_SUFFIXES: [&str; 4] = ["", "default", "protected", "remove"];
 
 /// What Dovecot's configuration says about the file.
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
@@ -56,8 +59,8 @@ pub struct BadLine {
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 enum Problem {
-    #[error("it is not in UTF-8")]
-    Encoding,
+    #[error(transparent)]
+    Text(#[from] Flaw),
     #[error(transparent)]
     Address(#[from] BadAddress),
     #[error("an earlier line has the same address")]
@@ -66,16 +69,19 @@ enum Problem {
     Password(#[from] BadPassword),
     #[error("expected a quota such as userdb_quota_rule=*:storage=2G")]
     Quota,
+    #[error(
+        "expected extra fields such as name=value after the seventh colon; is a line end missing?"
+    )]
+    ExtraField,
     #[error("Candor cannot enforce `{0}`")]
     Restricted(&'static str),
 }
 
 impl<'a> PasswdFile<'a> {
-    pub fn parse(text: &'a [u8], defaults: &Defaults) -> Self {
+    pub fn parse(text: &'a Text, defaults: &Defaults) -> Self {
         let (mut file, mut seen) = (Self::default(), HashSet::new());
-        for (line, number) in text.split(|&byte| byte == b'\n').zip(1..) {
-            let line = line.strip_suffix(b"\r").unwrap_or(line);
-            if line.trim_ascii().is_empty() || line.starts_with(b"#") {
+        for (line, number) in text.unchecked().lines().zip(1..) {
+            if line.trim().is_empty() || line.starts_with('#') {
                 continue;
             }
             match file.entry(line, defaults, &mut seen) {
@@ -88,11 +94,11 @@ impl<'a> PasswdFile<'a> {
 
     fn entry(
         &mut self,
-        line: &'a [u8],
+        line: &'a str,
         defaults: &Defaults,
         seen: &mut HashSet<Address>,
     ) -> Result<Entry<'a>, Problem> {
-        let line = str::from_utf8(line).or(Err(Problem::Encoding))?;
+        candor_text::check(line)?;
         let mut fields = line.splitn(8, ':');
         let [user, password] = [(); 2].map(|()| fields.next().unwrap_or_default());
         let address: Address = match &defaults.domain {
@@ -126,9 +132,13 @@ impl<'a> PasswdFile<'a> {
         for field in fields.split_whitespace() {
             let (name, value) = field.split_once('=').unwrap_or((field, ""));
             // Dovecot allows a suffix, as in `nologin:protected`.
-            let stem = name.split_once(':').map_or(name, |(stem, _)| stem);
+            let (stem, suffix) = name.split_once(':').unwrap_or((name, ""));
             if let Some(name) = RESTRICTIONS.iter().find(|it| **it == stem) {
                 return Err(Problem::Restricted(name));
+            }
+            // Ignored names are printed, so another user's line must not pass for one.
+            if !is_field_name(stem) || !FIELD_SUFFIXES.contains(&suffix.trim_end_matches(':')) {
+                return Err(Problem::ExtraField);
             }
             match value.strip_prefix("*:") {
                 Some(limits) if name.starts_with("userdb_quota_rule") => {
@@ -146,6 +156,10 @@ impl<'a> PasswdFile<'a> {
         }
         Ok((quota > 0).then_some(quota))
     }
+}
+
+fn is_field_name(name: &str) -> bool {
+    (name.bytes()).all(|it| it.is_ascii_alphanumeric() || b"_-+./".contains(&it))
 }
 
 /// `bare_unit` is for a number without a unit.

@@ -13,7 +13,8 @@ fn quotas_are_read_in_dovecots_units() {
         scheme: Some("PLAIN".into()),
         domain: Some("a.test".into()),
     };
-    let file = PasswdFile::parse(text.as_bytes(), &defaults);
+    let text = Text::decode(text.as_bytes());
+    let file = PasswdFile::parse(&text, &defaults);
     assert_eq!(file.bad_lines, []);
     let found = Vec::from_iter(
         file.entries
@@ -40,12 +41,13 @@ fn every_bad_line_is_named() {
         e@x:{PLAIN}p::::::nologin=y\n\
         f@x:{PLAIN}p::::::userdb_quota_rule=*:storage=99999999T\n\
         g@x:{PLAIN}p:::::userdb_quota_rule=*:storage=1G\n";
-    let file = PasswdFile::parse(text, &Defaults::default());
+    let text = Text::decode(text);
+    let file = PasswdFile::parse(&text, &Defaults::default());
     let problems = [
         Problem::Repeated,
         BadAddress.into(),
         BadPassword::Malformed.into(),
-        Problem::Encoding,
+        Flaw::Encoding.into(),
         Problem::Restricted("nologin"),
         Problem::Quota,
         Problem::Quota,
@@ -60,9 +62,21 @@ fn every_bad_line_is_named() {
 #[test]
 fn a_restriction_with_a_suffix_is_still_a_restriction() {
     let text = b"a@x:{PLAIN}p::::::allow_nets:protected=10.0.0.0/8";
-    let file = PasswdFile::parse(text, &Defaults::default());
+    let text = Text::decode(text);
+    let file = PasswdFile::parse(&text, &Defaults::default());
     let problems = Vec::from_iter(file.bad_lines.into_iter().map(|it| it.problem));
     assert_eq!(problems, [Problem::Restricted("allow_nets")]);
+}
+
+#[test]
+fn two_lines_that_have_run_together_are_refused() {
+    for (between, user) in [("", "b@x"), (" ", "b"), ("\t", "b@x")] {
+        let text = format!("a@x:{{PLAIN}}p::::::{between}{user}:{{PLAIN}}secret::::::");
+        let text = Text::decode(text.as_bytes());
+        let file = PasswdFile::parse(&text, &Defaults::default());
+        assert_eq!(file.bad_lines[0].problem, Problem::ExtraField);
+        assert!(file.entries.is_empty() && file.ignored.is_empty());
+    }
 }
 
 const LINE: &str = r"[a-cé]{1,3}(@[xÉ])?:(\{(PLAIN|SHA|é)(\.B64)?\})?hunter22(:{6}|:{0,8})(( |:|=|\*:|é|[0-9]{1,21}|[kGB]|storage=|bytes=|nologin|userdb_quota_rule=\*:|userdb_quota_storage_size=)){0,8}\r?";
@@ -77,7 +91,8 @@ proptest! {
         domain in prop::option::of("[x@é]{0,2}"),
     ) {
         let text = lines.join("\n");
-        let file = PasswdFile::parse(text.as_bytes(), &Defaults { scheme, domain });
+        let text = Text::decode(text.as_bytes());
+        let file = PasswdFile::parse(&text, &Defaults { scheme, domain });
         prop_assert_eq!(file.entries.len() + file.bad_lines.len(), lines.len());
         for complaint in file.bad_lines.iter().map(ToString::to_string) {
             prop_assert!(!complaint.contains("hunter22"));
