@@ -28,7 +28,7 @@ pub use format::fuzzing;
 pub use format::{Description, Key, UnixMs};
 pub use history::History;
 pub use read::{Audit, OwnLog, Restored, Snapshot};
-pub use rules::{Timings, agreed_time, uploader};
+pub use rules::{Timings, uploader};
 pub use upload::{Archiver, LiveCopy, Settings, Status, Verification};
 
 type Result<T> = std::result::Result<T, ArchiveError>;

@@ -27,6 +27,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::Caller;
 use crate::admission::SharedAdmission;
+use crate::clock::{self, Clocks};
 use crate::copies::Copies;
 use crate::copy::Work;
 use crate::disk::DiskQueue;
@@ -104,6 +105,7 @@ pub(crate) struct Shared {
     pub health: Health,
     pub shares: NodeShares,
     pub admission: Arc<SharedAdmission>,
+    pub clocks: Clocks,
     pub space_is_due: Notify,
     pub recorder: Recorder,
     pub archive: std::sync::OnceLock<crate::archive::Archive>,
@@ -153,6 +155,7 @@ impl Host {
             pacer,
             shares: NodeShares::default(),
             admission: SharedAdmission::start(),
+            clocks: Clocks::default(),
             space_is_due: Notify::new(),
             recorder: Recorder::start(me, &settings.data_folder),
             archive: Default::default(),
@@ -195,6 +198,7 @@ impl Host {
         tokio::spawn(background::watch_assignments(host.clone()));
         tokio::spawn(background::patrol(host.clone()));
         tokio::spawn(health::watch(host.clone()));
+        tokio::spawn(clock::read_other_clocks(host.clone()));
         tokio::spawn(space::watch(host.clone()));
         tokio::spawn(background::note_commits(host.clone()));
         tokio::spawn(forcing::watch_set_aside(host.clone()));

@@ -4,6 +4,7 @@
 mod admission;
 mod archive;
 mod background;
+mod clock;
 mod copies;
 mod copy;
 mod disk;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use candor_archive::UnixMs;
 use candor_cluster::{Lane, LinkHandler};
 use candor_disk::DatabaseId;
 use candor_mail::{Call, Operation};
@@ -172,6 +173,7 @@ impl Host {
             Question::Report => self.respond(asker, Response::Report(self.own_report())),
             Question::Reach(nodes) => self.answer_about_reach(nodes, asker),
             Question::Members => self.respond(asker, Response::Members(self.known_nodes())),
+            Question::Time => self.respond(asker, Response::Time(UnixMs::now())),
             Question::Echo => self.respond(asker, Response::Echo),
             Question::Incidents { limit } => {
                 let host = self.clone();
@@ -203,6 +205,7 @@ impl Host {
 impl LinkHandler for Host {
     fn up(&self, node: NodeId) {
         self.0.copies.note_link(node, true);
+        self.0.clocks.link_came_up.notify_one();
         self.tell_copies(|| Input::PeerUp(node));
         self.tell_epochs(node);
     }

@@ -4,6 +4,7 @@
 //! *loads* is encoded without them, and followed by their numbers and lengths, then the loads.
 
 use bytes::Bytes;
+use candor_archive::UnixMs;
 use candor_cluster::{Lane, Parts};
 use candor_disk::DatabaseId;
 use candor_mail::{Answer, Call, Change, Operation, Refusal, Reply};
@@ -63,6 +64,8 @@ pub(crate) enum Question {
     Reach(Vec<NodeId>),
     Echo,
     Members,
+    /// By the node's own wall clock.
+    Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +84,7 @@ pub(crate) enum Response {
     Reach(Reach),
     Echo,
     Members(KnownNodes),
+    Time(UnixMs),
 }
 
 impl Frame {

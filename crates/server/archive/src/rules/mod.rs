@@ -15,7 +15,6 @@ pub(crate) use retention::anchors;
 pub(crate) use stalls::Stall;
 pub use stalls::Timings;
 pub(crate) use stalls::{Stalls, delays};
-pub use times::agreed_time;
 pub(crate) use times::{doubt_about, is_clearly_after};
 
 /// Which copy uploads: a passive that has every commit or nearly, or else the active. Nodes that

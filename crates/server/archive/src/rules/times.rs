@@ -13,14 +13,6 @@ pub(crate) fn is_clearly_after(one: UnixMs, other: UnixMs) -> bool {
     one.since(other) > CLOCK_SKEW
 }
 
-/// The time that two clocks agree on, if any do. A node's own comes first.
-pub fn agreed_time(clocks: &[UnixMs]) -> Option<UnixMs> {
-    let near = |one: UnixMs, other| !is_clearly_after(one, other) && !is_clearly_after(other, one);
-    let votes = |&time: &UnixMs| clocks.iter().filter(|&&other| near(time, other)).count();
-    let best = clocks.iter().copied().rev().max_by_key(votes)?;
-    (votes(&best) > 1).then_some(best)
-}
-
 /// Whether the log's times go back in a way that leaves open which changes came before `at`.
 /// `log` is in order. An uploader ends a segment at each such step, so that the names show it.
 pub(crate) fn doubt_about(log: &[SegmentName], at: UnixMs) -> Option<Obstacle> {

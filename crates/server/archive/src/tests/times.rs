@@ -8,7 +8,7 @@ use candor_store::{Epoch, PageId};
 use super::rig::*;
 use crate::format::{Mark, SetName};
 use crate::rules::Stall;
-use crate::{ArchiveError, LiveCopy, Obstacle, Timings, UnixMs, agreed_time};
+use crate::{ArchiveError, LiveCopy, Obstacle, Timings, UnixMs};
 
 const HOUR_SECONDS: i64 = 3600;
 
@@ -263,14 +263,6 @@ async fn a_stall_is_remembered_though_all_copies_restart_before_the_upload() {
     rig.flush().await;
     let restored = rig.restore(then).await.unwrap();
     assert!(restored == old, "it has a change that was saved later");
-}
-
-#[test]
-fn one_wrong_clock_is_outvoted() {
-    let agreed = |clocks: &[u64]| agreed_time(&Vec::from_iter(clocks.iter().copied().map(UnixMs)));
-    assert_eq!(agreed(&[5000, 5010, 5020]), Some(UnixMs(5000)));
-    assert_eq!(agreed(&[9000, 5010, 5020]), Some(UnixMs(5010)));
-    assert_eq!(agreed(&[9000, 5010]), None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,7 +98,7 @@ impl LiveCopy for Live {
     }
 
     fn latest_time(&self) -> Option<UnixMs> {
-        self.host.0.archive.get()?.latest_time()
+        self.host.latest_time()
     }
 
     async fn began_elsewhere(&self) -> Vec<Option<UnixMs>> {

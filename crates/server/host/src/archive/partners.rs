@@ -1,10 +1,10 @@
-//! What the nodes that share databases with this one tell it: their time, so that one wrong clock
-//! does not get into the log, and what they cannot upload, so that another copy does.
+//! What the nodes that share databases with this one tell it: what they cannot upload, so that
+//! another copy does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use candor_archive::{UnixMs, agreed_time, uploader};
+use candor_archive::{UnixMs, uploader};
 use candor_disk::DatabaseId;
 use candor_replica::NodeId;
 use candor_store::{Epoch, Position, Store};
@@ -15,14 +15,8 @@ use super::{Archive, Ask, STATUS_TIMEOUT, Told};
 use crate::Host;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
-/// A node that has just found its partners should not go by its own clock for long.
+/// While the copies of partners that have just been found may still be opening.
 const ASK_AT_FIRST_EVERY: Duration = Duration::from_millis(100);
-/// While no two clocks agree.
-const LOOK_FOR_PARTNERS_EVERY: Duration = Duration::from_millis(10);
-/// A slower answer says too little about the time.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
-const READING_LIFETIME: Duration = Duration::from_secs(8);
-const MAX_CLOCKS: usize = 4;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A copy that lacks log which this node had so long ago is passed over.
 const BEHIND_AFTER: Duration = Duration::from_millis(1900);
@@ -42,7 +36,6 @@ struct View {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
-    clock: UnixMs,
     /// Its copy is closed, or it has no record or no archive, so it does not even try.
     pub(super) absent: BTreeSet<DatabaseId>,
     stuck: BTreeSet<DatabaseId>,
@@ -56,8 +49,6 @@ pub(crate) struct Standing {
 #[derive(Default)]
 pub(super) struct Partners {
     standings: BTreeMap<NodeId, Standing>,
-    /// What a few other clocks showed, and when.
-    readings: BTreeMap<NodeId, (Instant, UnixMs)>,
     /// Some partner is stuck, and this node can read the archive.
     may_stand_in: bool,
     /// This node's, when it asked. The first is the newest that is old enough to count, if any is.
@@ -90,36 +81,17 @@ impl Partners {
         (self.compare(node, database))
             .is_some_and(|[old, new, theirs]| old.roles == new.roles && theirs.roles != new.roles)
     }
-
-    /// A reading stays until it is too old, since answers are all slow while this node is busy.
-    fn note_clock(&mut self, node: NodeId, asked_at: Instant, took: Duration, clock: UnixMs) {
-        (self.readings).retain(|_, (read_at, _)| read_at.elapsed() < READING_LIFETIME);
-        let has_room = self.readings.len() < MAX_CLOCKS || self.readings.contains_key(&node);
-        if took < MAX_ROUND_TRIP && has_room {
-            self.readings.insert(node, (asked_at + took / 2, clock));
-        }
-    }
-
-    fn agreed_time(&self) -> Option<UnixMs> {
-        let others = self.readings.values().filter_map(|(read_at, time)| {
-            let age = read_at.elapsed();
-            (age < READING_LIFETIME).then(|| UnixMs(time.0.saturating_add(age.as_millis() as u64)))
-        });
-        agreed_time(&Vec::from_iter([UnixMs::now()].into_iter().chain(others)))
-    }
-}
-
-impl Archive {
-    pub(super) fn latest_time(&self) -> Option<UnixMs> {
-        let agreed = self.partners.read().agreed_time()?;
-        Some(UnixMs(agreed.0.saturating_add(COMMIT_ALLOWANCE_MS)))
-    }
 }
 
 impl Host {
+    pub(super) fn latest_time(&self) -> Option<UnixMs> {
+        let agreed = self.agreed_time()?;
+        Some(UnixMs(agreed.0.saturating_add(COMMIT_ALLOWANCE_MS)))
+    }
+
     /// Only the archive reads them, so without one records have none.
     pub(crate) fn time_for_records(&self) -> Option<u64> {
-        let agreed = self.0.archive.get()?.latest_time();
+        let agreed = self.0.archive.get().map(|_| self.latest_time())?;
         Some(agreed.map_or_else(|| UnixMs::now().0 + COMMIT_ALLOWANCE_MS, |it| it.0))
     }
 
@@ -174,7 +146,6 @@ impl Host {
             archived,
             absent: self.hosted().filter(is_absent).collect(),
             stuck: (archivers.filter_map(|(id, it)| it.is_stuck().then_some(id))).collect(),
-            clock: UnixMs::now(),
             views,
         }
     }
@@ -182,7 +153,6 @@ impl Host {
     /// Of a node that has no archive, so that others upload for it.
     pub(super) fn standing_aside(&self) -> Standing {
         Standing {
-            clock: UnixMs::now(),
             absent: self.hosted().collect(),
             stuck: BTreeSet::new(),
             hangs: false,
@@ -209,14 +179,13 @@ pub(super) async fn follow_partners(host: Host) {
             changed_at = Instant::now();
         }
         let ask = async |node| {
-            let asked_at = Instant::now();
             let told = host.ask_archiver(node, Ask::Standing, STATUS_TIMEOUT).await;
-            (node, told, asked_at, asked_at.elapsed())
+            (node, told)
         };
         let (views, began) = (host.views(), Instant::now());
         let answers = join_all(asked.iter().copied().map(ask)).await;
         let archivers = archive.archivers.lock().clone();
-        for (_, told, ..) in &answers {
+        for (_, told) in &answers {
             if let Some(Told::Standing(standing)) = told {
                 for (id, &archived) in &standing.archived {
                     archivers.get(id).inspect(|it| it.note_archived(archived));
@@ -227,9 +196,8 @@ pub(super) async fn follow_partners(host: Host) {
             let partners = &mut *archive.partners.write();
             partners.standings.clear();
             partners.note_views(began, views);
-            for (node, told, asked_at, took) in answers {
+            for (node, told) in answers {
                 if let Some(Told::Standing(standing)) = told {
-                    partners.note_clock(node, asked_at, took, standing.clock);
                     partners.standings.insert(node, standing);
                 }
             }
@@ -238,7 +206,7 @@ pub(super) async fn follow_partners(host: Host) {
             (
                 partners.standings.values().any(|it| !it.stuck.is_empty()),
                 partners.standings.values().any(|it| it.hangs),
-                (partners.readings.len() < 2 || is_any_absent) && changed_at.elapsed() < ASK_EVERY,
+                (partners.standings.len() < 2 || is_any_absent) && changed_at.elapsed() < ASK_EVERY,
             )
         };
         let probe = || tokio::time::timeout(PROBE_TIMEOUT, archive.history.began());
@@ -252,17 +220,7 @@ pub(super) async fn follow_partners(host: Host) {
         } else {
             ASK_EVERY
         };
-        // After a power cut, mail may flow as soon as the last node is up.
-        let needs_news = async {
-            while archive.latest_time().is_none() {
-                if host.partners(host.hosted()) != asked {
-                    return;
-                }
-                tokio::time::sleep(LOOK_FOR_PARTNERS_EVERY).await;
-            }
-            std::future::pending().await
-        };
-        _ = tokio::time::timeout(pause, needs_news).await;
+        tokio::time::sleep(pause).await;
     }
 }
 
@@ -279,7 +237,6 @@ mod tests {
             Views::from([(database, View { applied, roles })])
         };
         let standing = Standing {
-            clock: UnixMs(0),
             absent: BTreeSet::new(),
             stuck: BTreeSet::new(),
             hangs: false,
@@ -293,17 +250,5 @@ mod tests {
             partners.note_views(start + round * ASK_EVERY, views(active));
             assert_eq!(partners.disagrees(node, database), disagrees);
         }
-    }
-
-    #[test]
-    fn slow_answers_leave_a_wrong_clock_outvoted() {
-        let (mut partners, asked_at) = (Partners::default(), Instant::now());
-        for took in [Duration::ZERO, MAX_ROUND_TRIP] {
-            for node in [1, 2].map(NodeId) {
-                partners.note_clock(node, asked_at, took, UnixMs(0));
-            }
-        }
-        let agreed = partners.agreed_time();
-        assert!(agreed.is_some_and(|it| u128::from(it.0) < READING_LIFETIME.as_millis()));
     }
 }
