@@ -18,7 +18,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 const MAGIC: [u8; 8] = *b"candorlk";
-const VERSION: u16 = 12;
+const VERSION: u16 = 13;
 
 /// The key that every node of a cluster holds.
 #[derive(Clone)]
