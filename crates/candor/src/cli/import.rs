@@ -43,6 +43,9 @@ impl Import {
         if bad > 0 && !self.skip_bad_lines {
             bail!("nothing was imported; mend those lines, or give --skip-bad-lines");
         }
+        if file.entries.is_empty() && bad == 0 {
+            bail!("{name} names no account");
+        }
         if !file.ignored.is_empty() {
             let fields = Vec::from_iter(file.ignored).join(", ");
             complain(format_args!(

@@ -15,6 +15,7 @@ use crate::steps::Steps;
 use crate::{
     Error, Listing, MAX_MESSAGE_BYTES, Mail, Result, Source, SourceFolder, Summary, Survey,
 };
+use crate::{Omission, Omitted};
 
 /// Long enough for a node to restart.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -144,13 +145,15 @@ impl<S: MailService> Account<S> {
         Ok((messages.into_iter().map(summary).collect(), next))
     }
 
-    /// What a Maildir has no place for, in words for the operator.
-    pub async fn left_out_of_exports(&self) -> Result<Vec<String>> {
+    /// What a Maildir has no place for.
+    pub async fn left_out_of_exports(&self) -> Result<Vec<Omission>> {
         let Answer::Scripts(scripts) = self.query(Query::Scripts).await? else {
             return Err(Error::BadAnswer("no scripts"));
         };
         let tell = |name| format!("the Sieve script {name:?}; ManageSieve gives it");
-        Ok(scripts.names.iter().map(tell).collect())
+        Ok(Vec::from_iter(
+            scripts.names.iter().map(|it| Omitted::Content.of(tell(it))),
+        ))
     }
 
     async fn messages(&self, query: Query) -> Result<(Vec<Message>, Option<Uid>)> {
@@ -225,7 +228,9 @@ impl<S: MailService> Source for Account<S> {
         let is_closed = transfer.is_some_and(|it| it.phase != Phase::Whole);
         let unfinished = is_closed.then(|| {
             let name = &folder.name;
-            format!("whatever an unfinished migration has not yet brought to folder {name:?}")
+            Omitted::Content.of(format!(
+                "whatever an unfinished migration has not yet brought to folder {name:?}"
+            ))
         });
         self.listed = Some((folder.id, is_closed));
         let mut messages = self.inventory(folder.id).await?;

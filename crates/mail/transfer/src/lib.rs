@@ -10,6 +10,7 @@ mod error;
 mod guesses;
 pub mod imap;
 pub mod maildir;
+mod omission;
 mod pass;
 mod plan;
 mod pump;
@@ -20,6 +21,7 @@ mod steps;
 pub use account::Account;
 pub use compare::{Comparison, Difference, Strictness, compare};
 pub use error::{Error, Result};
+pub use omission::{Omission, Omitted};
 pub use pass::{Outcome, Pass};
 pub use pump::{Progress, Sink, pump};
 pub use source::{

@@ -16,6 +16,7 @@ use crate::purge::check_not_purged;
 use crate::source::{find, same_flags};
 use crate::steps::{ClosedFolder, Steps};
 use crate::{Account, Error, Listing, Progress, Result, Source, Summary, Survey, compare, pump};
+use crate::{Omission, Omitted};
 
 pub struct Pass<'p> {
     /// Folders that can't catch up are emptied and copied afresh, unless they hold mail of their own.
@@ -37,7 +38,7 @@ pub struct Outcome {
     pub updated: u64,
     pub expunged: u64,
     pub deleted_folders: u64,
-    pub left_out: BTreeSet<String>,
+    pub left_out: BTreeSet<Omission>,
     /// Messages and folders that the source lacks, and that stay because the account is cut over.
     pub kept: u64,
     pub kept_folders: u64,
@@ -111,10 +112,10 @@ impl Pass<'_> {
             if let Some(here) = &folder.here
                 && source_validity(here) != here.folder.uid_validity
             {
-                outcome.left_out.insert(format!(
+                outcome.left_out.insert(Omitted::Identity.of(format!(
                     "the UIDVALIDITY of folder {name:?}, under which apps may know other mail. \
                      They fetch that folder again"
-                ));
+                )));
                 outcome.renumbered.insert(name, here.folder.uid_validity);
             }
         }

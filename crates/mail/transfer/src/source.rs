@@ -6,7 +6,7 @@ use bytes::Bytes;
 use candor_mail::{Flags, InternalDate, ModSeq, SEPARATOR, Uid, UidValidity, Uses};
 use candor_protocol::imap::spelling::is_atom_byte;
 
-use crate::Result;
+use crate::{Omission, Omitted, Result};
 
 /// The most that a node can be set to take. A message is held in memory whole.
 pub const MAX_MESSAGE_BYTES: u64 = 1 << 30;
@@ -31,8 +31,8 @@ pub struct Survey {
     /// Two may have the same name.
     pub folders: Vec<SourceFolder>,
     pub subscriptions: BTreeSet<String>,
-    /// What the source has and Candor does not keep, in words for the operator.
-    pub left_out: BTreeSet<String>,
+    /// What the source has and Candor does not keep.
+    pub left_out: BTreeSet<Omission>,
     pub excluded: Excluded,
     /// Folders that the source may have, with others under them, though they are not listed. In Candor's form.
     pub passed_over: BTreeSet<String>,
@@ -50,10 +50,15 @@ impl Survey {
     pub(crate) fn excludes(&mut self, name: &str, source_name: &str) -> bool {
         let is_excluded = self.excluded.covers(name, source_name);
         if is_excluded {
-            (self.left_out).insert(format!("folder {source_name:?}, as asked"));
-            self.passed_over.insert(name.to_owned());
+            let what = format!("folder {source_name:?}, as asked");
+            self.pass_over(name, Omitted::Unwanted.of(what));
         }
         is_excluded
+    }
+
+    pub(crate) fn pass_over(&mut self, name: &str, omission: Omission) {
+        self.left_out.insert(omission);
+        self.passed_over.insert(name.to_owned());
     }
 
     /// Then its absence does not mean that the source has deleted it, or unsubscribed from it.
@@ -83,7 +88,7 @@ pub struct Listing {
     /// In ascending order of UID.
     pub messages: Vec<Summary>,
     /// As in a [`Survey`].
-    pub left_out: BTreeSet<String>,
+    pub left_out: BTreeSet<Omission>,
     /// If the messages may have further keywords, which the source can't tell.
     pub only_keywords: Option<Vec<String>>,
 }

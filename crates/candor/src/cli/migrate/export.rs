@@ -10,7 +10,7 @@ use candor_transfer::maildir::{MaildirSource, export};
 use candor_transfer::{Progress, Strictness, compare};
 
 use super::remote;
-use super::report::{Report, State, progress_bar, showing};
+use super::report::{Report, progress_bar, showing};
 use crate::cli::client::Client;
 
 #[derive(clap::Args)]
@@ -44,7 +44,7 @@ impl Export {
         let both = showing(&progress_bar(), &progress, work).await?;
         let report = Report::new(self.address.to_string(), Ok(both));
         say(&report);
-        if report.state != State::Identical {
+        if !report.problems.is_empty() {
             bail!(
                 "{} was written, but differs from the account",
                 self.target.display()

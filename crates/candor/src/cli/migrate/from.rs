@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use candor_mail::Address;
 use candor_transfer::imap::{Security, Server};
 use reqwest::Url;
@@ -96,18 +96,21 @@ pub fn parse_list(text: &str) -> anyhow::Result<Vec<Entry>> {
         let mut fields = line.splitn(3, '\t');
         let spelled = fields.next().unwrap_or_default().trim();
         // The line is not quoted, since it may hold a password.
+        // Other separators would make the whole line pass for an address.
         let address: Address = (spelled.parse().ok())
+            .filter(|_| !spelled.contains([',', ';', ':', '|', '"']))
             .with_context(|| format!("line {number} does not start with an address and a tab"))?;
         if !known.insert(address.to_string()) {
             bail!("line {number} names {address} again");
         }
-        let source_user = fields.next().filter(|it| !it.is_empty());
+        let source_user = fields.next().map(str::trim).filter(|it| !it.is_empty());
         entries.push(Entry {
             address,
             source_user: source_user.unwrap_or(spelled).into(),
-            password: fields.next().map(String::from),
+            password: fields.next().filter(|it| !it.is_empty()).map(String::from),
         });
     }
+    ensure!(!entries.is_empty(), "it names no account");
     Ok(entries)
 }
 
@@ -154,7 +157,15 @@ mod tests {
         assert_eq!(paths, ["/m/x.test/ann/%x", "/m//b%d/%x"].map(PathBuf::from));
         assert_eq!(list[1].password.as_deref(), Some(" a\tb"));
         assert!(parse_list("ann@x.test\nANN@x.test").is_err());
-        let error = parse_list("ann secret").unwrap_err();
-        assert!(!format!("{error:#}").contains("secret"));
+        for text in [
+            "ann secret",
+            "ann@x.test,ann,secret",
+            "ann@x.test;;secret",
+            "# secret",
+        ] {
+            assert!(!format!("{:#}", parse_list(text).unwrap_err()).contains("secret"));
+        }
+        let padded = &parse_list("ann@x.test \t ann \t").unwrap()[0];
+        assert_eq!((&padded.source_user[..], &padded.password), ("ann", &None));
     }
 }

@@ -191,14 +191,15 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
 
     let count = |state| states.iter().filter(|&&it| it == state).count();
     let [identical, behind, failed] = [State::Identical, State::Behind, State::Failed].map(count);
+    let [renumbered, incomplete] = [State::Renumbered, State::Incomplete].map(count);
     let (seconds, copied) = (
         started.elapsed().as_secs_f64(),
         ByteSize(bytes).display().si(),
     );
     if !options.json {
         say(format_args!(
-            "identical: {identical}, behind: {behind}, failed: {failed}; \
-             copied {copied} in {seconds:.1} s ({:.1} MB/s)",
+            "identical: {identical}, behind: {behind}, failed: {failed}, incomplete: {incomplete}, \
+             renumbered: {renumbered}; copied {copied} in {seconds:.1} s ({:.1} MB/s)",
             bytes as f64 / 1e6 / seconds
         ));
     }
@@ -207,6 +208,11 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
         bail!(
             "{failed} of {all} accounts failed. A folder that is not whole answers \"try again\" \
              until the same command has been run again"
+        );
+    }
+    if incomplete > 0 {
+        bail!(
+            "{incomplete} of {all} accounts may lack what is named as left out. Keep their source"
         );
     }
     if behind > 0 && options.is_final {

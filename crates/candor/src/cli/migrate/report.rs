@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use candor_transfer::{Comparison, Outcome, Progress};
+use candor_transfer::{Comparison, Omitted, Outcome, Progress};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -14,8 +14,12 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Identical,
+    /// All was copied, but apps know some of it by other names or numbers.
+    Renumbered,
     /// All was copied, but the original has changed since.
     Behind,
+    /// The original has, or may have, something that this pass could not copy.
+    Incomplete,
     #[default]
     Failed,
 }
@@ -55,13 +59,15 @@ impl Report {
                  source lacks were kept. Take it off the list, or --allow-deletions deletes them"
             )
         });
+        let gravest = outcome.left_out.iter().map(|it| it.kind).max();
         Self {
             address,
-            state: match &comparison.differences[..] {
-                _ if kept.is_some() => State::Failed,
-                [] => State::Identical,
-                all if all.iter().all(|it| it.is_newer) => State::Behind,
-                _ => State::Failed,
+            state: match (&comparison.differences[..], gravest) {
+                (all, _) if kept.is_some() || all.iter().any(|it| !it.is_newer) => State::Failed,
+                (_, Some(Omitted::Content)) => State::Incomplete,
+                ([_, ..], _) => State::Behind,
+                ([], Some(Omitted::Identity)) => State::Renumbered,
+                ([], Some(Omitted::Unwanted) | None) => State::Identical,
             },
             copied: outcome.copied,
             copied_bytes: outcome.copied_bytes,
@@ -70,7 +76,7 @@ impl Report {
             deleted_folders: outcome.deleted_folders,
             folders: comparison.folders,
             messages: comparison.messages,
-            left_out: outcome.left_out.into_iter().collect(),
+            left_out: outcome.left_out.into_iter().map(|it| it.what).collect(),
             problems: (kept.into_iter())
                 .chain(comparison.differences.iter().map(ToString::to_string))
                 .collect(),
@@ -98,6 +104,11 @@ impl std::fmt::Display for Report {
         match self.state {
             State::Identical => write!(out, "{address}: identical, {done}")?,
             State::Behind => write!(out, "{address}: behind, as it changed meanwhile; {done}")?,
+            State::Renumbered => write!(
+                out,
+                "{address}: renumbered, so apps fetch some mail again; {done}"
+            )?,
+            State::Incomplete => write!(out, "{address}: INCOMPLETE, {done}")?,
             State::Failed => write!(out, "{address}: FAILED")?,
         }
         (self.problems.iter()).try_for_each(|it| write!(out, "\n  {it}"))?;

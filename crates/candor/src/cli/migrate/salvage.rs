@@ -80,9 +80,10 @@ impl Salvage {
         ));
         (outcome.left_out.iter()).for_each(|it| say(format_args!("left out: {it}")));
         // The mail is out, so no failure here is worth more than a line.
-        let scripts = source.account.left_out_of_exports().await;
-        let scripts = scripts.unwrap_or_else(|_| vec!["any Sieve scripts".into()]);
-        (scripts.iter()).for_each(|it| say(format_args!("left out: {it}")));
+        match source.account.left_out_of_exports().await {
+            Ok(scripts) => (scripts.iter()).for_each(|it| say(format_args!("left out: {it}"))),
+            Err(_) => say("left out: any Sieve scripts"),
+        }
         if source.has_lost_subscriptions {
             say("LOST: the subscriptions");
         }

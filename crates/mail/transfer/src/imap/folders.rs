@@ -8,7 +8,7 @@ use candor_protocol::imap::spelling::{USES, utf7};
 use super::ImapSource;
 use super::response::{Response, Value};
 use crate::source::MAX_NAMES;
-use crate::{Error, Result, SourceFolder, Survey};
+use crate::{Error, Omitted, Result, SourceFolder, Survey};
 
 /// Far longer than a name that Candor takes.
 const MAX_NAME_BYTES: usize = 4096;
@@ -34,13 +34,23 @@ impl ImapSource {
                 continue;
             }
             if let Some(prefix) = prefix_of(&source_name) {
-                (survey.left_out).insert(format!("the shared folders under {prefix:?}"));
+                let what = format!("the shared folders under {prefix:?}");
+                survey.left_out.insert(Omitted::Unwanted.of(what));
                 continue;
             }
             if survey.excludes(&listed.name, &source_name) {
                 continue;
             }
-            let opened = self.examine(&source_name).await;
+            let opened = match self.examine(&source_name).await {
+                Err(refused @ Error::SourceRefused { .. }) if listed.name != INBOX => {
+                    let what = format!(
+                        "folder {source_name:?}, as {refused}. If it is none, --exclude it"
+                    );
+                    survey.pass_over(&listed.name, Omitted::Content.of(what));
+                    continue;
+                }
+                opened => opened,
+            };
             survey.folders.push(SourceFolder {
                 uid_validity: opened.map_err(Error::in_folder(&listed.name))?.uid_validity,
                 name: listed.name,

@@ -12,6 +12,7 @@ use super::login::command;
 use super::response::{Response, Value, number, printable};
 use crate::source::{MAX_LISTED_MESSAGES, find, is_keyword};
 use crate::{Error, Listing, Mail, Result, Summary};
+use crate::{Omission, Omitted};
 
 /// A listing that an expunge has crossed may not add up.
 const LISTING_TRIES: usize = 3;
@@ -188,7 +189,7 @@ impl ImapSource {
     async fn fetch(
         &mut self,
         arguments: &str,
-        left_out: &mut BTreeSet<String>,
+        left_out: &mut BTreeSet<Omission>,
         mut on_fetched: impl FnMut(Fetched) -> Result<()> + Send,
     ) -> Result<()> {
         let from = self.validity.0;
@@ -223,7 +224,7 @@ fn check_count(messages: usize) -> Result<()> {
     }
 }
 
-fn parse_fetched(items: &[Value], left_out: &mut BTreeSet<String>) -> Option<Fetched> {
+fn parse_fetched(items: &[Value], left_out: &mut BTreeSet<Omission>) -> Option<Fetched> {
     let (mut fetched, (pairs, [])) = (Fetched::default(), items.as_chunks()) else {
         return None;
     };
@@ -249,7 +250,7 @@ fn parse_fetched(items: &[Value], left_out: &mut BTreeSet<String>) -> Option<Fet
     Some(fetched)
 }
 
-fn parse_flags(values: &[Value], left_out: &mut BTreeSet<String>) -> Option<Flags> {
+fn parse_flags(values: &[Value], left_out: &mut BTreeSet<Omission>) -> Option<Flags> {
     let mut flags = Flags::default();
     for value in values.iter().filter(|it| !it.is("\\Recent")) {
         let word = value.bytes()?;
@@ -257,7 +258,9 @@ fn parse_flags(values: &[Value], left_out: &mut BTreeSet<String>) -> Option<Flag
             Some((bit, _)) => flags.system |= bit,
             None if is_keyword(word) => flags.keywords.push(str::from_utf8(word).ok()?.into()),
             None if left_out.len() >= MAX_LEFT_OUT => {}
-            None => _ = left_out.insert(format!("the flag {}", printable(word))),
+            None => {
+                _ = left_out.insert(Omitted::Content.of(format!("the flag {}", printable(word))))
+            }
         }
     }
     Some(flags)

@@ -14,6 +14,8 @@ use std::time::{Duration, SystemTime};
 use candor_mail::INBOX;
 
 use super::format::{self, KEYWORDS, Keywords, MAX_KEYWORDS, SUBSCRIPTIONS, UID_LIST, with_crlf};
+use super::index_log::{INDEX_LOG, empty_log};
+use crate::Omitted;
 use crate::compare::{digest, digest_names};
 use crate::pass::check_expunged;
 use crate::pump::{listed_bytes, off_thread};
@@ -68,7 +70,7 @@ async fn write(source: &mut impl Source, root: &Path, progress: &Progress) -> Re
     put(
         root,
         SUBSCRIPTIONS,
-        &format::spell_subscriptions(&survey.subscriptions),
+        format::spell_subscriptions(&survey.subscriptions),
     )?;
     // Dovecot gives new folders a higher UIDVALIDITY than this.
     let highest = survey.folders.iter().map(|it| it.uid_validity.0).max();
@@ -109,7 +111,11 @@ async fn write_folder(
     }
     outcome.copied += (listing.messages.len() - missing.len()) as u64;
     outcome.copied_bytes += listed_bytes(&listing.messages) - listed_bytes(&missing);
-    put(&path, KEYWORDS, &sink.keywords.spell())?;
+    if let Some(highest) = listing.highest_modseq {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        put(&path, INDEX_LOG, empty_log(highest, now.as_secs() as u32))?;
+    }
+    put(&path, KEYWORDS, sink.keywords.spell())?;
     put(&path, UID_LIST, &sink.uid_list)
 }
 
@@ -125,9 +131,9 @@ fn directory_name(name: &str, outcome: &mut Outcome) -> String {
     let starts = name.char_indices().rev().map(|(end, _)| &name[..end]);
     let mut shorter = starts.map(|start| format!("{start}-{:016x}", digest.finish()));
     let short = shorter.find(|it| fits(it)).expect("the digest alone fits");
-    outcome.left_out.insert(format!(
+    outcome.left_out.insert(Omitted::Identity.of(format!(
         "the end of the name {name:?}, which is too long for a Maildir. Its mail is in {short:?}"
-    ));
+    )));
     stored(&short)
 }
 
@@ -146,10 +152,10 @@ fn commonest_keywords(listing: &Listing, folder: &SourceFolder, outcome: &mut Ou
             &folder.name,
             Vec::from_iter(rare.iter().map(|it| &it.1[..])),
         );
-        outcome.left_out.insert(format!(
+        outcome.left_out.insert(Omitted::Content.of(format!(
             "in folder {name:?} the keywords {}, since a Maildir holds {MAX_KEYWORDS}",
             rare.join(" ")
-        ));
+        )));
     }
     Keywords(std::array::from_fn(|index| {
         counts.get(index).map(|it| it.1.clone())
@@ -197,7 +203,7 @@ fn write_message(path: &Path, content: &[u8], unix_seconds: i64) -> io::Result<(
     file.set_modified(date.unwrap_or(SystemTime::UNIX_EPOCH))
 }
 
-fn put(directory: &Path, name: &str, text: &str) -> Result<()> {
+fn put(directory: &Path, name: &str, content: impl AsRef<[u8]>) -> Result<()> {
     let path = directory.join(name);
-    fs::write(&path, text).map_err(Error::file(path))
+    fs::write(&path, content).map_err(Error::file(path))
 }

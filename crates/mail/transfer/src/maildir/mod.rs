@@ -3,6 +3,7 @@
 mod directory;
 mod export;
 mod format;
+mod index_log;
 mod source;
 
 pub use export::export;

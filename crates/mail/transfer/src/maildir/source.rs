@@ -9,6 +9,7 @@ use rustix::fs::{FileType, Stat};
 
 use super::directory::{Directory, kind};
 use super::format::{self, KEYWORDS, Keywords, SUBSCRIPTIONS, UID_LIST, UidList, with_crlf};
+use crate::Omitted;
 use crate::pump::off_thread;
 use crate::source::MAX_NAMES;
 use crate::{Error, Excluded, Listing, Mail, Result, Source, SourceFolder, Summary, Survey};
@@ -132,8 +133,10 @@ fn survey(root: &Directory, excluded: Excluded) -> Result<Survey> {
             });
         } else if names.is_empty() {
             // It may be where a volume should be mounted.
-            (survey.left_out).insert(format!("{place:?}, which has neither cur nor new"));
-            survey.passed_over.insert(name);
+            let what = format!(
+                "{place:?}, which has neither cur nor new. If it is no folder, --exclude it"
+            );
+            survey.pass_over(&name, Omitted::Content.of(what));
         }
     }
     if survey.folders.is_empty() {
@@ -177,9 +180,9 @@ impl Folder {
         let path = self.top.path.display();
         let mut list = self.uid_list()?.unwrap_or_else(|| {
             left_out.extend((!found.is_empty()).then(|| {
-                format!(
+                Omitted::Identity.of(format!(
                     "the UIDs of {path}, which has no {UID_LIST}. Does CONTROL= keep it elsewhere?"
-                )
+                ))
             }));
             UidList {
                 validity: UNOPENED_VALIDITY,
@@ -211,7 +214,8 @@ impl Folder {
                          If CONTROL= keeps that elsewhere, migrate this account over IMAP"
                     )));
                 }
-                left_out.insert(format!("in {path} the keyword {letter}, which has no name"));
+                let what = format!("in {path} the keyword {letter}, which has no name");
+                left_out.insert(Omitted::Content.of(what));
             }
             messages.push(Summary {
                 uid,
@@ -228,9 +232,9 @@ impl Folder {
         messages.sort_by_key(|it| it.uid);
         let only_keywords = keywords.all_if_full();
         if only_keywords.is_some() && !messages.is_empty() {
-            left_out.insert(format!(
+            left_out.insert(Omitted::Content.of(format!(
                 "any keyword of {path} beyond the 26 that its files can name. A pass over IMAP brings them"
-            ));
+            )));
         }
         let listing = Listing {
             uid_validity: list.validity,

@@ -215,24 +215,10 @@ async fn keywords_that_a_maildir_cannot_name_are_reported_and_not_removed() {
         let server = Store::new();
         (0..count).for_each(|it| server.append(INBOX, 0, vec![format!("k{it}")]));
         let (outcome, folders) = server_and_then_files(&server).await;
-        assert_eq!(outcome.left_out.len(), count / 26);
+        let kinds = Vec::from_iter(outcome.left_out.iter().map(|it| it.kind));
+        assert_eq!(kinds, vec![candor_transfer::Omitted::Content; count / 26]);
         assert!((folders[0].1.messages.iter()).all(|it| it.flags.keywords.len() == 1));
     }
-}
-
-// Known issue, expected to fail: Dovecot has the further ones in its index alone.
-#[tokio::test]
-#[should_panic(expected = "they were dropped")]
-async fn keywords_that_a_maildir_cannot_name_are_migrated() {
-    let (server, target) = (Store::new(), Store::new());
-    (0..30).for_each(|it| server.append(INBOX, 0, vec![format!("k{it}")]));
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("Maildir");
-    (export(&mut server.account(), &path, &Progress::default()).await).unwrap();
-    pass(&mut MaildirSource::new(path), &target).await.unwrap();
-    let messages = &target.listings().await[0].1.messages;
-    let has_all = messages.iter().all(|it| it.flags.keywords.len() == 1);
-    assert!(has_all, "they were dropped");
 }
 
 #[tokio::test]
@@ -284,7 +270,12 @@ async fn a_folder_whose_volume_is_away_stays_here() {
     let before = target.listings().await;
     fs::remove_dir_all(maildir.path(".Old/cur")).unwrap();
     let outcome = pass(&mut maildir.source(), &target).await.unwrap();
-    assert!(outcome.left_out.iter().any(|it| it.contains("neither cur")));
+    assert!(
+        outcome
+            .left_out
+            .iter()
+            .any(|it| it.what.contains("neither cur"))
+    );
     fs::remove_dir(maildir.path(".Old")).unwrap();
     symlink(maildir.path("unmounted"), maildir.path(".Old")).unwrap();
     maildir.assert_refused(&target, ".Old").await;

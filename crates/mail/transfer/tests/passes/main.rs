@@ -362,7 +362,7 @@ async fn an_export_reads_back_the_same_and_names_the_keywords_that_do_not_fit() 
     assert!(export_to("first").await.is_err());
     source.append("a", 5, ('A'..='Z').map(String::from).collect());
     let (differences, left_out) = export_to("second").await.unwrap();
-    assert!(differences == 1 && left_out.first().unwrap().contains("keywords Z,"));
+    assert!(differences == 1 && left_out.first().unwrap().what.contains("keywords Z,"));
 }
 
 #[tokio::test]
