@@ -57,7 +57,11 @@ pub fn render(status: &ClusterStatus) -> String {
     notes.extend(status.nodes.iter().filter_map(|it| old_copies(status, it)));
     notes.extend(disks::notes(status));
     notes.extend(super::archive::notes(status));
-    notes.extend((status.coordinator_problem.iter()).map(|problem| format!("Warning: {problem}")));
+    let problems = status
+        .coordinator_problem
+        .iter()
+        .chain(&status.coordinator_warnings);
+    notes.extend(problems.map(|problem| format!("Warning: {problem}")));
     if !notes.is_empty() {
         text += &format!("\n\n{}", notes.join("\n"));
     }

@@ -151,6 +151,7 @@ impl Admin {
             answered_by: host.me(),
             coordinator_reachable: self.coordinator.is_reachable(),
             coordinator_problem: self.coordinator.write_problem(),
+            coordinator_warnings: self.coordinator.warnings(),
             nodes: nodes
                 .iter()
                 .map(|&id| NodeStatus {

@@ -3,7 +3,6 @@
 mod admission;
 mod coordinator;
 mod crowd;
-mod destination;
 mod first_racks;
 mod layout;
 mod links;

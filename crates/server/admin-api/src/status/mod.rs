@@ -25,6 +25,9 @@ pub struct ClusterStatus {
     pub coordinator_reachable: bool,
     /// If it answers reads but takes no writes: why, and what to do.
     pub coordinator_problem: Option<String>,
+    /// What needs an operator although the coordinator works.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub coordinator_warnings: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub databases: Vec<DatabaseStatus>,
     #[serde(skip_serializing_if = "Option::is_none")]

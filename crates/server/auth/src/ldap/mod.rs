@@ -10,11 +10,13 @@ mod wire;
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use candor_dial::Destination;
 use parking_lot::Mutex;
 use reqwest::Url;
 use rustls::ClientConfig;
@@ -33,7 +35,7 @@ const MAX_CONNECTIONS: usize = 32;
 /// For connecting to one server and all that a login asks of it.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this a new connection is tried too.
-const REUSE_PATIENCE: Duration = Duration::from_secs(1);
+const REUSE_HEAD_START: Duration = Duration::from_secs(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A firewall may have forgotten an older one, and using it would take the whole timeout.
 const MAX_IDLE: Duration = Duration::from_secs(60);
@@ -82,7 +84,7 @@ type Connection = wire::Connection<Box<dyn Stream>>;
 
 struct Server {
     name: ServerName<'static>,
-    port: u16,
+    destination: Destination,
     starts_with_tls: bool,
     /// With when each was last used.
     idle: Mutex<Vec<(Connection, Instant)>>,
@@ -161,10 +163,10 @@ impl Server {
                 "ldaps" => (true, 636),
                 _ => return None,
             };
-            let host = url.host_str()?.trim_matches(['[', ']']);
+            let (host, port) = (url.host_str()?, url.port().unwrap_or(usual_port));
             Some(Self {
-                name: host.to_owned().try_into().ok()?,
-                port: url.port().unwrap_or(usual_port),
+                name: host.trim_matches(['[', ']']).to_owned().try_into().ok()?,
+                destination: Destination::new(format!("{host}:{port}")),
                 starts_with_tls,
                 idle: Mutex::default(),
             })
@@ -295,7 +297,7 @@ impl Directory {
             return self.connect(server).await;
         };
         let mut reuse = Box::pin(async { self.bind_for_search(&mut idle).await.map(|()| idle) });
-        match timeout(REUSE_PATIENCE, &mut reuse).await {
+        match timeout(REUSE_HEAD_START, &mut reuse).await {
             Ok(Ok(reused)) => Ok(reused),
             Ok(Err(_)) => self.connect(server).await,
             Err(_) => tokio::select! {
@@ -307,7 +309,12 @@ impl Directory {
     }
 
     async fn connect(&self, server: &Server) -> io::Result<Connection> {
-        let mut socket = TcpStream::connect((&*server.name.to_str(), server.port)).await?;
+        let attempt = |address| self.connect_at(server, address);
+        server.destination.first_success(attempt).await
+    }
+
+    async fn connect_at(&self, server: &Server, address: SocketAddr) -> io::Result<Connection> {
+        let mut socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let stream: Box<dyn Stream> = if self.settings.cleartext && !server.starts_with_tls {
             Box::new(socket)

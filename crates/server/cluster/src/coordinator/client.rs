@@ -16,6 +16,7 @@ use super::backend::{Backend, Entry, HEARTBEAT, Swap, Transaction, Values};
 use super::health::{Access, Health};
 use super::records::{Commits, Keys, Record};
 use super::restores::Sighting;
+use super::upkeep::Warnings;
 use super::{CoordinatorAddress, CoordinatorError, Orders};
 use crate::Layout;
 
@@ -35,6 +36,7 @@ struct Shared {
     layout: Layout,
     keys: Keys,
     health: Mutex<Health>,
+    warnings: Mutex<Warnings>,
     sighting: Mutex<Option<Sighting>>,
     watch_began: watch::Sender<()>,
     orders: watch::Sender<Orders>,
@@ -48,6 +50,7 @@ impl Coordinator {
             keys: Keys::new(&layout),
             layout,
             health: Mutex::default(),
+            warnings: Mutex::default(),
             sighting: Mutex::default(),
             watch_began: watch::Sender::new(()),
             orders: watch::Sender::default(),
@@ -263,6 +266,10 @@ impl Coordinator {
     /// If it answers reads but takes no writes: why, and what to do.
     pub fn write_problem(&self) -> Option<String> {
         self.0.health.lock().write_problem()
+    }
+
+    pub(super) fn upkeep_warnings(&self) -> &Mutex<Warnings> {
+        &self.0.warnings
     }
 
     pub(super) fn backend(&self) -> &Backend {

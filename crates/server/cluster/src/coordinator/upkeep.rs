@@ -1,4 +1,4 @@
-//! Standing work on etcd: noticing that it is full, and keeping it from filling.
+//! Standing work on etcd: noticing that it is full or has a stray server, and keeping it from filling.
 
 use std::time::Duration;
 
@@ -6,21 +6,55 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::backend::{Backend, Swap, Transaction};
 use super::client::PATIENCE;
+use super::etcd::{self, Compaction};
 use super::records::ROOT;
 use super::{Coordinator, CoordinatorError};
 
 const TRY_WRITING_EVERY: Duration = Duration::from_secs(3);
+const LOOK_FOR_STRAYS_EVERY: Duration = Duration::from_secs(5);
+/// Early, so that an operator who has just set etcd up sees any warning.
+const FIRST_COMPACTION_AFTER: Duration = Duration::from_secs(10);
 const COMPACT_EVERY: Duration = Duration::from_secs(300);
 /// A few megabytes. A list is read within a second of its revision, and 150 nodes take minutes to
 /// write this many.
 const KEPT_REVISIONS: i64 = 10_000;
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Half of etcd's default quota. An operator who compacts keeps it far below this.
+const UNCOMPACTED_ALARM_BYTES: u64 = 1 << 30;
+
+/// What needs an operator, although etcd still works.
+#[derive(Default)]
+pub(super) struct Warnings {
+    strays: Vec<String>,
+    filling: Option<String>,
+}
 
 impl Coordinator {
+    /// For the status. Each says what to do.
+    pub fn warnings(&self) -> Vec<String> {
+        let Warnings { strays, filling } = &*self.upkeep_warnings().lock();
+        strays.iter().chain(filling).cloned().collect()
+    }
+
     /// Never ends, unless this is the built-in coordinator, which has no history and no quota.
     pub async fn keep_up(self) {
-        if matches!(self.backend(), Backend::Etcd(_)) {
-            tokio::join!(self.keep_trying_writes(), self.keep_compacting());
+        if let Backend::Etcd(client) = self.backend() {
+            tokio::join!(
+                self.keep_trying_writes(),
+                self.keep_compacting(),
+                self.keep_looking_for_strays(client)
+            );
+        }
+    }
+
+    async fn keep_looking_for_strays(&self, client: &etcd::Client) {
+        loop {
+            let found = client.find_strays().await;
+            let known = std::mem::replace(&mut self.upkeep_warnings().lock().strays, found.clone());
+            for stray in found.iter().filter(|it| !known.contains(it)) {
+                tracing::warn!("{stray}");
+            }
+            sleep(LOOK_FOR_STRAYS_EVERY).await;
         }
     }
 
@@ -48,25 +82,37 @@ impl Coordinator {
     }
 
     async fn keep_compacting(&self) {
-        let mut has_warned = false;
+        let mut last_reason = None;
+        sleep(FIRST_COMPACTION_AFTER).await;
         loop {
-            sleep(COMPACT_EVERY).await;
-            match self.compact(KEPT_REVISIONS).await {
-                Ok(false) if !std::mem::replace(&mut has_warned, true) => tracing::warn!(
-                    "etcd holds keys that are not Candor's, so Candor does not compact it. Make sure \
-                     that it runs with --auto-compaction-retention, or it will fill up"
-                ),
-                Ok(_) => {}
-                Err(error) => tracing::debug!(%error, "cannot compact etcd"),
+            match self.try_compaction(KEPT_REVISIONS).await {
+                Ok(Compaction::Done) => self.upkeep_warnings().lock().filling = None,
+                Ok(Compaction::LeftToOperator { reason, etcd_bytes }) => {
+                    let advice = format!(
+                        "Candor does not compact etcd, since {reason}. Make sure that it runs \
+                         with --auto-compaction-retention, or it will fill up and failovers will stop."
+                    );
+                    if last_reason.replace(reason) != Some(reason) {
+                        tracing::warn!("{advice}");
+                    }
+                    self.upkeep_warnings().lock().filling = (etcd_bytes >= UNCOMPACTED_ALARM_BYTES)
+                        .then(|| format!("etcd has grown to {} MiB. {advice}", etcd_bytes >> 20));
+                }
+                Err(error) => tracing::warn!(%error, "cannot compact etcd; trying again later"),
             }
+            sleep(COMPACT_EVERY).await;
         }
     }
 
     /// Drops the old values of all but the latest revisions. Returns false, and does nothing, if
-    /// others use this etcd too.
+    /// others may use this etcd too.
     pub async fn compact(&self, kept_revisions: i64) -> Result<bool, CoordinatorError> {
+        Ok(self.try_compaction(kept_revisions).await? == Compaction::Done)
+    }
+
+    async fn try_compaction(&self, kept_revisions: i64) -> Result<Compaction, CoordinatorError> {
         let Backend::Etcd(client) = self.backend() else {
-            return Ok(true);
+            return Ok(Compaction::Done);
         };
         let outcome = timeout(COMPACTION_TIMEOUT, client.compact(ROOT, kept_revisions)).await;
         outcome.map_err(CoordinatorError::unavailable)?

@@ -106,11 +106,11 @@ impl Peer {
 mod tests {
     use std::net::SocketAddr;
 
+    use candor_dial::Destination;
     use candor_replica::FolderId;
     use tokio::io::duplex;
 
     use super::*;
-    use crate::destination::Destination;
     use crate::{NodeRecord, Process};
 
     const NODE: NodeId = NodeId(1);

@@ -23,13 +23,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use candor_dial::Destination;
 use candor_replica::{NodeId, PacketCounts};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 use crate::admission::{Credential, Roster};
-use crate::destination::Destination;
 pub use framing::{MAX_FRAME_BYTES, Parts};
 pub use handshake::Secret;
 use handshake::{Identity, RunId};

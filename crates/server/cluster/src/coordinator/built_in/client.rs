@@ -2,6 +2,7 @@
 
 use std::io;
 
+use candor_dial::Destination;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -9,7 +10,6 @@ use super::wire::{Connection, Request};
 use crate::Secret;
 use crate::coordinator::CoordinatorError;
 use crate::coordinator::backend::{Entry, Transaction, Values};
-use crate::destination::Destination;
 
 const MAX_CONNECTIONS: usize = 32;
 

@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use candor_dial::Destination;
 use candor_replica::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,6 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::coordinator::backend::Transaction;
-use crate::destination::Destination;
 use crate::links::framing::{FrameReader, write_frames};
 use crate::links::handshake::{self, HandshakeError, Identity, Purpose, RunId};
 use crate::{MAX_FRAME_BYTES, Secret};

@@ -2,7 +2,7 @@
 //!
 //! By default etcd keeps every old value until its quota is used up, and each node rewrites its
 //! commit notes every few seconds. We never read an old value. But compaction drops those of every
-//! key, so it is left to the operator if anything else uses this etcd.
+//! key, so it is left to the operator if anything else uses this etcd, or if roles hide the rest.
 
 use tonic::{Code, Status};
 
@@ -12,9 +12,32 @@ use super::rpc::Connection;
 /// As a key, the lowest. As the end of a range, beyond the highest.
 const UNBOUNDED: [u8; 1] = [0];
 
-/// Drops all but the latest revisions. Returns false, and does nothing, if etcd has a key outside
-/// `prefix`, which ends in a slash.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Compaction {
+    Done,
+    LeftToOperator {
+        reason: &'static str,
+        etcd_bytes: u64,
+    },
+}
+
+/// Drops all but the latest revisions, if etcd has no key outside `prefix`, which ends in a slash.
 pub(super) async fn compact(
+    mut connection: Connection,
+    prefix: &str,
+    kept_revisions: i64,
+) -> Result<Compaction, Status> {
+    let reason = match compact_if_alone(connection.clone(), prefix, kept_revisions).await {
+        Ok(true) => return Ok(Compaction::Done),
+        Ok(false) => "it holds keys that are not Candor's",
+        Err(status) if status.code() == Code::PermissionDenied => "its roles do not allow that",
+        Err(status) => return Err(status),
+    };
+    let etcd_bytes = connection.status().await?.db_size;
+    Ok(Compaction::LeftToOperator { reason, etcd_bytes })
+}
+
+async fn compact_if_alone(
     mut connection: Connection,
     prefix: &str,
     kept_revisions: i64,

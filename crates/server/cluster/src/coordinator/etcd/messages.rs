@@ -12,6 +12,10 @@ pub const FILTER_OUT_DELETES: i32 = 1;
 
 #[derive(Clone, Message)]
 pub struct ResponseHeader {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -153,6 +157,9 @@ pub struct StatusRequest {}
 pub struct StatusResponse {
     #[prost(message, required, tag = "1")]
     pub header: ResponseHeader,
+    /// The size of its database file, which counts against the quota.
+    #[prost(uint64, tag = "3")]
+    pub db_size: u64,
     /// The last entry that this member knows to be committed.
     #[prost(uint64, tag = "5")]
     pub raft_index: u64,

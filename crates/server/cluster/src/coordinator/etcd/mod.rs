@@ -2,9 +2,12 @@
 
 mod client;
 mod compaction;
+mod endpoints;
 mod messages;
 mod rpc;
+mod vote;
 mod watch;
 
 pub use client::Client;
+pub use compaction::Compaction;
 pub use watch::Watch;

@@ -2,12 +2,15 @@
 
 use std::error::Error;
 use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use candor_tls::{Connector, TlsStream};
 use hyper_util::rt::TokioIo;
 use prost::Message;
 use tokio::net::TcpStream;
-use tokio::sync::mpsc;
+use tokio::sync::{OnceCell, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
@@ -19,26 +22,64 @@ use super::messages::{
     CompactionRequest, CompactionResponse, RangeRequest, RangeResponse, StatusRequest,
     StatusResponse, TxnRequest, TxnResponse, WatchRequest, WatchResponse,
 };
+use super::vote::{ClusterId, Identity};
 use crate::coordinator::backend::MAX_MESSAGE_BYTES;
-use crate::destination::Destination;
 
+const STATUS_PATH: &str = "/etcdserverpb.Maintenance/Status";
+/// The revision of an etcd that was never written to.
+const FIRST_REVISION: i64 = 1;
+
+/// One TCP connection. It is never made again, since another server may have taken the address.
 #[derive(Clone)]
-pub struct Connection(Grpc<Channel>);
+pub struct Connection {
+    grpc: Grpc<Channel>,
+    /// How often tonic has asked for a socket. It gets only the first.
+    dials: Arc<AtomicU32>,
+    identity: Arc<OnceCell<Identity>>,
+}
 
 impl Connection {
     /// It connects on first use.
-    pub fn new(endpoint: &Endpoint, address: Destination, tls: Option<Connector>) -> Self {
+    pub fn new(endpoint: &Endpoint, address: SocketAddr, tls: Option<Connector>) -> Self {
+        let dials = Arc::new(AtomicU32::new(0));
+        let counter = dials.clone();
+        let dial = move || connect_once(address, counter.clone());
         let channel = match tls {
             // tonic's own TLS would neither reload certificates nor leave the wall clock out.
             Some(tls) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| {
-                connect_with_tls(address.clone(), tls.clone(), uri)
+                connect_with_tls(dial(), tls.clone(), uri)
             })),
             None => endpoint.connect_with_connector_lazy(tower::service_fn(move |_| {
-                let address = address.clone();
-                async move { connect(address).await.map(TokioIo::new) }
+                let socket = dial();
+                async move { socket.await.map(TokioIo::new) }
             })),
         };
-        Self(Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        Self {
+            grpc: Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES),
+            dials,
+            identity: Arc::default(),
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.dials.load(Ordering::Relaxed) > 1
+    }
+
+    /// Asks only the first time.
+    pub async fn identity(&self) -> Result<Identity, Status> {
+        let ask = async || self.clone().identify().await;
+        self.identity.get_or_try_init(ask).await.copied()
+    }
+
+    /// A member answers this without a leader too.
+    pub async fn identify(&mut self) -> Result<Identity, Status> {
+        let request = Request::new(StatusRequest {});
+        let StatusResponse { header, .. } = self.send(STATUS_PATH, request).await?;
+        Ok(Identity {
+            cluster: ClusterId(header.cluster_id),
+            member: header.member_id,
+            is_empty: header.revision <= FIRST_REVISION,
+        })
     }
 
     pub async fn range(&mut self, range: RangeRequest) -> Result<RangeResponse, Status> {
@@ -50,7 +91,7 @@ impl Connection {
     }
 
     pub async fn status(&mut self) -> Result<StatusResponse, Status> {
-        (self.unary("/etcdserverpb.Maintenance/Status", StatusRequest {})).await
+        self.unary(STATUS_PATH, StatusRequest {}).await
     }
 
     pub async fn compact(&mut self, revision: i64) -> Result<CompactionResponse, Status> {
@@ -65,7 +106,7 @@ impl Connection {
         self.ready().await?;
         let path = "/etcdserverpb.Watch/Watch".parse().expect("a valid path");
         let request = needing_leader(ReceiverStream::new(requests));
-        let response = self.0.streaming(request, path, ProstCodec::default());
+        let response = self.grpc.streaming(request, path, ProstCodec::default());
         Ok(response.await?.into_inner())
     }
 
@@ -74,34 +115,43 @@ impl Connection {
         path: &'static str,
         message: Sent,
     ) -> Result<Received, Status> {
+        self.send(path, needing_leader(message)).await
+    }
+
+    async fn send<Sent: Message + 'static, Received: Message + Default + 'static>(
+        &mut self,
+        path: &'static str,
+        request: Request<Sent>,
+    ) -> Result<Received, Status> {
         self.ready().await?;
-        let (request, path) = (needing_leader(message), path.parse().expect("a valid path"));
-        let response = self.0.unary(request, path, ProstCodec::default());
+        let path = path.parse().expect("a valid path");
+        let response = self.grpc.unary(request, path, ProstCodec::default());
         Ok(response.await?.into_inner())
     }
 
     async fn ready(&mut self) -> Result<(), Status> {
-        let ready = self.0.ready().await;
+        let ready = self.grpc.ready().await;
         ready.map_err(|error| Status::from_error(error.into()))
     }
 }
 
-async fn connect(address: Destination) -> io::Result<TcpStream> {
-    let stream = address.connect().await?;
+async fn connect_once(address: SocketAddr, dials: Arc<AtomicU32>) -> io::Result<TcpStream> {
+    if dials.fetch_add(1, Ordering::Relaxed) > 0 {
+        return Err(io::Error::other("the connection has ended"));
+    }
+    let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     Ok(stream)
 }
 
 async fn connect_with_tls(
-    address: Destination,
+    socket: impl Future<Output = io::Result<TcpStream>>,
     tls: Connector,
     uri: Uri,
 ) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
     let host = uri.host().ok_or(io::ErrorKind::InvalidInput)?;
     let host = host.trim_matches(['[', ']']);
-    tls.connect(host, connect(address).await?)
-        .await
-        .map(TokioIo::new)
+    tls.connect(host, socket.await?).await.map(TokioIo::new)
 }
 
 /// A member that is cut off from its leader then refuses at once, where it would have hung.

@@ -4,19 +4,25 @@
 //! other order would hide a restore between the two: etcd lets a watch wait for a revision that
 //! is still to come.
 
+use std::sync::Arc;
+
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::{Status, Streaming};
 
+use super::endpoints::Endpoints;
 use super::messages::{
     FILTER_OUT_DELETES, KeyValue, RangeRequest, WatchCreateRequest, WatchRequest, WatchResponse,
 };
 use super::rpc::{Connection, explain};
+use super::vote::ClusterId;
 use crate::coordinator::CoordinatorError;
 use crate::coordinator::backend::{Entry, HEARTBEAT, PAGE_ENTRIES};
 
 pub struct Watch {
     connection: Connection,
+    endpoints: Arc<Endpoints>,
+    cluster: ClusterId,
     responses: Streaming<WatchResponse>,
     /// Keeps our half of the stream open.
     _requests: mpsc::Sender<WatchRequest>,
@@ -27,7 +33,11 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub(super) async fn open(mut connection: Connection, prefix: Vec<u8>) -> Result<Self, Status> {
+    pub(super) async fn open(
+        mut connection: Connection,
+        endpoints: Arc<Endpoints>,
+        prefix: Vec<u8>,
+    ) -> Result<Self, Status> {
         let mut range_end = prefix.clone();
         *range_end.last_mut().expect("a prefix ends in a slash") += 1;
         let create = WatchCreateRequest {
@@ -39,9 +49,12 @@ impl Watch {
         let queued = requests.try_send(WatchRequest { create });
         queued.expect("a new queue has room");
         let mut responses = connection.watch(queue).await?;
-        let revision = unbroken(responses.message().await?)?.header.revision;
+        let header = unbroken(responses.message().await?)?.header;
+        let revision = header.revision;
         Ok(Self {
             connection,
+            endpoints,
+            cluster: ClusterId(header.cluster_id),
             responses,
             _requests: requests,
             unlisted: Some(RangeRequest {
@@ -62,6 +75,11 @@ impl Watch {
             None => self.follow().await,
         };
         let found = found.map_err(|status| CoordinatorError::Unavailable(explain(&status)))?;
+        if self.endpoints.is_outvoted(self.cluster) {
+            return Err(CoordinatorError::unavailable(
+                "most of its servers are in another cluster",
+            ));
+        }
         let entries = found.into_iter().filter_map(|KeyValue { key, value }| {
             let key = String::from_utf8(key).ok()?;
             Some(Entry { key, value })

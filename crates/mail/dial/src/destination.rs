@@ -12,8 +12,12 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
+use crate::Race;
+
 /// Between the end of one look-up and the start of the next.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(250);
+/// However many addresses are silent, all have been tried by then.
+const TRY_ALL_WITHIN: Duration = Duration::from_millis(500);
 
 type Resolve = fn(&str) -> io::Result<Vec<SocketAddr>>;
 
@@ -28,6 +32,7 @@ struct Shared {
     found: watch::Sender<Option<Result<Vec<SocketAddr>, String>>>,
     /// When the next look-up may start. `None` while one runs.
     next_lookup: Mutex<Option<Instant>>,
+    race: Race,
 }
 
 impl Destination {
@@ -41,6 +46,7 @@ impl Destination {
             resolve,
             found: watch::Sender::new(None),
             next_lookup: Mutex::new(Some(Instant::now())),
+            race: Race::default(),
         }))
     }
 
@@ -50,12 +56,32 @@ impl Destination {
 
     /// Cancelling loses nothing.
     pub async fn connect(&self) -> io::Result<TcpStream> {
-        TcpStream::connect(&self.addresses().await?[..]).await
+        self.first_success(TcpStream::connect).await
+    }
+
+    /// Tries `attempt` on each address, so that a server which connects and then hangs is passed too.
+    pub async fn first_success<T, Attempt>(
+        &self,
+        attempt: impl Fn(SocketAddr) -> Attempt,
+    ) -> io::Result<T>
+    where
+        Attempt: Future<Output = io::Result<T>>,
+    {
+        let addresses = self.addresses().await?;
+        let outcome = self.0.race.run(&addresses, TRY_ALL_WITHIN, attempt).await;
+        outcome.map_err(|mut failures| {
+            (failures.pop()).unwrap_or_else(|| io::Error::other("the name has no address"))
+        })
+    }
+
+    /// From the last look-up that worked. It starts none.
+    pub fn known_addresses(&self) -> Option<Vec<SocketAddr>> {
+        self.0.found.borrow().clone()?.ok()
     }
 
     /// Waits only for the very first look-up. Each call also starts a new one, so a host that has
     /// moved is found by a later dial.
-    async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+    pub async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
         if let Ok(address) = self.name().parse() {
             return Ok(vec![address]);
         }
@@ -68,7 +94,10 @@ impl Destination {
 
     /// A look-up blocks, and cannot be cancelled. So it gets a thread of its own, not one of the
     /// runtime's pool, and there is at most one for each destination.
-    fn start_lookup(&self) -> io::Result<()> {
+    pub fn start_lookup(&self) -> io::Result<()> {
+        if self.name().parse::<SocketAddr>().is_ok() {
+            return Ok(());
+        }
         let mut next_lookup = self.0.next_lookup.lock();
         if next_lookup.is_some_and(|at| Instant::now() >= at) {
             let shared = self.0.clone();
@@ -123,6 +152,19 @@ mod tests {
         assert_eq!(LOOKUPS.load(SeqCst), 1);
         ANSWER.store(7, SeqCst);
         assert_eq!(destination.addresses().await.unwrap()[0].port(), 7);
+    }
+
+    #[tokio::test]
+    async fn a_silent_first_address_is_passed() {
+        let destination = Destination::with_resolver("two:1".into(), |_| {
+            Ok(vec![([127, 0, 0, 1], 1).into(), ([127, 0, 0, 1], 2).into()])
+        });
+        let second_only = destination.first_success(async |address| match address.port() {
+            1 => std::future::pending().await,
+            port => Ok(port),
+        });
+        let reached = timeout(Duration::from_secs(30), second_only).await;
+        assert_eq!(reached.unwrap().unwrap(), 2);
     }
 
     #[tokio::test]

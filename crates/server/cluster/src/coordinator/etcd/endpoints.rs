@@ -1,0 +1,291 @@
+//! The servers behind the configured URLs, and which etcd cluster among them is used.
+//!
+//! A URL may stand for several addresses, and an address may lead to a stray cluster, such as a
+//! replaced member that was started before `member add`. So a connection carries no request until
+//! it has named its cluster, and that cluster has won the vote in `vote.rs`.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use candor_dial::{Destination, Race};
+use candor_tls::Connector;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use tonic::Status;
+use tonic::transport::Endpoint;
+
+use super::rpc::{Connection, explain};
+use super::vote::{self, ClusterId, Identity};
+use crate::coordinator::CoordinatorError;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// However many servers hang, all URLs have been tried by then.
+const TRY_ALL_URLS_WITHIN: Duration = Duration::from_millis(750);
+const TRY_ALL_ADDRESSES_WITHIN: Duration = Duration::from_millis(500);
+/// How long a vote waits for servers that could still change it.
+const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Endpoints {
+    urls: Vec<Arc<Url>>,
+    race: Race,
+    chosen: Mutex<Option<ClusterId>>,
+}
+
+struct Url {
+    endpoint: Endpoint,
+    name: Destination,
+    tls: Option<Connector>,
+    /// One for each address of the name. Empty until that has been looked up.
+    servers: Mutex<Vec<Arc<Server>>>,
+    race: Race,
+}
+
+struct Server {
+    address: SocketAddr,
+    connection: Mutex<Option<Connection>>,
+    /// Its last answer, which keeps its vote while it is silent.
+    identity: Mutex<Option<Identity>>,
+}
+
+/// Whether a call shares a server's connection or gets one to itself.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sharing {
+    Shared,
+    Exclusive,
+}
+
+impl Url {
+    fn new(url: String, tls: Option<Connector>) -> Result<Self, CoordinatorError> {
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let endpoint = Endpoint::from_shared(url.clone()).ok().filter(|endpoint| {
+            let uri = endpoint.uri();
+            uri.scheme_str() == Some(scheme) && uri.port().is_some()
+        });
+        let endpoint = endpoint.ok_or_else(|| CoordinatorError::BadAddress {
+            address: url,
+            reason: format!("an etcd URL looks like {scheme}://host:2379"),
+        })?;
+        let (host, port) =
+            (endpoint.uri().host().zip(endpoint.uri().port_u16())).expect("it has a port");
+        Ok(Self {
+            name: Destination::new(format!("{host}:{port}")),
+            endpoint: endpoint.connect_timeout(CONNECT_TIMEOUT),
+            tls,
+            servers: Mutex::default(),
+            race: Race::default(),
+        })
+    }
+
+    /// Looks the name up only the first time. [`Self::connect`] keeps the addresses fresh.
+    async fn servers(&self) -> std::io::Result<Vec<Arc<Server>>> {
+        let addresses = match self.name.known_addresses() {
+            Some(known) => known,
+            None => self.name.addresses().await?,
+        };
+        let mut servers = self.servers.lock();
+        servers.retain(|server| addresses.contains(&server.address));
+        for address in addresses {
+            if servers.iter().all(|server| server.address != address) {
+                servers.push(Arc::new(Server {
+                    address,
+                    connection: Mutex::default(),
+                    identity: Mutex::default(),
+                }));
+            }
+        }
+        Ok(servers.clone())
+    }
+
+    fn connect(&self, server: &Server, sharing: Sharing) -> Connection {
+        let fresh = || {
+            // If it cannot start, the old addresses stay.
+            _ = self.name.start_lookup();
+            Connection::new(&self.endpoint, server.address, self.tls.clone())
+        };
+        if sharing == Sharing::Exclusive {
+            return fresh();
+        }
+        let mut shared = server.connection.lock();
+        shared.take_if(|it| it.has_ended());
+        shared.get_or_insert_with(fresh).clone()
+    }
+
+    /// A shared connection is found closed only by using it. Then a new one is tried at once.
+    async fn ask<T, Call>(
+        &self,
+        server: &Server,
+        sharing: Sharing,
+        call: impl Fn(Connection) -> Call,
+    ) -> Result<T, Status>
+    where
+        Call: Future<Output = Result<T, Status>>,
+    {
+        let connection = self.connect(server, sharing);
+        match call(connection.clone()).await {
+            Err(_) if connection.has_ended() => call(self.connect(server, sharing)).await,
+            outcome => outcome,
+        }
+    }
+}
+
+impl Endpoints {
+    pub fn new(urls: Vec<String>, tls: Option<Connector>) -> Result<Self, CoordinatorError> {
+        if urls.is_empty() {
+            return Err(CoordinatorError::BadAddress {
+                address: String::new(),
+                reason: "it lists no etcd URL".into(),
+            });
+        }
+        let url = |url| Url::new(url, tls.clone()).map(Arc::new);
+        Ok(Self {
+            urls: urls.into_iter().map(url).collect::<Result<_, _>>()?,
+            race: Race::default(),
+            chosen: Mutex::default(),
+        })
+    }
+
+    /// Makes the call on servers of the chosen cluster, moving on when one fails or is slow.
+    pub async fn first_answer<T, Call>(
+        &self,
+        sharing: Sharing,
+        call: impl Fn(Connection) -> Call,
+    ) -> Result<T, CoordinatorError>
+    where
+        Call: Future<Output = Result<T, Status>>,
+    {
+        let call = &call;
+        let ask_server = |url: Arc<Url>, server: Arc<Server>| async move {
+            let server = &*server;
+            let admitted = |connection| async move {
+                self.admit(server, &connection).await?;
+                call(connection).await
+            };
+            let outcome = url.ask(server, sharing, admitted).await;
+            outcome.map_err(|status| explain(&status))
+        };
+        let ask_url = |url: Arc<Url>| async move {
+            let failure = |why: String| format!("etcd at {}: {why}", url.endpoint.uri());
+            let servers = (url.servers().await).map_err(|why| failure(why.to_string()))?;
+            let ask = |server| ask_server(url.clone(), server);
+            let outcome = url.race.run(&servers, TRY_ALL_ADDRESSES_WITHIN, ask).await;
+            outcome.map_err(|causes| failure(causes.join(", ")))
+        };
+        let outcome = self.race.run(&self.urls, TRY_ALL_URLS_WITHIN, ask_url);
+        (outcome.await).map_err(|failures| CoordinatorError::Unavailable(failures.join("; ")))
+    }
+
+    async fn admit(&self, server: &Server, connection: &Connection) -> Result<(), Status> {
+        if self.identities().len() == 1 {
+            return Ok(());
+        }
+        let identity = connection.identity().await?;
+        *server.identity.lock() = Some(identity);
+        if !self.is_chosen(identity.cluster) {
+            self.hold_vote(Vote::UntilMajority).await;
+        }
+        match self.is_chosen(identity.cluster) {
+            true => Ok(()),
+            false => Err(Status::failed_precondition(format!(
+                "{} is ignored, since too few of the servers are in its etcd cluster {}; \
+                 if that is the right one, list only its URLs",
+                server.address, identity.cluster
+            ))),
+        }
+    }
+
+    fn is_chosen(&self, cluster: ClusterId) -> bool {
+        *self.chosen.lock() == Some(cluster)
+    }
+
+    /// One server alone needs no vote.
+    pub fn is_outvoted(&self, cluster: ClusterId) -> bool {
+        !self.is_chosen(cluster) && self.identities().len() > 1
+    }
+
+    /// Asks every server for its cluster, so that a stray is reported before a call needs it.
+    pub async fn survey(&self) {
+        for url in &self.urls {
+            _ = url.name.start_lookup();
+        }
+        if self.identities().len() > 1 {
+            self.hold_vote(Vote::UntilAllAnswer).await;
+        }
+    }
+
+    async fn hold_vote(&self, until: Vote) {
+        let answered = tokio::sync::Notify::new();
+        let ask_server = async |url: &Url, server: &Server| {
+            let identify = |mut connection: Connection| async move { connection.identify().await };
+            if let Ok(identity) = url.ask(server, Sharing::Shared, identify).await {
+                *server.identity.lock() = Some(identity);
+                answered.notify_one();
+            }
+        };
+        let ask_all = join_all(self.urls.iter().map(|url| async {
+            let servers = url.servers().await.unwrap_or_default();
+            join_all(servers.iter().map(|server| ask_server(url, server))).await;
+        }));
+        let majority = async {
+            answered.notified().await;
+            while !vote::has_majority(&self.identities()) {
+                answered.notified().await;
+            }
+        };
+        tokio::select! {
+            _ = timeout(VOTE_TIMEOUT, ask_all) => {}
+            () = majority, if until == Vote::UntilMajority => {}
+        }
+        let mut chosen = self.chosen.lock();
+        *chosen = vote::winner(&self.identities(), *chosen);
+    }
+
+    /// One entry for each server, and for each URL whose addresses are unknown.
+    fn identities(&self) -> Vec<Option<Identity>> {
+        let mut identities = Vec::new();
+        for url in &self.urls {
+            let servers = url.servers.lock();
+            identities.extend(servers.iter().map(|server| *server.identity.lock()));
+            identities.extend(servers.is_empty().then_some(None));
+        }
+        identities
+    }
+
+    /// For the operator: each server that last answered for another cluster than the chosen one.
+    pub fn strays(&self) -> Vec<String> {
+        let Some(chosen) = *self.chosen.lock() else {
+            return Vec::new();
+        };
+        let mut strays = Vec::new();
+        for url in &self.urls {
+            for server in url.servers.lock().iter() {
+                let cluster = server.identity.lock().map(|it| it.cluster);
+                strays.extend(cluster.filter(|it| *it != chosen).map(|other| {
+                    format!(
+                        "etcd at {} ({}) is ignored: it is in another etcd cluster ({other}) than \
+                         most of the servers ({chosen}). Stop it, empty its data folder, and join \
+                         it with `etcdctl member add`.",
+                        url.endpoint.uri(),
+                        server.address
+                    )
+                }));
+            }
+        }
+        strays
+    }
+
+    pub fn forget_connections(&self) {
+        for url in &self.urls {
+            for server in url.servers.lock().iter() {
+                *server.connection.lock() = None;
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Vote {
+    UntilMajority,
+    UntilAllAnswer,
+}
