@@ -38,7 +38,7 @@ class Racks(Fleet, ClusterCase):
 
     def test_init_takes_a_rack_for_every_host_or_for_none(self):
         def init(*hosts):
-            return candor("init", *hosts, "--etcd", "http://etcd:2379", "--out", self.folder)
+            return candor("init", *hosts, "--etcd", "http://localhost:2379", "--out", self.folder)
 
         self.assertIn("at least 3 racks", init("a=r1", "b=r1", "c=r2").stderr)
         self.assertIn("every host a rack", init("a=r1", "b=r2", "c").stderr)

@@ -194,7 +194,7 @@ class Authorities(LoginCase):
         slapd.process.send_signal(signal.SIGSTOP)
         self.assertEqual(login(first, ANN, "next"), LATER)
         slapd.kill()
-        self.assertEqual([login(second, ANN, it) for it in ("next", "guess", app_password)], [LATER, LATER, "OK"])
+        self.assertEqual([login(second, ANN, it) for it in ("next", "guess", app_password)], [LATER, LATER, LATER])
         self.assertEqual(login(first, user, PASSWORD), "OK")
         slapd.start()
         self.assertEqual([login(node, ANN, "next") for node in (first, second)], ["OK", "OK"])
@@ -215,25 +215,23 @@ class Authorities(LoginCase):
         slapd.kill()
         self.assertEqual(login(node, ANN, phone), LATER)
 
-    def test_a_password_login_tells_a_node_that_the_ldap_entry_is_gone(self):
+    def test_an_app_password_waits_for_ldap_on_a_node_that_never_saw_the_entry_go(self):
         node, slapd = self.start(users=1, databases=1).nodes[0], Slapd(self, {ANN: "right"})
         set_auth(node, {"ldap": slapd.table()})
         self.user("add", ANN, "--external")
         phone = self.user("app-password add", ANN, "phone").strip()
+        self.assertEqual(login(node, ANN, phone), "OK")
         slapd.delete(ANN)
-        self.assertEqual(login(node, ANN, "right"), WRONG)
         slapd.kill()
         self.assertEqual(login(node, ANN, phone), LATER)
 
-    def test_a_password_login_tells_a_node_that_the_ldap_entry_is_back(self):
+    def test_an_app_password_works_again_once_the_ldap_entry_is_back(self):
         node, slapd = self.start(users=1, databases=1).nodes[0], Slapd(self, {})
         set_auth(node, {"ldap": slapd.table()})
         self.user("add", ANN, "--external")
         phone = self.user("app-password add", ANN, "phone").strip()
         self.assertEqual(login(node, ANN, phone), WRONG)
         slapd.add(ANN, "right")
-        self.assertEqual(login(node, ANN, "right"), "OK")
-        slapd.kill()
         self.assertEqual(login(node, ANN, phone), "OK")
 
     def test_an_ldap_entry_opens_one_account_however_it_is_spelled(self):

@@ -58,7 +58,7 @@ class DeadNameServer(ClusterCase):
             *(f"mail{id}.example.test:{11000 + 10 * id}" for id in (1, 2, 3)),
             *("--etcd", self.etcd.url.replace("127.0.0.1", "etcd.example.test")),
             *("--databases", 3, "--data-dir", self.cluster.dir / "data", "--out", self.cluster.dir),
-            *("--allow-cleartext-passwords", "--allow-cleartext-admin"),
+            *("--allow-cleartext-passwords", "--allow-cleartext-admin", "--allow-cleartext-etcd"),
         )
         self.assertEqual(result.returncode, 0, result.stderr)
         self.cluster.nodes = [self.new_node(id) for id in (1, 2, 3)]

@@ -158,7 +158,7 @@ class Dev(TlsCase):
         self.succeed(*status, self.node.entry["admin"], "--ca", self.ca)
         self.assert_refused("wants HTTPS", *status, self.node.entry["admin"])
         self.assert_refused("give --ca", *status, "mail.invalid:11002")
-        self.succeed("init", "a", "b", "c", "--etcd", "http://e:1", "--out", self.folder)
+        self.succeed("init", "a", "b", "c", "--etcd", "http://localhost:1", "--out", self.folder)
         stranger = ("--ca", self.folder / "ca.pem")
         self.assert_refused("UnknownIssuer", *status, self.node.entry["admin"], *stranger)
 
@@ -261,7 +261,7 @@ class Init(TlsCase):
     def other_authority(self, name):
         """A folder with a CA, and certificates for 127.0.0.1 from it."""
         folder = self.folder / name
-        self.succeed("init", "127.0.0.1", "b", "c", "--etcd", "http://e:1", "--out", folder)
+        self.succeed("init", "127.0.0.1", "b", "c", "--etcd", "http://localhost:1", "--out", folder)
         return folder
 
     def test_lmtp_takes_mail_only_from_listed_networks_and_over_tls_if_told_to(self):

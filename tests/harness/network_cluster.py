@@ -54,7 +54,7 @@ class NetworkCluster(Cluster):
             *(host.address for host in hosts),
             *("--etcd", urls, "--databases", self.options["databases"], "--out", self.dir),
             # The nodes speak TLS to each other. The tests' own clients do not.
-            *("--allow-cleartext-passwords", "--allow-cleartext-admin"),
+            *("--allow-cleartext-passwords", "--allow-cleartext-admin", "--allow-cleartext-etcd"),
             *("--lmtp-networks", "0.0.0.0/0"),
         )
         assert result.returncode == 0, result.stderr

@@ -17,11 +17,12 @@ use reqwest::Url;
 
 const DEFAULT_PORT: u16 = 11000;
 /// Where mail apps look for ManageSieve. Further nodes of the same host take the ports after it.
-const SIEVE_PORT: u16 = 4190;
+pub const SIEVE_PORT: u16 = 4190;
 const LOG_MIB: u64 = 256;
 const DATABASES_PER_HOST: usize = 4;
 const EXAMPLE: &str = "Example:\n  \
-    candor init mail1 mail2 mail3 --etcd http://etcd1:2379 --lmtp-networks 10.0.1.0/24";
+    candor init mail1 mail2 mail3 --lmtp-networks 10.0.1.0/24 \\\n    \
+    --etcd https://etcd1:2379 --etcd-ca /etc/etcd/ca.pem";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
@@ -38,6 +39,12 @@ pub struct Options {
     etcd: Vec<String>,
     #[command(flatten)]
     etcd_paths: EtcdPaths,
+    /// Reach etcd on another host by http://
+    // Needs no certificates for etcd. Off, since whoever can reach such an etcd can stop the mail and
+    // give themselves an admin token. Turn it on only on a network that nobody else can reach. No
+    // gain in speed was measured. See journal/who-may-speak-for-a-node.md.
+    #[arg(long)]
+    allow_cleartext_etcd: bool,
     /// How many databases to spread the accounts over. It cannot change later [default: 4 a host]
     #[arg(long)]
     databases: Option<u32>,
@@ -77,6 +84,15 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         bail!("give every host a rack, or none");
     }
     let etcd = Etcd::new(options.etcd, &options.etcd_paths, &std::env::current_dir()?)?;
+    if let Some(url) = etcd
+        .remote_cleartext_url()
+        .filter(|_| !options.allow_cleartext_etcd)
+    {
+        bail!(
+            "{url} has no TLS, so anyone who can reach it controls the cluster. Use https:// with \
+             --etcd-ca, or give --allow-cleartext-etcd if the network is private"
+        );
+    }
     let archive = options.archive.table()?;
     if archive.as_ref().is_some_and(|it| it.unencrypted) {
         bail!("--archive needs --archive-key. Put that file at the same path on every host");
@@ -148,7 +164,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
          Then, anywhere:\n    \
          candor status --config FILE\n    \
          candor user add you@example.org --config FILE\n\
-         Keep a copy of one file: stored mail cannot be read without its storage_secret.\n\
+         Keep a copy of one file: Candor opens no stored mail without its storage_secret.\n\
+         That secret encrypts nothing. Put the data folders on dm-crypt: docs/operating/tls.md.\n\
          LMTP takes mail only from lmtp_networks, in each file.\n\
          Keep {} off the nodes: only `candor certify` needs it.\n\
          So too {}, which is for your scripts: a node's own token ends with its removal.\n\

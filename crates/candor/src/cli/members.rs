@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
 use candor_admin_api::members::{Added, Removal};
+use candor_config::Config;
 use candor_config::certificates;
-use candor_config::{Config, Listen, TlsFiles};
 use candor_process::files;
 use candor_process::say;
 use candor_replica::NodeId;
@@ -14,6 +14,7 @@ use reqwest::Method;
 
 use super::client::{Client, Target};
 use super::init::{Host, parse_host};
+use super::listeners::{self, host_of};
 use crate::dev::{DEFAULT_DIR, Manifest};
 
 #[derive(clap::Args)]
@@ -55,6 +56,9 @@ impl Add {
         let answer = client.change(Method::POST, &["nodes"], &member).await?;
         let Added { id, nodes, token } = answer.json().await?;
 
+        let mut others = nodes.iter().filter(|(other, _)| **other != id);
+        let shares_host =
+            dev_dir.is_some() || others.any(|(_, it)| host_of(it) == host_of(&member));
         let name = format!("node{id}");
         let (folder, file, tls, data_dir) = match dev_dir.map(|dir| dir.join(&name)) {
             Some(it) => (
@@ -69,18 +73,13 @@ impl Add {
             }
         };
         let first = model.cluster.layout().nodes;
-        let mut config = Config {
-            node: id,
-            data_dir: self.data_dir.unwrap_or(data_dir),
-            listen: Listen {
-                imaps: self.host.listen.imaps.filter(|_| ca.is_some()),
-                ..self.host.listen
-            },
-            tls: (ca.as_ref()).map_or(TlsFiles::default(), |_| {
-                certificates::tls_files(Path::new(&tls))
-            }),
-            ..model
-        };
+        let mut config = model;
+        listeners::move_to(&self.host, &mut config, shares_host)?;
+        config.node = id;
+        config.data_dir = self.data_dir.unwrap_or(data_dir);
+        if ca.is_some() {
+            config.tls = certificates::tls_files(Path::new(&tls));
+        }
         config.cluster.added = nodes
             .keys()
             .copied()
@@ -103,11 +102,14 @@ impl Add {
         let file = file.display();
         write()
             .with_context(|| format!("node {id} is in the cluster, but {file} was not written"))?;
+        let sieve = (config.listen.sieve).map_or(String::new(), |it| {
+            format!("\nManageSieve has its port {}.", it.port())
+        });
         let with = ca.map_or(String::new(), |_| format!(", with its folder {tls},"));
         say(format_args!(
             "Node {id} is in the cluster. Put {file}{with} on its host, and run there:\n    \
              candor node --config FILE\n\
-             It gets copies by `candor rebalance`, or when others are drained or rebuilt."
+             It gets copies by `candor rebalance`, or when others are drained or rebuilt.{sieve}"
         ));
         Ok(())
     }

@@ -13,6 +13,7 @@ mod fleet;
 mod import;
 mod incidents;
 mod init;
+mod listeners;
 mod members;
 pub mod migrate;
 mod moves;

@@ -201,6 +201,10 @@ fn added_listen(member: &Member, has_imaps: bool) -> Option<Listen> {
     let imaps = SocketAddr::new(peer.ip(), peer.port().checked_add(1)?);
     peer.ip().is_loopback().then_some(Listen {
         imaps: has_imaps.then_some(imaps),
+        sieve: Some(SocketAddr::new(
+            peer.ip(),
+            first.checked_add(Listen::ADDED_SIEVE_OFFSET)?,
+        )),
         ..Listen::from_port(peer.ip(), first)?
     })
 }

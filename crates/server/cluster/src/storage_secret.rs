@@ -1,4 +1,4 @@
-//! The secret behind everything that vouches for stored bytes (I10).
+//! The secret behind everything that vouches for stored bytes (I10). It encrypts nothing.
 
 use std::fmt;
 

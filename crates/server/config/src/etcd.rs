@@ -1,5 +1,6 @@
 //! How to reach etcd.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use candor_tls::PairFiles;
@@ -53,6 +54,16 @@ impl Etcd {
             }),
         };
         Ok(Self { urls, tls })
+    }
+
+    /// The first URL that leaves this host without TLS. No name is looked up.
+    pub fn remote_cleartext_url(&self) -> Option<&String> {
+        let is_local = |url: &str| {
+            let url = reqwest::Url::parse(url).ok()?;
+            let host = url.host_str()?.trim_matches(['[', ']']);
+            Some(host == "localhost" || host.parse::<IpAddr>().is_ok_and(|it| it.is_loopback()))
+        };
+        (self.urls.iter()).find(|url| self.tls.is_none() && is_local(url) != Some(true))
     }
 }
 

@@ -130,6 +130,8 @@ impl Config {
 
 impl Listen {
     pub const PORTS: u16 = 4;
+    /// From the first port to that of ManageSieve, for a node that is added to a host that has one.
+    pub const ADDED_SIEVE_OFFSET: u16 = 5;
 
     /// `None` if the ports would not all be valid.
     pub fn from_port(ip: IpAddr, first: u16) -> Option<Self> {

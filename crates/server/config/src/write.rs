@@ -71,7 +71,8 @@ kept_log_percent = {kept_log_percent}
 id = "{id}"
 databases = {databases}
 log_mib = {log_mib}
-{first_racks}# Stored mail can be read only with this. Never change it, and keep a copy in a safe place.
+{first_racks}# The key of the checksums: Candor opens no stored mail without it. Never change it, and keep a copy.
+# It encrypts nothing. Whoever has a disk can read its mail, unless that is on dm-crypt.
 storage_secret = "{storage_secret}"
 peer_secret = "{peer_secret}"
 admin_token = {admin_token}

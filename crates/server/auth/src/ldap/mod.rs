@@ -8,12 +8,11 @@ mod spelling;
 mod tests;
 mod wire;
 
-use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use candor_dial::Destination;
@@ -97,11 +96,6 @@ struct Question<'a> {
     /// Without one, it is enough that there is an entry.
     password: Option<&'a [u8]>,
     was_tried: bool,
-    /// A server was ready for the search, whatever became of that.
-    was_heard: bool,
-    /// Told whether there is an entry as soon as the search is answered. After the bind that may be
-    /// old news.
-    note_entry: &'a (dyn Fn(bool) + Sync),
 }
 
 pub struct Directory {
@@ -111,10 +105,6 @@ pub struct Directory {
     /// The server that answered last is asked first.
     preferred: AtomicUsize,
     turns: Semaphore,
-    /// No server was ready for the last search. One that then fails may do so for its name alone.
-    is_down: AtomicBool,
-    /// Accounts that were last seen to have no entry, and when.
-    gone: Mutex<HashMap<String, Instant>>,
     warnings: Warnings,
 }
 
@@ -191,67 +181,39 @@ impl Directory {
             tls: Arc::new(tls).into(),
             preferred: AtomicUsize::new(0),
             turns: Semaphore::new(MAX_CONNECTIONS),
-            is_down: AtomicBool::new(false),
-            gone: Mutex::default(),
             warnings: Warnings::default(),
         })
     }
 
-    /// Only of an account is it remembered that the entry is gone, since anybody can try names.
-    pub async fn check(&self, address: &str, password: &[u8], is_account: bool) -> Outcome {
+    pub async fn check(&self, address: &str, password: &[u8]) -> Outcome {
         // A bind without a password succeeds, as nobody. Some servers end a password at a NUL.
         match password.is_empty() || password.contains(&0) {
             true => Outcome::Wrong,
-            false => self.ask_any(address, Some(password), is_account).await.0,
+            false => self.ask_any(address, Some(password)).await,
         }
     }
 
-    /// Whether a user who has proved who they are still has an entry. While the directory is down,
-    /// its last word holds, or else yes. Neither a queue nor a failed search is an outage, since
-    /// anybody can cause those.
+    /// Whether a user who has proved who they are still has an entry.
     pub async fn check_entry(&self, address: &str) -> Outcome {
-        let (outcome, is_down) = self.ask_any(address, None, true).await;
-        match is_down && !self.gone.lock().contains_key(address) {
-            true => Outcome::Right,
-            false => outcome,
-        }
+        self.ask_any(address, None).await
     }
 
-    /// Also says whether the directory is down.
-    async fn ask_any(
-        &self,
-        address: &str,
-        password: Option<&[u8]>,
-        is_account: bool,
-    ) -> (Outcome, bool) {
+    async fn ask_any(&self, address: &str, password: Option<&[u8]>) -> Outcome {
         let spellings = spelling::spellings(address);
         let filters = spellings.iter().map(|it| self.settings.filter_for(it));
         let Some(filters) = filters.collect::<Option<Vec<_>>>() else {
-            return (Outcome::Wrong, false);
+            return Outcome::Wrong;
         };
         let was_tried = false;
         let Ok(_turn) = timeout(QUEUE_TIMEOUT, self.turns.acquire()).await else {
-            let is_down = self.is_down.load(Ordering::Relaxed);
-            return (Outcome::Undecided { was_tried }, is_down);
+            return Outcome::Undecided { was_tried };
         };
-        let asked = Instant::now();
         let mut question = Question {
             address,
             filter: wire::any_of(&filters),
             attributes: spelling::compared_attributes(&self.settings.filter),
             password,
             was_tried,
-            was_heard: false,
-            note_entry: &|has_entry| {
-                let mut gone = self.gone.lock();
-                match has_entry {
-                    // What was noted since may be newer than this answer.
-                    true if gone.get(address).is_some_and(|&noted| noted >= asked) => {}
-                    true => _ = gone.remove(address),
-                    false if is_account => _ = gone.insert(address.into(), Instant::now()),
-                    false => {}
-                }
-            },
         };
         let (first, mut failures) = (self.preferred.load(Ordering::Relaxed), Vec::new());
         for number in (first..self.servers.len()).chain(0..first) {
@@ -263,13 +225,10 @@ impl Directory {
             match answer {
                 Ok(outcome) => {
                     self.preferred.store(number, Ordering::Relaxed);
-                    return (outcome, false);
+                    return outcome;
                 }
                 Err(error) => failures.push(format!("{}: {error}", self.settings.urls[number])),
             }
-        }
-        if !question.was_heard {
-            self.is_down.store(true, Ordering::Relaxed);
         }
         if self.warnings.is_due() {
             tracing::warn!(
@@ -278,20 +237,18 @@ impl Directory {
             );
         }
         let was_tried = question.was_tried;
-        (Outcome::Undecided { was_tried }, !question.was_heard)
+        Outcome::Undecided { was_tried }
     }
 
     async fn ask(&self, server: &Server, question: &mut Question<'_>) -> io::Result<Outcome> {
         let mut connection = self.reuse_or_connect(server).await?;
-        question.was_heard = true;
-        self.is_down.store(false, Ordering::Relaxed);
         let outcome = decide(&mut connection, &self.settings.base, question).await?;
         server.idle.lock().push((connection, Instant::now()));
         Ok(outcome)
     }
 
     /// A connection that the server has closed fails at the bind. One that a firewall has forgotten
-    /// stays silent, which must not pass for an outage.
+    /// stays silent, which must not fail the login.
     async fn reuse_or_connect(&self, server: &Server) -> io::Result<Connection> {
         let Some(mut idle) = server.take_idle() else {
             return self.connect(server).await;
@@ -358,7 +315,6 @@ async fn decide(
         _ => return Err(io::Error::other("the filter does not find one entry alone")),
     };
     let entry = entry.filter(|it| spelling::is_spelled_alike(question.address, &it.values));
-    (question.note_entry)(entry.is_some());
     let Some(entry) = entry else {
         return Ok(Outcome::Wrong);
     };
@@ -393,8 +349,6 @@ pub async fn replay(replies: &[u8]) -> Option<Outcome> {
         attributes: Vec::new(),
         password: Some(b"secret"),
         was_tried: false,
-        was_heard: true,
-        note_entry: &|_| {},
     };
     decide(&mut connection, "", &mut question).await.ok()
 }

@@ -105,23 +105,23 @@ async fn fail_searches(listener: TcpListener) {
 }
 
 #[tokio::test]
-async fn an_entry_is_taken_on_trust_only_while_no_server_can_be_reached() {
+async fn an_entry_is_never_taken_on_trust() {
     let undecided = Outcome::Undecided { was_tried: false };
-    for (is_up, expected) in [(true, undecided), (false, Outcome::Right)] {
+    for is_up in [true, false] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let directory = directory_at(&listener);
         match is_up {
             true => tokio::spawn(fail_searches(listener)),
             false => tokio::spawn(async move { while listener.accept().await.is_ok() {} }),
         };
-        assert_eq!(directory.check("twice@b", b"guess", true).await, undecided);
+        assert_eq!(directory.check("twice@b", b"guess").await, undecided);
 
         let full_queue = directory.turns.acquire_many(MAX_CONNECTIONS as u32).await;
         tokio::time::pause();
-        assert_eq!(directory.check_entry("gone@b").await, expected);
+        assert_eq!(directory.check_entry("gone@b").await, undecided);
         tokio::time::resume();
         drop(full_queue);
-        assert_eq!(directory.check_entry("gone@b").await, expected);
+        assert_eq!(directory.check_entry("gone@b").await, undecided);
     }
 }
 
@@ -167,64 +167,4 @@ async fn a_slow_directory_that_takes_no_second_connection_is_no_outage() {
     for address in ["gone@b", "also-gone@b"] {
         assert_eq!(directory.check_entry(address).await, Outcome::Wrong);
     }
-}
-
-/// Answers the bind of a new connection, and reads its search.
-async fn await_search(listener: &TcpListener) -> TcpStream {
-    let (mut socket, _) = listener.accept().await.unwrap();
-    assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
-    let bound = [0x30, 12, 2, 1, 1, 0x61, 7, 10, 1, 0, 4, 0, 4, 0];
-    socket.write_all(&bound).await.unwrap();
-    assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
-    socket
-}
-
-async fn answer(socket: &mut TcpStream, has_entry: bool) {
-    if has_entry {
-        let entry = [0x30, 10, 2, 1, 2, 0x64, 5, 4, 1, b'a', 0x30, 0];
-        socket.write_all(&entry).await.unwrap();
-    }
-    let done = [0x30, 12, 2, 1, 2, 0x65, 7, 10, 1, 0, 4, 0, 4, 0];
-    socket.write_all(&done).await.unwrap();
-}
-
-async fn answer_search(listener: &TcpListener, has_entry: bool) -> TcpStream {
-    let mut socket = await_search(listener).await;
-    answer(&mut socket, has_entry).await;
-    socket
-}
-
-#[tokio::test]
-async fn a_slow_bind_does_not_wipe_out_newer_word_that_the_entry_is_gone() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let directory = directory_at(&listener);
-    let meanwhile = async {
-        let mut slow = answer_search(&listener, true).await;
-        assert!(slow.read(&mut [0; 1024]).await.unwrap() > 0);
-        let (outcome, _socket) = tokio::join!(
-            directory.check_entry("a@b"),
-            answer_search(&listener, false)
-        );
-        assert_eq!(outcome, Outcome::Wrong);
-    };
-    tokio::join!(directory.check("a@b", b"guess", true), meanwhile);
-    assert!(directory.gone.lock().contains_key("a@b"));
-}
-
-#[tokio::test]
-async fn a_slow_search_does_not_wipe_out_newer_word_that_the_entry_is_gone() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let directory = directory_at(&listener);
-    let meanwhile = async {
-        let mut slow = await_search(&listener).await;
-        let (outcome, _socket) = tokio::join!(
-            directory.check_entry("a@b"),
-            answer_search(&listener, false)
-        );
-        assert_eq!(outcome, Outcome::Wrong);
-        answer(&mut slow, true).await;
-    };
-    let (old, ()) = tokio::join!(directory.check_entry("a@b"), meanwhile);
-    assert_eq!(old, Outcome::Right);
-    assert!(directory.gone.lock().contains_key("a@b"));
 }

@@ -25,7 +25,7 @@ pub enum CoordinatorError {
     LayoutMismatch { stored: Layout },
     #[error(
         "this node's `storage_secret` is not the one that the cluster was created with, so it can \
-         read no stored mail. No mail was changed. Copy the secret from another node's config."
+         verify no stored mail. No mail was changed. Copy the secret from another node's config."
     )]
     OtherStorageSecret,
     #[error("the cluster has no database {0}")]

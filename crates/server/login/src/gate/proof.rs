@@ -3,7 +3,7 @@
 //! | the account | a password is checked against |
 //! |---|---|
 //! | has a hash | its app passwords, then that hash |
-//! | is external | its app passwords, unless LDAP has no entry; then LDAP; without LDAP it is wrong |
+//! | is external | its app passwords, if LDAP confirms its entry; then LDAP; without LDAP it is wrong |
 //! | does not exist | LDAP, if that may create it; otherwise it is wrong, after as much work |
 
 use std::time::Duration;
@@ -201,7 +201,7 @@ impl<Service: MailService> Gate<Service> {
         let may_enter = exists || self.authorities.creates_accounts;
         let verdict = match (hash, &self.authorities.directory) {
             // Also for a name that cannot enter, or an outage would tell who has an account.
-            (None, Some(directory)) => match directory.check(name, password, exists).await {
+            (None, Some(directory)) => match directory.check(name, password).await {
                 Outcome::Right if may_enter => Ok(Verdict::Right),
                 Outcome::Right | Outcome::Wrong => Ok(Verdict::Wrong),
                 Outcome::Undecided { was_tried } => Err(Undecided {

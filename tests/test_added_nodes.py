@@ -1,0 +1,33 @@
+"""What `candor node add` writes."""
+
+import socket
+import tomllib
+
+from harness.case import ClusterCase
+from harness.cluster import candor
+from harness.fleet import Fleet
+from harness.system import claim_ports
+from test_tokens import await_stored
+
+
+class Listeners(Fleet, ClusterCase):
+    def test_an_added_node_serves_managesieve_also_after_dev_has_resumed(self):
+        self.start(databases=1, users=1).wait_healthy()
+        port, config = claim_ports(), self.cluster.dir / "node4/config.toml"
+        self.succeed("node add", f"127.0.0.1:{port}")
+        self.assertEqual(tomllib.loads(config.read_text())["listen"].get("sieve"), f"127.0.0.1:{port + 5}")
+        await_stored(self.cluster.nodes, '"4":')
+        self.cluster.stop()
+        self.cluster.start()
+        with socket.create_connection(("127.0.0.1", port + 5), 10) as connection:
+            self.assertIn(b"IMPLEMENTATION", connection.recv(4096))
+
+    def test_on_a_host_of_its_own_it_gets_the_models_ports(self):
+        self.start(databases=1, users=1).wait_healthy()
+        model = self.cluster.dir / "node1/config.toml"
+        model.write_text(model.read_text() + '[auth.sasl]\nlisten = "127.0.0.1:12345"\n')
+        target = ["--config", model, "--token", self.cluster.nodes[0].token, "--out", self.folder]
+        candor("node", "add", f"127.0.0.2:{claim_ports()}", *target).check_returncode()
+        old, new = (tomllib.loads(it.read_text()) for it in (model, self.folder / "node4.toml"))
+        self.assertEqual(new["listen"]["sieve"], old["listen"]["sieve"].replace("127.0.0.1", "127.0.0.2"))
+        self.assertEqual(new["auth"]["sasl"]["listen"], "127.0.0.1:12345")
