@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import re
 import signal
 import smtplib
@@ -192,6 +193,7 @@ class Authorities(LoginCase):
         self.assertEqual(set(in_parallel(lambda _: login(first, ANN, "next"), range(80))), {"OK"})
 
         slapd.process.send_signal(signal.SIGSTOP)
+        os.waitpid(slapd.process.pid, os.WUNTRACED)
         self.assertEqual(login(first, ANN, "next"), LATER)
         slapd.kill()
         self.assertEqual([login(second, ANN, it) for it in ("next", "guess", app_password)], [LATER, LATER, LATER])
