@@ -1,0 +1,62 @@
+"""The command lines of scripts/test and tests/run."""
+
+import argparse
+import contextlib
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+
+from . import machine, report, times
+from .execute import execute
+from .jobs import Job, Kind
+from .plan import Plan
+from .schedule import Limits, Schedule
+
+
+def run(jobs: Sequence[Job], limits: Limits, record_to: Path | None = None) -> int:
+    """Runs the jobs, prints the report, and returns the exit code."""
+    stopping = threading.Event()
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, lambda *_: stopping.set())
+    root = Path(tempfile.mkdtemp(prefix="candor-tests-"))
+    schedule, results = Schedule(jobs, limits), []
+    for result in execute(schedule, root, stopping):
+        print(report.outcome(result), flush=True)
+        results.append(result)
+
+    unfinished = len(schedule.waiting) + len(schedule.running)
+    tests = [result for result in results if result.job.kind is not Kind.STEP]
+    has_passed = not unfinished and all(result.passed for result in results)
+    if has_passed:
+        shutil.rmtree(root, ignore_errors=True)
+        if not tests:
+            print("no test has such a name", file=sys.stderr)
+            return 1
+    if record_to:
+        measured = {result.job.name: result.usage for result in tests if result.passed}
+        times.write(record_to, times.read(record_to) | measured)
+    if results:
+        print(report.where_the_time_went(results))
+    print(report.verdict(results, unfinished))
+    return 0 if has_passed else 1
+
+
+def main(black_box_only: bool) -> int:
+    parser = argparse.ArgumentParser(prog="tests/run" if black_box_only else "scripts/test")
+    parser.add_argument("words", nargs="*", help="run only the tests whose names contain one of these")
+    parser.add_argument("-j", "--jobs", type=int, help="tests at a time (default: what the machine has time for)")
+    parser.add_argument("--quick", action="store_true", help="leave out the simulator, the model and most faults")
+    parser.add_argument("--record", action="store_true", help="note what each test used in tests/times.tsv")
+    arguments = parser.parse_args()
+    with contextlib.suppress(KeyError):
+        os.environ["CANDOR"] = os.path.abspath(os.environ["CANDOR"])
+
+    plan = Plan(arguments.words, arguments.quick)
+    jobs = [plan.listing(is_built=True)] if black_box_only else plan.everything()
+    limits = Limits.fixed(arguments.jobs) if arguments.jobs else Limits.for_cores(machine.cores())
+    return run(jobs, limits, times.RECORDED if arguments.record else None)

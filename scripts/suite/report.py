@@ -1,0 +1,70 @@
+"""What the runner prints."""
+
+from collections.abc import Callable, Sequence
+
+from .execute import ERRORS, OUTPUT, read_log
+from .jobs import Kind, Result
+
+LOG_TAIL_LINES = 40
+LINE_CHARACTERS = 400
+TOP_JOBS = 8
+# A shorter run needs no tuning.
+LEAST_JOBS_TO_RANK = 40
+
+
+def outcome(result: Result) -> str:
+    lines = []
+    if result.job.is_black_box:
+        lines = read_log(result.folder, OUTPUT).splitlines()
+    elif not result.passed and not result.job.then:
+        lines = read_log(result.folder, OUTPUT).splitlines()[-LOG_TAIL_LINES:]
+    if not result.passed:
+        lines += [*read_log(result.folder, ERRORS).splitlines()[-LOG_TAIL_LINES:], f"logs: {result.folder}"]
+    head = f"{'ok  ' if result.passed else 'FAIL'} {result.job.name} ({result.usage.seconds:.0f} s)"
+    return "\n".join([head, *(f"       {line[:LINE_CHARACTERS]}" for line in lines)])
+
+
+def ended_seconds(result: Result) -> float:
+    return result.began_seconds + result.usage.seconds
+
+
+def row(results: Sequence[Result], label: str) -> str:
+    figures = (
+        min(result.began_seconds for result in results),
+        max(map(ended_seconds, results)),
+        sum(result.usage.seconds for result in results),
+        sum(result.usage.cpu_seconds for result in results),
+        sum(result.usage.written_mb for result in results),
+    )
+    return "".join(f"{figure:9.0f}" for figure in figures) + f"  {label}"
+
+
+def where_the_time_went(results: Sequence[Result]) -> str:
+    lines = ["", "".join(f"{title:>9}" for title in ("from s", "to s", "job s", "CPU s", "MB out"))]
+    lines += [row([result], result.job.name) for result in results if result.job.kind is Kind.STEP]
+    for kind in Kind:
+        if group := [result for result in results if result.job.kind is kind]:
+            lines.append(row(group, f"class {kind.value}: {len(group)} jobs"))
+    lines.append(row(results, "all"))
+
+    tests = [result for result in results if result.job.kind is not Kind.STEP]
+    beside_timed = [result for result in tests if result.job.kind in (Kind.LIGHT, Kind.TIMED)]
+    rankings: list[tuple[str, list[Result], Callable[[Result], float]]] = [
+        ("The longest", tests, lambda result: result.usage.seconds),
+        ("The fastest writers among light and timed tests", beside_timed, lambda result: result.usage.mb_per_second),
+    ]
+    for title, group, key in rankings:
+        if len(group) >= LEAST_JOBS_TO_RANK:
+            top = sorted(group, key=key, reverse=True)[:TOP_JOBS]
+            lines += [f"{title}:", *(row([result], f"{result.job.kind.value} {result.job.name}") for result in top)]
+    return "\n".join(lines)
+
+
+def verdict(results: Sequence[Result], unfinished: int) -> str:
+    """A step counts only if it fails, and so does each job that did not get to its end."""
+    lines = [f"FAIL {result.job.name}: {result.folder}" for result in results if not result.passed]
+    if unfinished:
+        lines.append(f"FAIL {unfinished} jobs did not run, or were interrupted")
+    passed = sum(result.tests_passed for result in results)
+    failed = sum(result.tests_failed for result in results) + unfinished
+    return "\n".join(["", *lines, f"{passed} passed, {failed} failed"])

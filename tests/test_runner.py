@@ -1,0 +1,169 @@
+"""The runner keeps floods away from timed tests, reports every failure, and leaves no process behind."""
+
+import contextlib
+import io
+import json
+import os
+import random
+import signal
+import sys
+import tempfile
+import unittest
+from collections import Counter
+from pathlib import Path
+from unittest import mock
+
+from harness.system import is_running
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "scripts"))
+from suite import classes, cli, times  # noqa: E402
+from suite.jobs import ROOT, Job, Kind, Usage  # noqa: E402
+from suite.plan import Plan  # noqa: E402
+from suite.schedule import Limits, Schedule  # noqa: E402
+
+MODULE_WITH_A_FAILOVER = """
+class Case(FaultCase):
+    def test_calm(self):
+        self.run_load(1)
+
+    def test_kill(self):
+        self.run_load(1)
+
+        self.strike(node, node.kill)
+"""
+
+
+def job(name, kind, seconds=10, cores=0.5, **options):
+    return Job(name, kind, [], expected=Usage(seconds, seconds * cores, 0), **options)
+
+
+def start_all(schedule, spare_share=1.0):
+    return [started.name for started in iter(lambda: schedule.take(spare_share), None)]
+
+
+class Scheduling(unittest.TestCase):
+    def test_every_job_runs_once_and_only_beside_those_that_it_may(self):
+        for seed in range(40):
+            dice = random.Random(seed)
+            jobs = [job("build", Kind.STEP)]
+            for number in range(100):
+                kind, needs = dice.choice(list(Kind)), dice.choice([(), ("build",)])
+                jobs.append(job(str(number), kind, dice.randint(1, 99), dice.choice([0.1, 1, 40]), needs=needs))
+            schedule, started = Schedule(jobs, Limits.for_cores(dice.choice([1, 2, 8, 32]))), []
+            while len(schedule.passed) < len(jobs):
+                started += start_all(schedule, dice.choice([None, 0.0, 1.0]))
+                kinds = Counter(running.kind for running in schedule.running)
+                if kinds[Kind.TIMED]:
+                    self.assertLessEqual(kinds.keys(), {Kind.TIMED, Kind.LIGHT}, seed)
+                if kinds[Kind.ALONE]:
+                    self.assertEqual(kinds.total(), 1, seed)
+                self.assertLessEqual(kinds[Kind.DISK], schedule.limits.of_kind[Kind.DISK], seed)
+                self.assertTrue(all(schedule.passed.issuperset(running.needs) for running in schedule.running), seed)
+                schedule.finish(dice.choice(schedule.running), passed=True)
+            self.assertCountEqual(started, [each.name for each in jobs], seed)
+
+    def test_the_longest_start_first_and_beside_the_simulator(self):
+        jobs = [job(f"{seconds} s", Kind.UNCLASSED, seconds) for seconds in (5, 90, 30)] + [job("sim", Kind.SEARCH)]
+        self.assertEqual(start_all(Schedule(jobs, Limits.fixed(2))), ["sim", "90 s", "30 s"])
+
+    def test_more_than_a_few_start_only_while_the_machine_has_time(self):
+        for cores, spare_share, count in ((0.1, 0.1, 8), (0.1, 0.9, 48), (2, 0.9, 12)):
+            jobs = [job(str(number), Kind.LIGHT, cores=cores) for number in range(99)]
+            self.assertEqual(len(start_all(Schedule(jobs, Limits.for_cores(32)), spare_share)), count)
+
+
+class Planning(unittest.TestCase):
+    def test_a_test_that_no_list_has_gets_a_safe_class(self):
+        name = "test_unlisted.Case.test_it"
+        self.assertIs(classes.class_of(name, "", None), Kind.UNCLASSED)
+        self.assertIs(classes.class_of(name, MODULE_WITH_A_FAILOVER, None), Kind.TIMED)
+
+    def test_a_failover_that_is_added_to_a_light_module_is_timed(self):
+        for method, kind in (("test_calm", Kind.LIGHT), ("test_kill", Kind.TIMED)):
+            self.assertIs(classes.class_of(f"test_imap.Case.{method}", MODULE_WITH_A_FAILOVER, None), kind)
+
+    def test_a_light_test_that_is_on_record_as_a_flood_is_treated_as_one(self):
+        for usage, kind in ((Usage(9, 9, 9), Kind.LIGHT), (Usage(9, 9, 9000), Kind.DISK), (Usage(9, 90, 9), Kind.CPU)):
+            self.assertIs(classes.class_of("test_imap.Imap.test_it", "", usage), kind)
+
+    def test_the_failover_amid_large_messages_runs_alone(self):
+        name = "test_failover.WithEtcd.test_large_messages_in_flight_at_a_kill_arrive_whole"
+        self.assertIs(Plan().black_box_test(name, is_built=True).kind, Kind.ALONE)
+
+    def test_each_test_binary_is_a_job_and_examples_are_not(self):
+        def artifact(folder, kind, is_test):
+            manifest, target = str(ROOT / folder / "Cargo.toml"), {"kind": [kind], "name": "x"}
+            return {"manifest_path": manifest, "target": target, "profile": {"test": is_test}, "executable": "/x"}
+
+        built = [artifact("checks/sim", "test", True), artifact("checks/sim", "example", False)]
+        built += [artifact("crates/candor", "bin", True), {"reason": "build-finished"}]
+        found = {each.name: each.kind for each in Plan().rust_tests("\n".join(map(json.dumps, built)))}
+        self.assertEqual(found, {"checks/sim:test:x": Kind.SEARCH, "crates/candor:bin:x": Kind.CPU})
+
+    def test_every_step_that_another_needs_is_planned(self):
+        for plan in (Plan(), Plan(is_quick=True)):
+            steps = plan.everything()
+            tests = steps[-1].then("test_imap.Imap.test_it test_sabotage.Sabotaged.test_it")
+            self.assertEqual(len(tests), 1 if plan.is_quick else 2)
+            needed = {need for each in steps + tests for need in each.needs}
+            self.assertLessEqual(needed, {step.name for step in steps})
+
+
+class Running(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(mock.patch("tempfile.tempdir", str(self.folder)))
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            self.addCleanup(signal.signal, number, signal.getsignal(number))
+
+    def shell(self, name, script, kind=Kind.LIGHT, **options):
+        return Job(name, kind, ["bash", "-c", script], self.folder, is_black_box=kind is Kind.LIGHT, **options)
+
+    def run_jobs(self, *jobs, **options):
+        with contextlib.redirect_stdout(io.StringIO()) as output:
+            code = cli.run(jobs, Limits.fixed(4), **options)
+        return code, output.getvalue().splitlines()
+
+    def assert_ended(self, count):
+        pids = (self.folder / "pids").read_text().split()
+        self.assertEqual([is_running(int(pid)) for pid in pids], [False] * count)
+
+    def test_the_last_line_counts_the_tests_of_every_job(self):
+        binary = self.shell("binary", "echo 'test result: ok. 7 passed; 0 failed; 1 ignored'", Kind.CPU)
+        build = self.shell("build", "true", Kind.STEP, then=lambda _: [binary])
+        code, lines = self.run_jobs(build, self.shell("test", "true", needs=["build"]))
+        self.assertEqual((code, lines[-1]), (0, "8 passed, 0 failed"))
+        self.assertEqual(list(self.folder.iterdir()), [])
+
+    def test_a_failed_step_fails_the_run_and_is_named_at_the_end_with_its_log(self):
+        build = self.shell("build", "echo the reason >&2; false", Kind.STEP)
+        code, lines = self.run_jobs(build, self.shell("a", "touch ran", needs=["build"]), self.shell("b", "true"))
+        self.assertEqual((code, lines[-1]), (1, "1 passed, 2 failed"))
+        self.assertEqual(Path(lines[-3].removeprefix("FAIL build: "), "test.log").read_text(), "the reason\n")
+        self.assertFalse((self.folder / "ran").exists())
+
+    def test_a_binary_that_crashes_or_is_missing_fails(self):
+        crash = self.shell("crash", "echo 'test result: ok. 2 passed; 0 failed;'; kill -KILL $$", Kind.CPU)
+        code, lines = self.run_jobs(crash, Job("missing", Kind.CPU, [str(self.folder / "missing")]))
+        self.assertEqual((code, lines[-1]), (1, "2 passed, 2 failed"))
+
+    def test_a_test_past_its_limit_fails_and_leaves_no_process_even_in_another_session(self):
+        script = "sleep 99 & echo $! >pids; setsid sleep 99 & echo $! >>pids; wait"
+        code, lines = self.run_jobs(self.shell("slow", script, limit_seconds=3))
+        self.assertEqual((code, lines[-1]), (1, "0 passed, 1 failed"))
+        self.assertIn("still running after 3 s", "\n".join(lines))
+        self.assert_ended(2)
+
+    def test_a_signal_ends_every_job_and_fails_the_run(self):
+        code, lines = self.run_jobs(self.shell("long", f"sleep 99 & echo $! >pids; kill {os.getpid()}; wait"))
+        self.assertEqual((code, lines[-1]), (1, "0 passed, 1 failed"))
+        self.assert_ended(1)
+
+    def test_a_record_has_the_work_of_orphans_and_keeps_other_tests(self):
+        record = self.folder / "times.tsv"
+        times.write(record, {"other": Usage(1, 2, 3)})
+        burn = f"{sys.executable} -c 'import time\nwhile time.process_time() < 1: pass'"
+        script = f"( ({burn}; touch done) & ); until [ -e done ]; do sleep 0.5; done"
+        self.assertEqual(self.run_jobs(self.shell("busy", script), record_to=record)[0], 0)
+        self.assertEqual(times.read(record)["other"], Usage(1, 2, 3))
+        self.assertGreaterEqual(times.read(record)["busy"].cpu_seconds, 1)
