@@ -318,6 +318,27 @@ class PausedNode(ClusterCase):
         time.sleep(4)
         return "[NONEXISTENT]" in owner.run(f"STATUS {folder} (MESSAGES)").text
 
+    def test_commands_whose_clients_left_unseen_within_a_second_destroy_nothing(self):
+        active, sender = self.active_and_passive()
+        owner, deleter, reader = active.imap(USER), sender.imap(USER), sender.imap(USER)
+        owner.ok("CREATE Work")
+        owner.ok("APPEND INBOX", mail.message("unread"))
+        for session in (owner, reader):
+            session.ok("SELECT INBOX")
+        # Or the node would ask for its clients anyway, as one that has only just woken.
+        time.sleep(2.5)
+        sender.pause()
+        deleter.socket.sendall(b"a DELETE Work\r\n")
+        reader.socket.sendall(b"a FETCH 1 BODY[]\r\n")
+        self.leave_unseen(sender, deleter.socket, deleter.input)
+        self.leave_unseen(sender, reader.socket, reader.input)
+        owner.ok("APPEND Work", mail.message("saved"))
+        owner.ok("STORE 1 FLAGS (\\Flagged)")
+        sender.resume()
+        time.sleep(4)
+        self.assertEqual(owner.status("Work")["MESSAGES"], 1)
+        self.assertNotIn("\\Seen", owner.ok("FETCH 1 FLAGS").fetched()[-1]["FLAGS"])
+
     def test_a_command_whose_client_left_unseen_deletes_no_later_mail(self):
         # A node that is slow to get its links back asks for its client anyway, so there are several tries.
         self.assertFalse(any(self.loses_mail(f"Work{number}") for number in range(5)))

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::encoded_bytes;
 use crate::lexer::Lexer;
 
-const MAX_ADDRESSES: usize = 2000;
+pub(crate) const MAX_ADDRESSES: usize = 2000;
 /// IMAP takes an absent mailbox or host for a group's mark, so something must stand in.
 const MISSING_MAILBOX: &str = "MISSING_MAILBOX";
 const MISSING_HOST: &str = "MISSING_DOMAIN";

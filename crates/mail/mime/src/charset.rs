@@ -6,6 +6,7 @@ use encoding_rs::{Decoder, Encoding, UTF_8};
 use mail_parser::decoders::charsets::DecoderFnc;
 use mail_parser::decoders::charsets::map::charset_decoder;
 
+use crate::iso_2022::Iso2022;
 use crate::rare_charsets::{Utf32, line_decoder};
 
 /// Far longer than the RFCs allow.
@@ -33,7 +34,7 @@ impl Charset {
 
 /// Some mail has names that the decoders know only in another form.
 pub(crate) fn usual_name(name: &[u8]) -> &[u8] {
-    const NAMES: [(&[u8], &[u8]); 14] = [
+    const NAMES: [(&[u8], &[u8]); 12] = [
         (b"big-5", b"big5"),
         (b"cp874", b"windows-874"),
         (b"cp932", b"shift_jis"),
@@ -43,9 +44,6 @@ pub(crate) fn usual_name(name: &[u8]) -> &[u8] {
         (b"euc-cn", b"gbk"),
         (b"eucjp", b"euc-jp"),
         (b"euckr", b"euc-kr"),
-        // Of these two only the common Japanese text, which is nearly all.
-        (b"iso-2022-jp-2", b"iso-2022-jp"),
-        (b"iso-2022-jp-3", b"iso-2022-jp"),
         (b"latin9", b"iso-8859-15"),
         (b"tis620", b"tis-620"),
         (b"uhc", b"euc-kr"),
@@ -60,6 +58,7 @@ pub struct TextDecoder(Method);
 enum Method {
     Streaming(Decoder),
     Utf32(Utf32),
+    Iso2022(Iso2022),
     /// For UTF-7 and a few rare names, which only a decoder of whole texts knows.
     ByLines {
         decode: DecoderFnc,
@@ -73,6 +72,9 @@ impl TextDecoder {
         let charset = usual_name(charset);
         if let Some(decoder) = Utf32::named(charset) {
             return Self(Method::Utf32(decoder));
+        }
+        if let Some(decoder) = Iso2022::named(charset) {
+            return Self(Method::Iso2022(decoder));
         }
         let by_lines = line_decoder(charset).or_else(|| charset_decoder(charset));
         Self(match (Charset::named(charset), by_lines) {
@@ -96,6 +98,7 @@ impl TextDecoder {
                 text
             }
             Method::Utf32(decoder) => decoder.decode(piece, is_last),
+            Method::Iso2022(decoder) => decoder.decode(piece, is_last),
             Method::ByLines { decode, held } => {
                 held.extend_from_slice(piece);
                 let mut end = memchr::memrchr(b'\n', held).map_or(0, |at| at + 1);

@@ -17,7 +17,9 @@ use crate::{Envelope, Inside, MAX_DEPTH, Part, Structure};
 pub const MAX_ENCODED_BYTES: usize = 250_000;
 /// Four integers of ten bytes, and the shape.
 pub(crate) const MAX_FRAME_BYTES: usize = 46;
-const VERSION: u8 = 1;
+/// The layout is the same in both. In this one the envelope may lack some of the header's text.
+const VERSION_OF_ANY_ENVELOPE: u8 = 1;
+const VERSION_OF_WHOLE_ENVELOPE: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadStructure {
@@ -46,16 +48,21 @@ enum Shape {
 impl Structure {
     pub fn encode(&self) -> Bytes {
         let mut output = Vec::with_capacity(512);
-        output.push(VERSION);
+        output.push(match self.is_envelope_whole {
+            true => VERSION_OF_WHOLE_ENVELOPE,
+            false => VERSION_OF_ANY_ENVELOPE,
+        });
         put_message(self, &mut output);
         output.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, BadStructure> {
         let mut input = after_version(bytes)?;
-        take_message(&mut input, 1)
-            .filter(|_| input.is_empty())
-            .ok_or(BadStructure::Malformed)
+        let structure = take_message(&mut input, 1).filter(|_| input.is_empty());
+        Ok(Self {
+            is_envelope_whole: bytes[0] == VERSION_OF_WHOLE_ENVELOPE,
+            ..structure.ok_or(BadStructure::Malformed)?
+        })
     }
 }
 
@@ -68,7 +75,7 @@ impl Envelope {
 
 fn after_version(bytes: &[u8]) -> Result<&[u8], BadStructure> {
     match bytes.split_first() {
-        Some((&VERSION, rest)) => Ok(rest),
+        Some((&(VERSION_OF_ANY_ENVELOPE | VERSION_OF_WHOLE_ENVELOPE), rest)) => Ok(rest),
         Some((&version, _)) => Err(BadStructure::Version(version)),
         None => Err(BadStructure::Malformed),
     }
@@ -118,6 +125,7 @@ fn take_message(input: &mut &[u8], depth: usize) -> Option<Structure> {
     Some(Structure {
         envelope: take(input)?,
         root: take_part(input, depth)?,
+        is_envelope_whole: false,
     })
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct EnvelopeFields {
     in_reply_to: Option<Vec<u8>>,
     message_id: Option<Vec<u8>>,
     references: Option<Vec<u8>>,
+    /// Only the last is kept.
+    pub has_several_subjects: bool,
 }
 
 impl EnvelopeFields {
@@ -66,7 +68,20 @@ impl EnvelopeFields {
         )
     }
 
-    pub fn parse(self) -> Envelope {
+    /// And whether it has all of the subjects and addresses. A value of `long_bytes` may have been cut.
+    pub fn parse_to_fit(self, room: usize, long_bytes: usize) -> (Envelope, bool) {
+        let searched = [&self.subject, &self.from, &self.to, &self.cc, &self.bcc];
+        let is_all_read = !self.has_several_subjects
+            && (searched.into_iter().flatten()).all(|it| it.len() < long_bytes);
+        let envelope = self.parse();
+        let lists = [&envelope.from, &envelope.to, &envelope.cc, &envelope.bcc];
+        let is_whole = is_all_read
+            && lists.iter().all(|it| it.len() < address::MAX_ADDRESSES)
+            && encoded_bytes(&envelope) <= room;
+        (envelope.fit(room), is_whole)
+    }
+
+    fn parse(self) -> Envelope {
         let list = |value: Option<Vec<u8>>| address::parse_list(&value.unwrap_or_default());
         Envelope {
             date: self.date.map(Bytes::from),
@@ -100,7 +115,7 @@ impl Envelope {
     }
 
     /// Cuts the longest values until the encoding fits, or nothing is left.
-    pub(crate) fn fit(mut self, room: usize) -> Self {
+    fn fit(mut self, room: usize) -> Self {
         let mut limit = room;
         while encoded_bytes(&self) > room {
             if limit == 0 {

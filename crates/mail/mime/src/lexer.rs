@@ -1,3 +1,16 @@
+/// The first word of each item in a list that commas divide, without comments and parameters.
+pub fn keywords(value: &[u8]) -> Vec<&[u8]> {
+    let mut lexer = Lexer::new(value);
+    let mut found = vec![lexer.token()];
+    while lexer.peek().is_some() {
+        if lexer.quoted().is_none() && lexer.next_byte() == Some(b',') {
+            found.push(lexer.token());
+        }
+        lexer.skip_blanks();
+    }
+    found
+}
+
 /// Reads the pieces of a structured header value (RFC 5322 section 3.2). Whatever is left open,
 /// be it a quote or a comment, runs to the end.
 #[derive(Clone)]

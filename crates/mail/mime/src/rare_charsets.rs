@@ -1,13 +1,11 @@
 //! Decoders for the charsets that neither library has.
 
-use encoding_rs::EUC_KR;
 use mail_parser::decoders::charsets::DecoderFnc;
 
 /// For a text that is cut only at the ends of lines.
 pub(crate) fn line_decoder(name: &[u8]) -> Option<DecoderFnc> {
     match name.to_ascii_lowercase().as_slice() {
         b"ibm437" | b"cp437" => Some(ibm437),
-        b"iso-2022-kr" | b"csiso2022kr" => Some(iso_2022_kr),
         _ => None,
     }
 }
@@ -18,24 +16,6 @@ fn ibm437(bytes: &[u8]) -> String {
         αßΓπΣσµτΦΘΩδ∞φε∩≡±≥≤⌠⌡÷≈°∙·√ⁿ²■\u{a0}";
     let all = Vec::from_iter(('\0'..='\x7f').chain(UPPER_HALF.chars()));
     bytes.iter().map(|&byte| all[usize::from(byte)]).collect()
-}
-
-/// RFC 1557: it is EUC-KR without the top bits, and each line starts in ASCII.
-fn iso_2022_kr(mut bytes: &[u8]) -> String {
-    let (mut euc, mut is_korean) = (Vec::new(), false);
-    loop {
-        bytes = bytes.strip_prefix(b"\x1b$)C").unwrap_or(bytes);
-        match bytes.split_off_first().copied() {
-            None => return EUC_KR.decode_without_bom_handling(&euc).0.into_owned(),
-            Some(0x0e) => is_korean = true,
-            Some(0x0f) => is_korean = false,
-            Some(byte) if is_korean && byte.is_ascii_graphic() => euc.push(byte | 0x80),
-            Some(byte) => {
-                is_korean &= byte != b'\n';
-                euc.push(byte);
-            }
-        }
-    }
 }
 
 pub(crate) struct Utf32 {

@@ -8,6 +8,9 @@ pub struct Structure {
     pub envelope: Envelope,
     /// Its header is the message's header.
     pub root: Part,
+    /// The envelope is known to have all of the header's subjects and addresses. It is never known
+    /// of an enclosed message.
+    pub is_envelope_whole: bool,
 }
 
 /// All offsets count from the start of the outermost message.

@@ -6,7 +6,8 @@ use mail_parser::DateTime;
 use mail_parser::parsers::MessageStream;
 use memchr::{memchr_iter, memmem};
 
-use crate::charset::usual_name;
+use crate::charset::{TextDecoder, usual_name};
+use crate::iso_2022::Iso2022;
 use crate::rare_charsets::{Utf32, line_decoder};
 
 /// For a word with stray question marks. It keeps a value full of unfinished words from taking square time.
@@ -21,8 +22,7 @@ pub struct Date {
 
 /// The text of an unfolded header value, with its encoded words (RFC 2047) decoded.
 pub fn decode_header(value: &[u8]) -> String {
-    let mut text = String::new();
-    let mut done = 0;
+    let (mut text, mut done, mut run) = (String::new(), 0, Run::default());
     for start in memmem::find_iter(value, b"=?") {
         if start < done {
             continue;
@@ -32,12 +32,61 @@ pub fn decode_header(value: &[u8]) -> String {
         };
         let between = &value[done..start];
         if done == 0 || !between.trim_ascii().is_empty() {
-            text.push_str(&String::from_utf8_lossy(between));
+            text += &run.take();
+            text += &String::from_utf8_lossy(between);
         }
-        text.push_str(&word);
         done = start + 1 + bytes;
+        run.words.push(&value[start + 1..done.min(value.len())]);
+        run.text += &word;
     }
-    text + &String::from_utf8_lossy(&value[done..])
+    text + &run.take() + &String::from_utf8_lossy(&value[done..])
+}
+
+/// Encoded words that follow each other, and their text when each is decoded alone.
+#[derive(Default)]
+struct Run<'a> {
+    words: Vec<&'a [u8]>,
+    text: String,
+}
+
+impl Run<'_> {
+    fn take(&mut self) -> String {
+        let Self { words, text } = std::mem::take(self);
+        let may_be_cut = words.len() > 1 && text.contains(char::REPLACEMENT_CHARACTER);
+        may_be_cut.then(|| joined(&words)).flatten().unwrap_or(text)
+    }
+}
+
+/// Some mail programs end a word in the middle of a character. None if the charsets differ.
+fn joined(words: &[&[u8]]) -> Option<String> {
+    let (charset, mut bytes) = (charset_of(words[0])?, Vec::new());
+    for word in words {
+        charset_of(word).filter(|it| it.eq_ignore_ascii_case(charset))?;
+        bytes.extend(bytes_of(
+            &[word.strip_suffix(b"?=")?, padding(word), b"?="].concat(),
+        )?);
+    }
+    Some(TextDecoder::new(charset).decode(&bytes, true))
+}
+
+fn padding(word: &[u8]) -> &'static [u8] {
+    match word.split(|&byte| byte == b'?').nth(2) {
+        Some(b"b" | b"B") => b"=",
+        _ => b"",
+    }
+}
+
+fn charset_of(word: &[u8]) -> Option<&[u8]> {
+    word.get(1..)?.split(|it| b"?*".contains(it)).next()
+}
+
+fn bytes_of(word: &[u8]) -> Option<Vec<u8>> {
+    let mut parts = word.splitn(4, |&byte| byte == b'?');
+    let (encoding, mut stream) = (parts.nth(2)?, MessageStream::new(parts.next()?));
+    match encoding.eq_ignore_ascii_case(b"b") {
+        true => stream.decode_base64_word(),
+        false => stream.decode_quoted_printable_word(),
+    }
 }
 
 /// `rest` begins with `?charset?encoding?text?=`, or else is no word. Also gives the word's length.
@@ -53,7 +102,7 @@ fn decode_word(rest: &[u8]) -> Option<(String, usize)> {
 }
 
 fn parse_word(word: &[u8]) -> Option<(String, usize)> {
-    let given = word[1..].split(|it| b"?*".contains(it)).next()?;
+    let given = charset_of(word)?;
     let usual = usual_name(given);
     let word = match usual == given {
         true => Cow::from(word),
@@ -67,14 +116,10 @@ fn parse_word(word: &[u8]) -> Option<(String, usize)> {
 
 /// For a well-formed word. None if the library's reading of it stands.
 fn decode_rare_word(charset: &[u8], word: &[u8]) -> Option<String> {
-    let bytes = || {
-        let mut parts = word.splitn(4, |&byte| byte == b'?');
-        let (encoding, mut stream) = (parts.nth(2)?, MessageStream::new(parts.next()?));
-        match encoding.eq_ignore_ascii_case(b"b") {
-            true => stream.decode_base64_word(),
-            false => stream.decode_quoted_printable_word(),
-        }
-    };
+    let bytes = || bytes_of(word);
+    if let Some(mut decoder) = Iso2022::named(charset) {
+        return Some(decoder.decode(&bytes()?, true));
+    }
     if charset.eq_ignore_ascii_case(b"us-ascii") {
         return String::from_utf8(bytes()?).ok();
     }

@@ -63,9 +63,13 @@ pub trait MailService: Clone + Send + Sync + 'static {
     }
 }
 
-/// After this wait a client may have given up behind a partition, unseen. Most failovers are shorter.
+/// A client that has been silent for longer is asked for before a destructive change is sent: it may
+/// have given up behind a partition, unseen. A packet can be as long on its way anyway.
+pub(crate) const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(100);
+/// After this wait a command's client is asked for even if its end is heard, which may be a proxy.
 pub(crate) const PROBE_AFTER_WAIT: Duration = Duration::from_secs(2);
-pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than a slow line queues data. It does not count against the call's own time.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The client on whose behalf a change is made.
 pub trait Caller: Send {

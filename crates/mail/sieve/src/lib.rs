@@ -33,8 +33,6 @@ pub enum Problem {
     Invalid(String),
     #[error("the script takes too much work on this message")]
     TooCostly,
-    #[error("redirect: the message is in a loop")]
-    InLoop,
 }
 
 impl Problem {

@@ -7,8 +7,6 @@ use memchr::memmem;
 
 use crate::{Fuel, Problem};
 
-/// `${0}` to `${9}`.
-const MAX_CAPTURES: usize = 10;
 /// Such a value is searched where it lies, which beats making folded copies.
 const SHORT_VALUE_BYTES: usize = 128;
 
@@ -94,10 +92,7 @@ impl Comparator {
         loop {
             fuel.spend(2)?;
             match (rest, value.get(at)) {
-                ([], None) => {
-                    captures.truncate(MAX_CAPTURES);
-                    return Ok(true);
-                }
+                ([], None) => return Ok(true),
                 ([b'*', after @ ..], _) => {
                     (latest_star, rest) = (Some((captures.len(), after)), after);
                     captures.push(at..at);

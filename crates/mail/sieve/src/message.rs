@@ -61,9 +61,9 @@ pub fn header_bytes(content: &[u8]) -> Option<usize> {
     })
 }
 
-/// The addresses of a field, as far as they have both parts.
-pub(crate) fn addresses(field: &Field) -> impl Iterator<Item = String> + use<> {
-    candor_mime::parse_all_addresses(&field.value())
+/// The addresses in a list, as far as they have both parts.
+pub(crate) fn addresses(list: &[u8]) -> impl Iterator<Item = String> + use<> {
+    candor_mime::parse_all_addresses(list)
         .into_iter()
         .filter_map(|it| {
             let whole = [it.given_mailbox()?, b"@", it.given_host()?].concat();

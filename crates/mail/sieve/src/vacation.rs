@@ -33,15 +33,20 @@ impl Vacation {
         if self.from.as_deref().is_some_and(|it| mailbox(it).is_none()) {
             return Err(Problem::invalid("the :from of vacation is no address"));
         }
+        let aliases = Vec::from_iter(
+            self.addresses
+                .iter()
+                .flat_map(|it| addresses(it.as_bytes())),
+        );
         let is_own = |address: &str| {
             let mut own = [message.account, message.recipient]
                 .into_iter()
-                .chain(self.addresses.iter().map(String::as_str));
+                .chain(aliases.iter().map(String::as_str));
             own.any(|it| it.eq_ignore_ascii_case(address))
         };
         let is_personal = (message.fields())
             .filter(|field| RECIPIENT_FIELDS.iter().any(|it| field.is(it)))
-            .any(|field| addresses(&field).any(|it| is_own(&it)));
+            .any(|field| addresses(&field.value()).any(|it| is_own(&it)));
         let Some(to) = mailbox(message.sender).filter(|it| !is_own(it) && !is_program(it)) else {
             return Ok(None);
         };
@@ -138,14 +143,16 @@ fn is_program(address: &str) -> bool {
 fn forbids_response(field: &Field) -> bool {
     let name = field.name.to_ascii_lowercase();
     let has = |words: &[&str]| {
-        let value = field.value().to_ascii_lowercase();
-        (value.split(|it| !it.is_ascii_alphabetic()))
-            .any(|word| words.iter().any(|it| it.as_bytes() == word))
+        (candor_mime::keywords(&field.value()).iter()).any(|word| {
+            words
+                .iter()
+                .any(|it| word.eq_ignore_ascii_case(it.as_bytes()))
+        })
     };
     match &name[..] {
-        b"auto-submitted" => !has(&["no"]),
+        b"auto-submitted" => !candor_mime::keywords(&field.value())[0].eq_ignore_ascii_case(b"no"),
         b"precedence" => has(&["bulk", "list", "junk"]),
-        b"x-auto-response-suppress" => has(&["all", "oof"]),
+        b"x-auto-response-suppress" => has(&["all", "oof", "autoreply"]),
         name => name.starts_with(b"list-"),
     }
 }

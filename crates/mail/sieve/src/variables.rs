@@ -76,11 +76,16 @@ impl Variables {
             let (name, tail) =
                 after.split_at(after.find(|it| !is_in_name(it)).unwrap_or(after.len()));
             let value;
-            (value, rest) = match (tail.strip_prefix('}'), name.parse::<usize>()) {
-                (Some(tail), Ok(index)) => {
-                    (self.captures.get(index).map_or("", String::as_str), tail)
+            let is_number = !name.is_empty() && name.bytes().all(|it| it.is_ascii_digit());
+            (value, rest) = match tail.strip_prefix('}') {
+                Some(tail) if is_number => {
+                    let capture = name
+                        .parse()
+                        .ok()
+                        .and_then(|it: usize| self.captures.get(it));
+                    (capture.map_or("", String::as_str), tail)
                 }
-                (Some(tail), _) if is_name(name) => (self.get(&name.to_ascii_lowercase()), tail),
+                Some(tail) if is_name(name) => (self.get(&name.to_ascii_lowercase()), tail),
                 _ => ("${", after),
             };
             fuel.spend(Fuel::STEP + value.len())?;

@@ -19,6 +19,10 @@ fn run(script: &str, sender: &str, content: &str) -> Result<Outcome, Error> {
         .run(&message, 1_000_000)
 }
 
+fn is_only_kept(outcome: Result<Outcome, Error>) -> bool {
+    outcome.is_ok_and(|it| it.has_loop && it.redirects.is_empty() && it.keep.is_some())
+}
+
 #[test]
 fn a_wrong_script_is_refused_with_its_line() {
     let deep = format!("\nif {} true {{}}", "not ".repeat(20_000));
@@ -76,7 +80,11 @@ fn a_run_is_bounded() {
 fn a_redirect_neither_loops_nor_injects() {
     let script = "redirect \"Cy <cy@c.test>\";";
     assert_eq!(run(script, "", LETTER).unwrap().redirects, ["cy@c.test"]);
-    assert!(run(script, "", &format!("Delivered-To: ann@a.test\r\n{LETTER}")).is_err());
+    assert!(is_only_kept(run(
+        script,
+        "",
+        &format!("Delivered-To: ann@a.test\r\n{LETTER}")
+    )));
     let script =
         "require \"variables\"; if header :matches \"subject\" \"*\" { redirect \"${1}\"; }";
     assert!(run(script, "", "Subject: =?utf-8?q?a@b>=0D=0ADATA?=\r\n\r\n").is_err());
@@ -121,7 +129,7 @@ fn the_mail_servers_own_note_of_this_delivery_is_no_loop() {
         (&[note, note, by_postfix], true),
     ] {
         let outcome = run(r#"redirect "a@c";"#, "", &(fields.concat() + LETTER));
-        assert_eq!(outcome.is_err(), is_loop, "{fields:?}");
+        assert_eq!(is_only_kept(outcome), is_loop, "{fields:?}");
     }
 }
 
@@ -136,7 +144,7 @@ fn mail_is_not_redirected_to_where_the_mail_server_would_bounce_it() {
         ("", "bob@a.test", true),
     ] {
         let outcome = run(&format!("redirect {to:?};"), "", &[note, &earlier].concat());
-        assert_eq!(outcome.is_ok(), is_sent, "{note}{to}");
+        assert_eq!(!is_only_kept(outcome), is_sent, "{note}{to}");
     }
 }
 
@@ -147,12 +155,10 @@ fn mail_is_not_redirected_to_an_alias_for_which_the_mail_server_would_bounce_it(
     let noted = "Delivered-To: ann@a.test\r\nReceived: by a (Postfix) with ESMTP\r\n";
     let content = format!("{noted}Delivered-To: bob@a.test\r\n{LETTER}");
     let outcome = run(r#"redirect "robert@a.test";"#, "", &content);
-    assert!(outcome.is_err(), "it will bounce");
+    assert!(is_only_kept(outcome), "it will bounce");
 }
 
-// Known issue, expected to fail: a loop fails the whole script, so the message is only kept.
 #[test]
-#[should_panic(expected = "Cy gets none")]
 fn a_redirect_that_would_bounce_cancels_no_other() {
     let noted = "Delivered-To: ann@a.test\r\nReceived: by a (Postfix) with ESMTP\r\n";
     let content = format!("{noted}Delivered-To: bob@a.test\r\n{LETTER}");
@@ -161,7 +167,9 @@ fn a_redirect_that_would_bounce_cancels_no_other() {
         "",
         &content,
     );
-    assert!(outcome.is_ok(), "Cy gets none");
+    let outcome = outcome.unwrap();
+    assert_eq!(outcome.redirects, ["cy@a.test"]);
+    assert!(outcome.has_loop && outcome.keep.is_some());
 }
 
 #[test]
@@ -171,8 +179,8 @@ fn a_delivery_that_the_mail_server_noted_too_counts_once() {
         let content = String::from_iter(fields) + LETTER;
         run(r#"redirect "a@c"; redirect "b@c";"#, "", &content)
     };
-    assert!(after(&["bob", "cy", "di"]).is_ok());
-    assert!(after(&["bob", "cy", "di", "ed"]).is_err());
+    assert!(!after(&["bob", "cy", "di"]).unwrap().has_loop);
+    assert!(after(&["bob", "cy", "di", "ed"]).unwrap().has_loop);
 }
 
 #[test]
@@ -182,12 +190,12 @@ fn redirects_do_not_multiply() {
         run(script, "", &(fields + LETTER)).map(|it| it.redirects.len())
     };
     let (one, two) = (r#"redirect "a@c";"#, r#"redirect "a@c"; redirect "b@c";"#);
-    assert!(after(&["Ann+x@a.test"], one).is_err());
-    assert!(after(&[r#""ann+x y"@a.test"#], one).is_err());
+    assert_eq!(after(&["Ann+x@a.test"], one), Ok(0));
+    assert_eq!(after(&[r#""ann+x y"@a.test"#], one), Ok(0));
     let others = ["anne@a.test", "ann+x@b.test", "bob@a.test", "cy@a.test"];
     assert_eq!(after(&others[..3], two), Ok(2));
     assert_eq!(after(&others, one), Ok(1));
-    assert!(after(&others, two).is_err());
+    assert_eq!(after(&others, two), Ok(1));
 }
 
 #[test]
@@ -323,4 +331,48 @@ fn a_folds_tab_is_a_space_and_the_text_of_html_is_what_is_shown() {
         let outcome = run(&script, "", &content).unwrap();
         assert_eq!(outcome.keep.is_none(), is_met, "{content}");
     }
+}
+
+fn responds(arguments: &str, fields: &str) -> bool {
+    let script = format!(r#"require "vacation"; vacation {arguments} "Away";"#);
+    let outcome = run(&script, "bob@b.test", &format!("{fields}\r\n\r\n"));
+    outcome.unwrap().response.is_some()
+}
+
+#[test]
+fn only_a_fields_keyword_decides_whether_mail_is_automatic() {
+    for (field, is_answered) in [
+        ("Auto-Submitted: auto-replied; by=post.no", false),
+        ("Auto-Submitted: (no) auto-generated, no", false),
+        ("Auto-Submitted: (by hand) No; why=x", true),
+        ("Precedence: normal (not bulk)", true),
+        ("Precedence: (a) Bulk", false),
+        ("X-Auto-Response-Suppress: DR, AutoReply", false),
+        ("X-Auto-Response-Suppress: DR (that is all, oof)", true),
+    ] {
+        let fields = format!("To: ann@a.test\r\n{field}");
+        assert_eq!(responds("", &fields), is_answered, "{field}");
+    }
+}
+
+#[test]
+fn a_vacations_addresses_may_be_written_as_in_a_header() {
+    for alias in ["Sales <s@c.test>", " s@c.test (us)", "x@c.test, S@C.test"] {
+        let arguments = format!(":addresses {alias:?}");
+        assert!(responds(&arguments, "Cc: s@c.test"), "{alias}");
+        assert!(!responds(&arguments, "Cc: t@c.test"), "{alias}");
+    }
+    assert!(!responds(
+        r#":addresses "Bob <bob@b.test>""#,
+        "To: ann@a.test"
+    ));
+}
+
+#[test]
+fn every_wildcard_has_a_match_variable() {
+    let script = r#"require ["variables", "fileinto"];
+        if string :matches "abcdefghijkl" "???????????*" {
+            fileinto "${9}${10}${012}${13}${99999999999999999999}";
+        }"#;
+    assert_eq!(run(script, "", LETTER).unwrap().filings[0].folder, "ijl");
 }

@@ -16,6 +16,9 @@ use crate::Host;
 use crate::push::Lookouts;
 use crate::wire::{Question, Response};
 
+/// So much of the time that a client takes to show that it waits does not count against its call.
+const MAX_PROBING: Duration = Duration::from_secs(60);
+
 /// The client on whose behalf a call is made.
 pub trait Caller: Send {
     /// No sign of life counts that is older than `awake`.
@@ -120,7 +123,7 @@ impl Host {
         let route = self.route(database);
         route.calls.fetch_add(1, Ordering::Relaxed);
         let mut active_changed = route.active_changed.subscribe();
-        let started = Instant::now();
+        let (mut started, mut probe_allowance) = (Instant::now(), MAX_PROBING);
         let (call, mut step) = route.update(|route| route.begin(Duration::ZERO, &request));
         let mut pending = AbandonOnDrop {
             route,
@@ -131,10 +134,13 @@ impl Host {
         loop {
             match step {
                 Step::Send(way, id) => {
+                    let asked = Instant::now();
                     // Asked after the id was made, so the client outlasted the position that it names.
                     if !caller.still_waits(self.surely_awake()).await {
                         return Err(pending.call.failure(Refusal::Unavailable));
                     }
+                    let probed = asked.elapsed().min(probe_allowance);
+                    (started, probe_allowance) = (started + probed, probe_allowance - probed);
                     sending.set(Some(
                         self.send_call(database, way, id, &request, wants_hint),
                     ));

@@ -29,6 +29,8 @@ impl Fields {
         // Of a repeated field, address lists are joined. Otherwise the envelope has the last one,
         // and the content the first.
         let is_list = EnvelopeFields::is_list(&self.name);
+        self.envelope.has_several_subjects |=
+            self.name == b"subject" && matches!(self.envelope.slot(&self.name), Some(Some(_)));
         match (
             self.envelope.slot(&self.name),
             self.content.slot(&self.name),

@@ -53,6 +53,8 @@ pub(super) struct Outline {
     room: usize,
     /// Whether a limit has hidden a part, or how to read one.
     is_cut: bool,
+    /// That of the outermost message.
+    is_envelope_whole: bool,
 }
 
 impl Default for Outline {
@@ -64,6 +66,7 @@ impl Default for Outline {
             settled: Position::default(),
             room: MAX_ENCODED_BYTES,
             is_cut: false,
+            is_envelope_whole: false,
         };
         outline.begin_part(Position::default(), Some(Envelope::default()));
         outline
@@ -123,7 +126,12 @@ impl Outline {
         self.end_parts_below(1, end);
         let (root, envelope) = self.end_part(end);
         let envelope = envelope.expect("the outermost part is a message");
-        (Structure { envelope, root }, self.is_cut)
+        let structure = Structure {
+            envelope,
+            root,
+            is_envelope_whole: self.is_envelope_whole,
+        };
+        (structure, self.is_cut)
     }
 
     /// The longest boundary that starts the line, and whether this is its last use. An exact match
@@ -177,7 +185,9 @@ impl Outline {
             content = Content::of(b"application", b"octet-stream");
         }
         if let Some(kept) = &mut open.envelope {
-            *kept = envelope.parse().fit(self.room_for_details());
+            let is_whole;
+            (*kept, is_whole) = envelope.parse_to_fit(self.room_for_details(), MAX_FIELD_BYTES / 2);
+            self.is_envelope_whole |= is_whole && depth == 1;
             self.room -= encoded_bytes(kept);
         }
         if encoded_bytes(&content) > self.room_for_details() {
@@ -215,7 +225,11 @@ impl Outline {
             match (envelope, &mut parent.inside) {
                 (Some(envelope), inside) => {
                     let root = part;
-                    *inside = Inside::Message(Box::new(Structure { envelope, root }));
+                    *inside = Inside::Message(Box::new(Structure {
+                        envelope,
+                        root,
+                        is_envelope_whole: false,
+                    }));
                 }
                 (None, Inside::Parts(parts)) => parts.push(part),
                 (None, _) => unreachable!("only a multipart has parts that are not messages"),

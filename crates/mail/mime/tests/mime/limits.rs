@@ -93,7 +93,7 @@ fn a_stored_structure_that_is_too_deep_or_too_new_is_refused() {
     }
     let decoded = Structure::decode(&structure.encode());
     assert_eq!(decoded, Err(BadStructure::Malformed));
-    assert_eq!(Structure::decode(&[2]), Err(BadStructure::Version(2)));
+    assert_eq!(Structure::decode(&[3]), Err(BadStructure::Version(3)));
 }
 
 #[test]
@@ -101,5 +101,12 @@ fn the_stored_form_does_not_change() {
     let stored = b"\x01\0\x01\x01s\x01\0\0\x01\x01a\x01\x01b\0\0\0\0\0\0\0\0\
                    \0\x19\x03\x01\0\x04text\x05plain\x01\x07charset\x08us-ascii\0\0\x047bit\0\0\0\0";
     let structure = scan("Subject: s\r\nFrom: a@b\r\n\r\nx\r\n");
-    assert_eq!(structure.encode(), stored[..]);
+    assert_eq!(structure.encode(), [&[2], &stored[1..]].concat());
+    // Version 1 does not say whether the envelope is whole.
+    let unsure = Structure {
+        is_envelope_whole: false,
+        ..structure
+    };
+    assert_eq!(unsure.encode(), stored[..]);
+    assert_eq!(Structure::decode(stored), Ok(unsure));
 }

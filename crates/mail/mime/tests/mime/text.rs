@@ -108,13 +108,36 @@ fn charsets_are_known_by_their_other_names_too() {
     }
 }
 
-// Known issue, expected to fail: only its Japanese text is decoded.
 #[test]
-#[should_panic(expected = "it is missed")]
 fn korean_in_iso_2022_jp_2_is_decoded() {
-    assert!(
-        is_decoded("ISO-2022-JP-2", "GyQoQ0dRGyhC", "한"),
-        "it is missed"
+    assert!(is_decoded("ISO-2022-JP-2", "GyQoQ0dRGyhC", "한"));
+}
+
+#[test]
+fn every_set_of_iso_2022_is_decoded_however_the_text_is_cut() {
+    let long_line = [&b"\x0e"[..], &b"GQ".repeat(20_000), b"\x0f"].concat();
+    for (charset, bytes, text) in [
+        ("iso-2022-jp-2", &b"\x1b$AVPND\x1b(B!"[..], "中文!"),
+        ("iso-2022-jp-2", b"\x1b$(D0!\x1b$BF|\x1b(J", "丂日"),
+        ("iso-2022-jp-2", b"\x1b.A\x1bNi \x1b.F\x1bNa", "é α"),
+        ("iso-2022-jp-3", b"\x1b$(OF|K\\\x1b(I1\x1b(B", "日本ｱ"),
+        ("iso-2022-jp-3", b"\x1b$(P!!\nnext", "\u{fffd}\nnext"),
+        ("iso-2022-kr", &long_line, &"한".repeat(20_000)),
+    ] {
+        let content = scan(format!("Content-Type: text/plain; charset={charset}"));
+        for piece_bytes in [1, 2, 3, 1000] {
+            assert_eq!(decode_body(&content.root.content, bytes, piece_bytes), text);
+        }
+    }
+}
+
+#[test]
+fn a_character_that_is_cut_between_two_encoded_words_is_joined() {
+    let decoded = |value: &str| decode_header(value.as_bytes());
+    assert_eq!(decoded("=?utf-8?q?gr=C3?= =?UTF-8?b?vG4?= x"), "grün x");
+    assert_eq!(
+        decoded("=?utf-8?q?=C3?= x =?utf-8?q?=BC?="),
+        "\u{fffd} x \u{fffd}"
     );
 }
 

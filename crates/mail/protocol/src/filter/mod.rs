@@ -148,7 +148,7 @@ impl Filtering {
             };
             let run = |namesakes| self.run(&settings.turns, script, content, &folders, namesakes);
             let mut result = run(Vec::new()).await?;
-            if matches!(&result, Some(Err(it)) if it.problem == Problem::InLoop) {
+            if matches!(&result, Some(Ok(it)) if it.has_loop) {
                 let namesakes = self.namesakes(service, content).await?;
                 if !namesakes.is_empty() {
                     result = run(namesakes).await?;
@@ -162,6 +162,10 @@ impl Filtering {
             let Some(Ok(outcome)) = result else {
                 continue;
             };
+            if outcome.has_loop {
+                let account = &self.account;
+                tracing::info!(%account, "a redirect would loop, and is left out; the message is kept");
+            }
             match outcome.rejection {
                 Some(reason) if filings.is_empty() => return Ok(Verdict::Reject(reason)),
                 Some(_) => continue,

@@ -17,7 +17,7 @@ use super::outflow::Reader;
 use super::output::Output;
 use super::syntax::{self, Literal};
 use crate::alarm::within;
-use crate::service::{PROBE_AFTER_WAIT, PROBE_TIMEOUT};
+use crate::service::{PROBE_AFTER_SILENCE, PROBE_AFTER_WAIT, PROBE_TIMEOUT};
 use crate::{Caller, Tls, Transport};
 
 const FULL_BYTES: usize = 128 * 1024;
@@ -297,10 +297,10 @@ impl<T: Transport> Connection<T> {
     }
 
     /// Fails unless a client that has stopped sending still reads.
-    async fn probe(&mut self) -> io::Result<()> {
+    async fn probe(&mut self, may_be_proxy: bool) -> io::Result<()> {
         self.stream.probe(PROBE).await?;
         // A proxy takes the first line for a client that has gone, and only then finds that out.
-        if !std::mem::replace(&mut self.has_been_probed, true) {
+        if may_be_proxy && !std::mem::replace(&mut self.has_been_probed, true) {
             tokio::time::sleep(PROXY_ROUND_TRIP).await;
             self.stream.probe(PROBE).await?;
         }
@@ -313,19 +313,20 @@ impl<T: Transport> Connection<T> {
     }
 }
 
-/// The client of a FETCH. It may be slow to read for long, so it is probed only once it has hung up.
+/// The client of a FETCH. It may be slow to read for long, so it is probed only if it is silent or has hung up.
 pub struct Fetcher<'a, T>(pub &'a mut Connection<T>);
 
 impl<T: Transport> Fetcher<'_, T> {
     /// Or the probe would land inside a message, or wait behind it. Returns whether one is due.
     pub async fn make_way_for_probe(&mut self) -> bool {
         let connection = &mut *self.0;
-        let has_hung_up = connection.stream.has_hung_up();
-        if has_hung_up {
+        let stream = &connection.stream;
+        let is_due = stream.has_hung_up() || stream.silence() >= PROBE_AFTER_SILENCE;
+        if is_due {
             connection.is_broken |=
                 connection.send().await.is_err() || connection.drain().await.is_err();
         }
-        has_hung_up
+        is_due
     }
 }
 
@@ -339,15 +340,19 @@ impl<T: Transport> Caller for Fetcher<'_, T> {
 /// same as leaving, until the server writes something.
 impl<T: Transport> Caller for Connection<T> {
     async fn still_waits(&mut self, awake: Duration) -> bool {
-        let waited = self.command_began.elapsed().max(self.stream.silence());
-        if !self.stream.has_hung_up() && waited < PROBE_AFTER_WAIT.min(awake) {
+        let silence = self.stream.silence();
+        let waited = self.command_began.elapsed().max(silence);
+        let is_in_doubt = self.stream.has_hung_up() || waited >= PROBE_AFTER_WAIT.min(awake);
+        if !is_in_doubt && silence < PROBE_AFTER_SILENCE {
             return true;
         }
         let asked = Instant::now();
-        let probe = Box::pin(within(PROBE_TIMEOUT, self.probe()));
+        let probe = Box::pin(within(PROBE_TIMEOUT, self.probe(is_in_doubt)));
         if probe.await.is_ok() {
             // Or each further command of a long pipeline would need a probe.
             self.input.heard_at = asked;
+            // Or a slow line would be probed at each sending. Its silence still counts.
+            self.command_began = Instant::now();
             return true;
         }
         // Half of the line may have gone, so nothing can follow it.

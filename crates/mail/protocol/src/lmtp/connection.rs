@@ -6,7 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 
 use crate::alarm::{Alarm, within};
-use crate::service::{PROBE_AFTER_WAIT, PROBE_TIMEOUT};
+use crate::service::{PROBE_AFTER_SILENCE, PROBE_TIMEOUT};
 use crate::{Caller, Tls, Transport};
 
 const MAX_LINE_BYTES: usize = 2048;
@@ -155,7 +155,7 @@ impl<T: Transport> Connection<T> {
 /// ManageSieve has no line with which to probe, so a client that has closed one way has gone.
 impl<T: Transport> Caller for Connection<T> {
     async fn still_waits(&mut self, awake: Duration) -> bool {
-        let is_there = self.stream.silence() < PROBE_AFTER_WAIT.min(awake)
+        let is_there = self.stream.silence() < PROBE_AFTER_SILENCE.min(awake)
             || within(PROBE_TIMEOUT, self.stream.probe_silently())
                 .await
                 .is_ok();

@@ -1,5 +1,6 @@
 //! LMTP (RFC 2033). A `250` after the final dot means saved, and a `4xx` means try again.
 
+mod admission;
 mod command;
 pub(crate) mod connection;
 mod data;

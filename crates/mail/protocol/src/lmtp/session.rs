@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use tokio::time::Instant;
 
 use super::Settings;
+use super::admission::{self, PATIENCE_WITH_OTHERS};
 use super::command::{self, Command};
 use super::connection::{Connection, Ending};
 use super::data::Unstuffer;
@@ -27,8 +28,6 @@ const MAX_LOOKUPS_AT_ONCE: usize = 64;
 const MESSAGE_READ_BYTES: usize = 64 * 1024;
 /// For all calls of a message together. Mail servers wait five minutes or more for the replies.
 const PATIENCE: Duration = Duration::from_secs(240);
-/// Meanwhile the other accounts have the message, and a crash would bring it to them twice.
-const PATIENCE_WITH_OTHERS: Duration = Duration::from_secs(8);
 
 pub(super) struct Session<T, S> {
     connection: Connection<T>,
@@ -69,30 +68,6 @@ impl Transaction {
             true => PATIENCE,
             false => PATIENCE_WITH_OTHERS,
         })
-    }
-
-    /// Asks for a pass for one account after another. Gives those that were refused, with why.
-    async fn admit(
-        &mut self,
-        service: &impl MailService,
-        accounts: &[Address],
-    ) -> Vec<(Address, Refusal)> {
-        let (mut refused, mut patience) = (Vec::<(Address, Refusal)>::new(), None::<Patience>);
-        for account in accounts {
-            if self.pass.is_some() || refused.iter().any(|(it, _)| it == account) {
-                continue;
-            }
-            let pass = match patience.as_ref().is_none_or(Patience::lasts) {
-                true => service.admit(account, true).await,
-                false => Err(Refusal::Busy),
-            };
-            match pass {
-                Ok(pass) => self.pass = Some(pass),
-                Err(refusal) => refused.push((account.clone(), refusal)),
-            }
-            patience.get_or_insert_with(|| Patience::of(PATIENCE_WITH_OTHERS));
-        }
-        refused
     }
 
     fn accept(&mut self, recipient: Recipient) -> Reply {
@@ -273,7 +248,7 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let (settings, bytes) = (&*self.settings, transaction.message_bytes);
         let given = addresses.iter().flatten();
         let coming = Vec::from_iter(given.filter_map(|it| likely_account(settings, it)));
-        let refused = &transaction.admit(&self.service, &coming).await;
+        let refused = &admission::admit(&mut transaction.pass, &self.service, &coming).await;
         if addresses.len() == MAX_LOOKUPS_AT_ONCE || self.connection.is_cut_short() {
             (transaction.long_list_patience)
                 .get_or_insert_with(|| Patience::of(PATIENCE_WITH_OTHERS));
@@ -286,17 +261,17 @@ impl<T: Transport, S: MailService> Session<T, S> {
         let brief = Patience::of(PATIENCE_WITH_OTHERS);
         let find = |address: Option<String>| async move {
             let address = address.ok_or(Refusal::NoSuchAccount)?;
-            let is_its = |account| likely_account(settings, &address).as_ref() == Some(account);
-            if let Some((_, refusal)) = refused.iter().find(|(account, _)| is_its(account)) {
-                return Err(refusal.clone());
-            }
-            let found = Recipient::find(service, settings, &address, bytes).await;
+            let found = admission::find(service, settings, &address, bytes, refused).await;
             has_found.fetch_or(found.is_ok(), Ordering::Relaxed);
             found
         };
         let must_end = || has_found.load(Ordering::Relaxed) && !brief.lasts();
         let finding = join_all(addresses.into_iter().map(find));
-        let found = patience.during(finding, must_end).await;
+        let mut found = patience.during(finding, must_end).await;
+        if transaction.recipients.is_empty() {
+            let pass = &mut transaction.pass;
+            admission::admit_namesakes(pass, &self.service, settings, &mut found).await;
+        }
         let replies = Vec::from_iter(found.into_iter().map(|found| match found {
             Ok(recipient) => transaction.accept(recipient),
             Err(refusal) => Reply::from(&refusal),

@@ -43,13 +43,27 @@ async fn a_busy_recipient_does_not_hold_up_its_namesake_for_long() {
     }
 }
 
-// Known issue, expected to fail: only a look-up could tell them apart, and that needs the pass.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was refused with the other")]
 async fn a_recipient_is_admitted_though_its_namesake_is_not() {
     let mut service = with_both();
     service.greedy = Some(user(0));
     let input = format!("MAIL FROM:<a@b>\r\nRCPT TO:<{}>\r\n", team());
     let codes = codes(&service, Settings::default(), input).await;
     assert!(codes.ends_with(", 250"), "it was refused with the other");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_detail_gets_no_pass_of_its_own_and_a_namesake_does_not_use_the_others() {
+    let mut service = with_both();
+    for (greedy, recipient, code) in [
+        (user(0), "u0+other", "451"),
+        (user(0), "u0+team+x", "250"),
+        (team(), "u0+team+x", "451"),
+        (team(), "u0+other", "250"),
+    ] {
+        service.greedy = Some(greedy);
+        let input = format!("MAIL FROM:<a@b>\r\nRCPT TO:<{recipient}@example.test>\r\n");
+        let codes = codes(&service, Settings::default(), input).await;
+        assert!(codes.contains(&format!(", {code}")), "{recipient}: {codes}");
+    }
 }

@@ -230,3 +230,28 @@ async fn a_name_is_found_in_an_encoded_word_with_a_bare_comma() {
     finds(&mut client, "FROM Meier", "1 2 3").await;
     finds(&mut client, "FROM \"Meier, Hans <h@x.test>\"", "1").await;
 }
+
+#[tokio::test]
+async fn text_is_found_that_the_envelope_has_no_room_for() {
+    let (_, mut client) = World::with_messages(0).await;
+    let list = |count| String::from_iter((0..count).map(|it| format!(" r{it}@x.test,\r\n")));
+    for header in [
+        "Subject: apples\r\nSubject: pears\r\n".to_string(),
+        format!("Cc:{}", list(2001)),
+        format!("To:{} Zoe <last@x.test>\r\n", list(12_000)),
+        format!("Subject: {} plums\r\n", "x".repeat(70_000)),
+        "Subject: pears\r\n".to_string(),
+    ] {
+        client.append("INBOX", &format!("{header}\r\nfigs")).await;
+    }
+    for (keys, expected) in [
+        ("SUBJECT apples", "1"),
+        ("SUBJECT pears NOT SUBJECT apples", "5"),
+        ("CC r2000@", "2"),
+        ("TO \"zoe <last@\" BODY figs", "3"),
+        ("CC last@", ""),
+        ("SUBJECT plums", "4"),
+    ] {
+        finds(&mut client, keys, expected).await;
+    }
+}

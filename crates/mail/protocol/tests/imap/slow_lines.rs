@@ -82,9 +82,7 @@ async fn is_run_behind_a_queue_of(millis: u64) -> bool {
     answers.contains("\r\nb OK")
 }
 
-// Known issue, expected to fail: the probe must end within the call's own time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was cut off")]
 async fn a_command_is_run_though_its_clients_line_queues_for_six_seconds() {
     assert!(is_run_behind_a_queue_of(2100).await);
     assert!(is_run_behind_a_queue_of(6000).await, "it was cut off");

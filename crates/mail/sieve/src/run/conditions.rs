@@ -132,6 +132,7 @@ impl<'a> Run<'a> {
             for key in &keys {
                 if matcher.holds(value, key.as_bytes(), &mut captures, &mut self.fuel)? {
                     if !captures.is_empty() && !is_body {
+                        self.fuel.spend(Fuel::STEP * captures.len())?;
                         self.variables.capture(value, &captures);
                     }
                     return Ok(true);
@@ -170,7 +171,7 @@ impl<'a> Run<'a> {
             Source::Address(part) => {
                 for field in fields {
                     fuel.spend(Fuel::STEP + 4 * UNITS_PER_PARSED_BYTE * field.raw.len())?;
-                    let mut addresses = addresses(field).peekable();
+                    let mut addresses = addresses(&field.value()).peekable();
                     // What is no address can still be compared as a whole.
                     if addresses.peek().is_none()
                         && part == AddressPart::All

@@ -31,6 +31,8 @@ pub struct Outcome {
     pub filings: Vec<Filing>,
     /// Each is fit for an SMTP command.
     pub redirects: Vec<String>,
+    /// Some redirect was left out, since it would loop or multiply. The message is kept instead.
+    pub has_loop: bool,
     /// If present, there is nothing else.
     pub rejection: Option<String>,
     pub response: Option<Response>,
@@ -84,7 +86,7 @@ impl Script {
         };
         (run.fuel.spend(Fuel::STEP * run.fields.len())).map_err(|it| it.at(1))?;
         _ = run.block(&self.commands)?;
-        if run.keeps_implicitly && run.outcome.keep.is_none() {
+        if (run.keeps_implicitly || run.outcome.has_loop) && run.outcome.keep.is_none() {
             let line = self.commands.last().map_or(1, |&(line, _)| line);
             run.outcome.keep = Some(run.flags(&None).map_err(|it| it.at(line))?);
         }
@@ -195,10 +197,14 @@ impl Run<'_> {
             filings,
             redirects,
             rejection,
+            has_loop,
             ..
         } = &self.outcome;
-        let accepts =
-            keep.is_some() || !filings.is_empty() || !redirects.is_empty() || self.has_vacation;
+        let accepts = keep.is_some()
+            || !filings.is_empty()
+            || !redirects.is_empty()
+            || *has_loop
+            || self.has_vacation;
         Err(Problem::Invalid(if rejection.is_some() && accepts {
             "a message that is rejected cannot be filed, redirected or answered too".into()
         } else if filings.len() > MAX_FILINGS {
@@ -233,17 +239,14 @@ impl Run<'_> {
             }
             _ => true,
         };
-        if is_loop || named("received").count() > MAX_HOPS {
-            return Err(Problem::InLoop);
-        }
         // Such a server's note and our trace are of one delivery.
         deliveries.dedup_by(|one, other| one.eq_ignore_ascii_case(other));
-        if !self.outcome.redirects.is_empty() && deliveries.len() > MAX_BRANCHING_DELIVERIES {
-            return Err(Problem::invalid(
-                "redirect: a message that was passed on so often goes to one address only",
-            ));
+        let multiplies =
+            !self.outcome.redirects.is_empty() && deliveries.len() > MAX_BRANCHING_DELIVERIES;
+        match is_loop || multiplies || named("received").count() > MAX_HOPS {
+            true => self.outcome.has_loop = true,
+            false => self.outcome.redirects.push(address),
         }
-        self.outcome.redirects.push(address);
         Ok(())
     }
 
@@ -252,8 +255,6 @@ impl Run<'_> {
             return Err(Problem::invalid("a message can be answered only once"));
         }
         let header_bytes: usize = self.fields.iter().map(|it| it.raw.len()).sum();
-        self.fuel
-            .spend(header_bytes * (Fuel::STEP + given.addresses.len()))?;
         // From the strings as they are written, so that a variable does not make each response new.
         let implied = || {
             let [subject, from] =
@@ -272,6 +273,10 @@ impl Run<'_> {
             reason: self.expand(&given.reason)?,
             ..*given
         };
+        let aliases = (vacation.addresses.iter()).map(|it| it.matches('@').count().max(1));
+        let alias_bytes: usize = vacation.addresses.iter().map(String::len).sum();
+        (self.fuel).spend(header_bytes * (Fuel::STEP + aliases.sum::<usize>()))?;
+        self.fuel.spend(Fuel::STEP * alias_bytes)?;
         self.outcome.response = vacation.respond(self.message)?;
         Ok(())
     }

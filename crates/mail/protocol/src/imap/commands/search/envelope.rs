@@ -24,16 +24,29 @@ pub fn base_subject(envelope: &Envelope) -> BaseSubject {
 
 /// The field as a user may spell it, one way a line. None if the message has no such field.
 pub fn spellings(envelope: &Envelope, field: EnvelopeField) -> Option<String> {
-    let list = match field {
-        EnvelopeField::Subject => {
-            let subject = decode_header(envelope.subject.as_deref()?);
-            return Some([squeeze(&subject), subject].join("\n"));
-        }
-        EnvelopeField::From => &envelope.from,
-        EnvelopeField::To => &envelope.to,
-        EnvelopeField::Cc => &envelope.cc,
-        EnvelopeField::Bcc => &envelope.bcc,
-    };
+    match field {
+        EnvelopeField::Subject => envelope.subject.as_deref().map(spellings_of_subject),
+        EnvelopeField::From => spellings_of_list(&envelope.from),
+        EnvelopeField::To => spellings_of_list(&envelope.to),
+        EnvelopeField::Cc => spellings_of_list(&envelope.cc),
+        EnvelopeField::Bcc => spellings_of_list(&envelope.bcc),
+    }
+}
+
+/// The same from the header, for an envelope that lacks some of it.
+pub fn spellings_of_value(value: &[u8], field: EnvelopeField) -> Option<String> {
+    match field {
+        EnvelopeField::Subject => Some(spellings_of_subject(value)),
+        _ => spellings_of_list(&candor_mime::parse_all_addresses(value)),
+    }
+}
+
+fn spellings_of_subject(value: &[u8]) -> String {
+    let subject = decode_header(value);
+    [squeeze(&subject), subject].join("\n")
+}
+
+fn spellings_of_list(list: &[Address]) -> Option<String> {
     let (mut bare, mut quoted) = (String::new(), String::new());
     for address in list {
         let (name, spec) = (display_name(address), address_spec(address));

@@ -67,6 +67,8 @@ pub async fn find(
     let text = [Depth::Body, Depth::Header]
         .into_iter()
         .find(|&it| is_needed(it));
+    // An envelope that lacks some of its header's text leaves a message undecided.
+    let text = text.or(is_needed(Depth::Envelope).then_some(Depth::Header));
     let stored = [Depth::Row, Depth::Envelope].into_iter();
     let mut depths = stored.filter(|&it| is_needed(it)).chain(text);
     let first = depths.next();
@@ -101,7 +103,7 @@ pub async fn find(
                 pace.step().await?;
             }
         }
-        let Some(deeper) = depths.next() else {
+        let Some(deeper) = depths.next().filter(|_| !undecided.is_empty()) else {
             return Ok(found);
         };
         depth = deeper;

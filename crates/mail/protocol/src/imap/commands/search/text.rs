@@ -8,7 +8,7 @@ use candor_mime::{
 };
 use memchr::memmem::Finder;
 
-use super::envelope::spellings;
+use super::envelope::{spellings, spellings_of_value};
 use crate::MailService;
 use crate::imap::content::Content;
 use crate::imap::header::{Block, Blocks};
@@ -24,6 +24,13 @@ const MAX_BYTES_OF_ALL_STRINGS: usize = 256 * 1024;
 const EXPANSION: usize = 12;
 /// A line as long as the RFCs allow.
 const LINE_BYTES: usize = 1000;
+const ENVELOPE_FIELDS: [(&str, EnvelopeField); 5] = [
+    ("subject", EnvelopeField::Subject),
+    ("from", EnvelopeField::From),
+    ("to", EnvelopeField::To),
+    ("cc", EnvelopeField::Cc),
+    ("bcc", EnvelopeField::Bcc),
+];
 
 pub struct Strings<'a> {
     sought: Vec<(&'a Place, Finder<'static>)>,
@@ -62,6 +69,7 @@ impl<'a> Strings<'a> {
         let mut pass = Pass {
             strings: self,
             found: self.sought.iter().map(is_trivial).collect(),
+            is_envelope_whole: structure.is_envelope_whole,
             pace,
         };
         pass.envelope(&structure.envelope).await?;
@@ -69,10 +77,12 @@ impl<'a> Strings<'a> {
         if let Some(content) = content {
             pass.parts(structure, content).await?;
         }
-        let is_settled = |place| is_whole || matches!(place, &Place::Envelope(_));
+        let is_settled = |place| {
+            is_whole || (structure.is_envelope_whole && matches!(place, &Place::Envelope(_)))
+        };
         let results = self.sought.iter().zip(pass.found);
         Ok(results
-            .map(|((place, _), found)| is_settled(place).then_some(found))
+            .map(|((place, _), found)| (found || is_settled(place)).then_some(found))
             .collect())
     }
 }
@@ -84,6 +94,8 @@ fn is_in_body(place: &Place) -> bool {
 struct Pass<'a, 'pace> {
     strings: &'a Strings<'a>,
     found: Vec<bool>,
+    /// Otherwise its fields are looked at again in the header.
+    is_envelope_whole: bool,
     pace: &'a mut Pace<'pace>,
 }
 
@@ -104,9 +116,7 @@ impl Pass<'_, '_> {
     }
 
     async fn envelope(&mut self, envelope: &Envelope) -> Result<(), Failure> {
-        use EnvelopeField::{Bcc, Cc, From, Subject, To};
-
-        for field in [Subject, From, To, Cc, Bcc] {
+        for (_, field) in ENVELOPE_FIELDS {
             let here = |place: &Place| *place == Place::Envelope(field);
             if self.seeks(here)
                 && let Some(text) = spellings(envelope, field)
@@ -142,9 +152,11 @@ impl Pass<'_, '_> {
         header: Range<u64>,
         is_top: bool,
     ) -> Result<(), Failure> {
+        let is_envelope_whole = self.is_envelope_whole;
         let here = |place: &Place| match place {
             Place::Field(_) => is_top,
-            Place::Envelope(_) | Place::Body => false,
+            Place::Envelope(_) => is_top && !is_envelope_whole,
+            Place::Body => false,
             Place::Anywhere => true,
         };
         let overlap = self.strings.longest_bytes * EXPANSION + LINE_BYTES;
@@ -175,6 +187,15 @@ impl Pass<'_, '_> {
     async fn field(&mut self, field: &Field<'_>, is_top: bool) -> Result<(), Failure> {
         let is_named =
             |place: &Place| is_top && matches!(place, Place::Field(name) if field.is(name));
+        if is_top
+            && !self.is_envelope_whole
+            && let Some(&(_, kind)) = ENVELOPE_FIELDS.iter().find(|(name, _)| field.is(name))
+            && let here = (|place: &Place| *place == Place::Envelope(kind))
+            && self.seeks(here)
+            && let Some(text) = spellings_of_value(&field.value(), kind)
+        {
+            self.look(here, &fold(&text)).await?;
+        }
         let is_anywhere = |place: &Place| *place == Place::Anywhere;
         if self.seeks(|place| is_named(place) || is_anywhere(place)) {
             let mut line = fold(&String::from_utf8_lossy(field.name)) + ": ";
