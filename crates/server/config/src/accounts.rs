@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::Deserialize;
 use toml::Value;
 
-/// Each node counts for itself. A limit of zero is none.
+/// Guesses are counted for the cluster, and connections for each node. A limit of zero is none.
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Logins {

@@ -106,6 +106,10 @@ impl Passwords {
         registry.register("passwords_kept", help, kept);
     }
 
+    pub(crate) fn keepers(&self) -> Arc<Keepers> {
+        self.checks.keepers.clone()
+    }
+
     pub async fn hash(&self, password: &[u8]) -> Result<String, Refusal> {
         let (sender, hashed) = oneshot::channel();
         let (checks, password) = (self.checks.clone(), password.to_vec());

@@ -4,6 +4,8 @@
 //! password that fits it. They follow from the hash, and not from where its database is active.
 //! That a password fits a hash stays true for ever, so nothing is ever revoked. Every message may
 //! be lost, at the price of one more hash.
+//!
+//! The throttle's debts have keepers too. Its messages travel under the same seals.
 
 mod keeper;
 mod seal;
@@ -11,7 +13,7 @@ mod seal;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -26,6 +28,8 @@ use seal::Seals;
 
 const KEEPERS_PER_HASH: usize = 2;
 const KEEPER_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Longer, since a keeper that is given up on lets more guesses through.
+const DEBT_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// About one hash. It doubles, so that a long wait takes few messages.
 const FIRST_CLAIM_POLL: Duration = Duration::from_millis(20);
 const GUESSES_PER_MESSAGE: usize = 2000;
@@ -65,11 +69,21 @@ pub enum Advice {
     },
 }
 
+/// Answers a message about debts. It is called on the link's task, and must not wait.
+pub type DebtKeeper = Box<dyn Fn(&[u8]) -> Option<Vec<u8>> + Send + Sync>;
+
+#[derive(Serialize, Deserialize)]
+enum Topic {
+    Passwords(Message),
+    Debts(Vec<u8>),
+}
+
 pub struct Keepers {
     key: [u8; 32],
     peers: Box<dyn Peers>,
     seals: Seals,
     own: Keeper,
+    debts: OnceLock<DebtKeeper>,
 }
 
 impl Keepers {
@@ -80,6 +94,7 @@ impl Keepers {
             peers: Box::new(peers),
             seals: Seals::new(secret),
             own: Keeper::new(),
+            debts: OnceLock::new(),
         })
     }
 
@@ -147,10 +162,32 @@ impl Keepers {
 
     /// To a message from another node. It never waits.
     pub fn respond(&self, sealed: &[u8]) -> Option<Vec<u8>> {
-        self.seals.respond(sealed, |message| {
-            let finding = self.own.handle(postcard::from_bytes(message).ok()?);
-            postcard::to_stdvec(&finding).ok()
-        })
+        self.seals
+            .respond(sealed, |topic| match postcard::from_bytes(topic).ok()? {
+                Topic::Passwords(message) => postcard::to_stdvec(&self.own.handle(message)).ok(),
+                Topic::Debts(message) => self.debts.get()?(&message),
+            })
+    }
+
+    /// # Panics
+    /// If called twice.
+    pub fn serve_debts(&self, keeper: DebtKeeper) {
+        assert!(self.debts.set(keeper).is_ok(), "a node has one throttle");
+    }
+
+    /// The same on every node, and unknown to clients.
+    pub fn debt_key(&self, debtor: &str) -> u64 {
+        self.guess(debtor, b"").subject.0
+    }
+
+    /// `None` if it is this node.
+    pub fn remote_keeper_of_debts(&self, key: u64) -> Option<u32> {
+        Some(self.keepers_of(Subject(key))[0]).filter(|&it| it != self.peers.me())
+    }
+
+    pub async fn ask_about_debts(&self, keeper: u32, message: Vec<u8>) -> Option<Vec<u8>> {
+        self.exchange(keeper, Topic::Debts(message), DEBT_REPLY_TIMEOUT)
+            .await
     }
 
     /// How many passwords this node is a keeper of.
@@ -192,9 +229,14 @@ impl Keepers {
         if keeper == self.peers.me() {
             return Some(self.own.handle(message));
         }
-        let message = postcard::to_stdvec(&message).ok()?;
+        let reply = self.exchange(keeper, Topic::Passwords(message), KEEPER_REPLY_TIMEOUT);
+        postcard::from_bytes(&reply.await?).ok()
+    }
+
+    async fn exchange(&self, keeper: u32, topic: Topic, limit: Duration) -> Option<Vec<u8>> {
+        let message = postcard::to_stdvec(&topic).ok()?;
         let exchange = self.seals.exchange(&*self.peers, keeper, &message);
-        postcard::from_bytes(&timeout(KEEPER_REPLY_TIMEOUT, exchange).await.ok()??).ok()
+        timeout(limit, exchange).await.ok()?
     }
 
     /// By rendezvous hashing, so a node that comes or goes displaces one keeper of a hash at most.
@@ -251,7 +293,7 @@ impl Peers for Alone {
 /// Takes `bytes` as a message from a peer, both as it is and as if its seal were good.
 #[cfg(feature = "fuzzing")]
 pub fn fuzz(bytes: &[u8]) {
-    static KEEPERS: std::sync::OnceLock<Arc<Keepers>> = std::sync::OnceLock::new();
+    static KEEPERS: OnceLock<Arc<Keepers>> = OnceLock::new();
     let keepers = KEEPERS.get_or_init(|| Keepers::new(&[0; 32], Alone));
     keepers.respond(bytes);
     if let Ok(message) = postcard::from_bytes(bytes) {

@@ -86,11 +86,12 @@ impl<Service: MailService> Gate<Service> {
     ) -> Arc<Self> {
         let per_site = (settings.connections_per_address).saturating_mul(ADDRESSES_PER_SITE);
         let per_sieve_origin = settings.connections_per_address.div_ceil(SIEVE_DIVISOR);
+        let throttle = Throttle::new(settings.throttle, passwords.keepers());
         Arc::new(Self {
             service,
             passwords,
             authorities,
-            throttle: Throttle::new(settings.throttle),
+            throttle,
             delays_failures: settings.throttle,
             by_origin: Seats::new(settings.connections_per_address),
             by_site: Seats::new(per_site),

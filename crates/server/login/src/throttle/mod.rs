@@ -6,113 +6,63 @@
 //! Nobody can lock another out from elsewhere. An account's own debt refuses no one: it only makes
 //! each failure dearer for strangers. And an origin that has logged in to an account before answers
 //! only for its failures at that account, not for its neighbours' at others.
+//!
+//! Each account and each origin has one keeper, a node that counts for the whole cluster. An attempt
+//! asks the two in turn. `books` is what a keeper does, and `hold` is how it is reached.
 
+mod books;
+#[cfg(test)]
+mod cluster_tests;
+mod hold;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
 use std::time::Duration;
 
-use candor_auth::keepers::Fingerprint;
+use candor_auth::keepers::{Fingerprint, Keepers};
 use candor_cluster::Origin;
 use candor_mail::Address;
 use candor_protocol::Denial;
-use parking_lot::Mutex;
-use quick_cache::unsync::Cache;
 use tokio::time::{Instant, sleep};
 
 use super::Rank;
+use books::{Debtor, Key, ORIGIN, Outcome, Reply, Standing};
+use hold::{Hold, Ledger};
 
-const ORIGIN: Terms = Terms {
-    credit: 30,
-    repayment: Duration::from_secs(10),
-};
-const ACCOUNT: Terms = Terms {
-    credit: 20,
-    repayment: Duration::from_secs(60),
-};
-/// One origin at one account.
-const PAIR: Terms = Terms {
-    credit: 10,
-    repayment: Duration::from_secs(60),
-};
-/// What a stranger's failure costs the pair, once the account's credit is used up.
-const PRICE_UNDER_ATTACK: u32 = 5;
-
-/// In each table.
-const REMEMBERED: usize = 250_000;
 /// For credit that undecided attempts hold.
-const PATIENCE: Duration = Duration::from_secs(20);
-const RETRY: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Copy)]
-struct Terms {
-    /// In failures.
-    credit: u32,
-    /// Of one failure.
-    repayment: Duration,
-}
-
-/// A keyed hash, so that entries have one size and nobody can aim at another's.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Key(u64);
-
-#[derive(Clone, Copy)]
-struct Debtor(Key, Terms);
+const CREDIT_TIMEOUT: Duration = Duration::from_secs(20);
+const CREDIT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Throttle {
-    /// Otherwise debts only set the order in which passwords are hashed.
+    /// Otherwise debts only set the order in which passwords are hashed, and stay on this node.
     is_enforced: bool,
-    keys: RandomState,
-    books: Mutex<Books>,
-}
-
-struct Books {
-    paid_off_at: Cache<Key, Instant>,
-    /// By attempts that are undecided, so it is no larger than the connections are many.
-    held: HashMap<Key, u32>,
-    /// The pairs that have logged in.
-    familiar: Cache<Key, ()>,
-    /// Each pair's last wrong guess. A mail app that repeats an old password learns nothing by it.
-    last_wrong: Cache<Key, Fingerprint>,
+    ledger: Arc<Ledger>,
 }
 
 /// Counts as a failure if it is dropped undecided.
-pub struct Attempt<'a> {
-    throttle: &'a Throttle,
+pub struct Attempt {
     pub rank: Rank,
     pub last_wrong: Option<Fingerprint>,
-    pair: Key,
-    /// With what a failure costs each.
-    stakes: [(Debtor, u32); 3],
-    is_charged: bool,
+    /// At the account's keeper, and at the origin's.
+    holds: Option<(Hold, Hold)>,
+    outcome: Outcome,
 }
 
 impl Throttle {
-    pub fn new(is_enforced: bool) -> Self {
+    pub fn new(is_enforced: bool, keepers: Arc<Keepers>) -> Self {
         Self {
             is_enforced,
-            keys: RandomState::new(),
-            books: Mutex::new(Books {
-                paid_off_at: Cache::new(REMEMBERED),
-                held: HashMap::new(),
-                familiar: Cache::new(REMEMBERED),
-                last_wrong: Cache::new(REMEMBERED),
-            }),
+            ledger: Ledger::new(keepers),
         }
     }
 
-    pub async fn begin(&self, origin: Origin, account: &Address) -> Result<Attempt<'_>, Denial> {
+    pub async fn begin(&self, origin: Origin, account: &Address) -> Result<Attempt, Denial> {
         self.await_credit(origin, account, false).await
     }
 
     /// For a trusted origin with many users behind it. It answers for each account on its own.
-    pub async fn begin_shared(
-        &self,
-        origin: Origin,
-        account: &Address,
-    ) -> Result<Attempt<'_>, Denial> {
+    pub async fn begin_shared(&self, origin: Origin, account: &Address) -> Result<Attempt, Denial> {
         self.await_credit(origin, account, true).await
     }
 
@@ -121,124 +71,90 @@ impl Throttle {
         origin: Origin,
         account: &Address,
         is_shared: bool,
-    ) -> Result<Attempt<'_>, Denial> {
-        let deadline = Instant::now() + PATIENCE;
+    ) -> Result<Attempt, Denial> {
+        let deadline = Instant::now() + CREDIT_TIMEOUT;
         loop {
-            match self.try_begin(origin, account, is_shared)? {
+            match self.try_begin(origin, account, is_shared).await? {
                 Some(attempt) => return Ok(attempt),
-                None if Instant::now() < deadline => sleep(RETRY).await,
+                None if Instant::now() < deadline => sleep(CREDIT_POLL_INTERVAL).await,
                 None => return Err(Denial::Unavailable),
             }
         }
     }
 
     /// `None` if it depends on how other attempts end.
-    fn try_begin(
+    async fn try_begin(
         &self,
         origin: Origin,
         account: &Address,
         is_shared: bool,
-    ) -> Result<Option<Attempt<'_>>, Denial> {
-        let key = |origin: Option<Origin>, account: Option<&Address>| {
-            Key(self.keys.hash_one((origin, account)))
+    ) -> Result<Option<Attempt>, Denial> {
+        let key = |name: String| Key(self.ledger.keepers.debt_key(&name));
+        let debtor = Debtor::Account {
+            account: key(format!("account {account}")),
+            pair: key(format!("pair {origin} {account}")),
         };
-        let pair = Debtor(key(Some(origin), Some(account)), PAIR);
-        let origin = Debtor(key(Some(origin), None), ORIGIN);
-        let account = Debtor(key(None, Some(account)), ACCOUNT);
-
-        let (mut books, now) = (self.books.lock(), Instant::now());
-        let is_familiar = books.familiar.get(&pair.0).is_some();
-        let liable: &[_] = if is_familiar || is_shared {
-            &[pair]
-        } else {
-            &[pair, origin]
+        let Some((at_account, pair)) = self.hold(debtor, true).await? else {
+            return Ok(None);
         };
-        if self.is_enforced {
-            if liable.iter().any(|&it| books.debt(it, now) >= it.1.credit) {
-                return Err(Denial::Throttled);
-            }
-            if liable
-                .iter()
-                .any(|&it| books.exposure(it, now) >= it.1.credit)
-            {
-                return Ok(None);
-            }
-        }
+        let debtor = Debtor::Origin(key(format!("origin {origin}")));
+        let is_liable = !pair.is_familiar && !is_shared;
+        let Some((at_origin, origin)) = self.hold(debtor, is_liable).await? else {
+            return Ok(None);
+        };
         // Within one origin, however crowded, those with no failures of their own must go first.
-        let rank = match books.exposure(pair, now) {
-            0 if is_familiar => Rank::FIRST,
-            own => Rank(own + books.exposure(origin, now).min(ORIGIN.credit)),
+        let rank = match pair.exposure {
+            0 if pair.is_familiar => Rank::FIRST,
+            own => Rank(own + origin.exposure.min(ORIGIN.credit)),
         };
-        let price = match !is_familiar && books.exposure(account, now) >= ACCOUNT.credit {
-            true => PRICE_UNDER_ATTACK,
-            false => 1,
-        };
-        let stakes = [(pair, price), (origin, 1), (account, 1)];
-        for (Debtor(key, _), stake) in stakes {
-            *books.held.entry(key).or_default() += stake;
-        }
         Ok(Some(Attempt {
-            throttle: self,
             rank,
-            last_wrong: books.last_wrong.get(&pair.0).copied(),
-            pair: pair.0,
-            stakes,
-            is_charged: true,
+            last_wrong: pair.last_wrong,
+            holds: Some((at_account, at_origin)),
+            outcome: Outcome::Failed(None),
         }))
     }
-}
 
-impl Books {
-    fn debt(&self, Debtor(key, terms): Debtor, now: Instant) -> u32 {
-        let left = (self.paid_off_at.get(&key)).map_or(Duration::ZERO, |&at| at - now);
-        left.as_millis().div_ceil(terms.repayment.as_millis()) as u32
-    }
-
-    /// The debt, if every undecided attempt should fail.
-    fn exposure(&self, debtor: Debtor, now: Instant) -> u32 {
-        self.debt(debtor, now) + self.held.get(&debtor.0).unwrap_or(&0)
-    }
-
-    fn charge(&mut self, Debtor(key, terms): Debtor, failures: u32, now: Instant) {
-        let from = self.paid_off_at.get(&key).map_or(now, |&at| at.max(now));
-        // However long an attack has lasted, it is soon forgotten.
-        let latest = now + terms.repayment * (terms.credit + PRICE_UNDER_ATTACK);
-        (self.paid_off_at).insert(key, latest.min(from + terms.repayment * failures));
+    async fn hold(
+        &self,
+        debtor: Debtor,
+        is_liable: bool,
+    ) -> Result<Option<(Hold, Standing)>, Denial> {
+        let (Debtor::Account { account: key, .. } | Debtor::Origin(key)) = debtor;
+        let keeper = (self.is_enforced.then(|| self.ledger.keeper_of(key))).flatten();
+        let is_limited = self.is_enforced && is_liable;
+        match self.ledger.hold(keeper, debtor, is_limited).await {
+            (hold, Reply::Held(standing)) => Ok(Some((hold, standing))),
+            (_, Reply::Wait) => Ok(None),
+            (_, Reply::Refused) => Err(Denial::Throttled),
+            (_, Reply::Settled { .. }) => Err(Denial::Unavailable),
+        }
     }
 }
 
-impl Attempt<'_> {
-    /// Clears no debt, or the owner's logins would pay for a neighbour's guesses.
+impl Attempt {
     pub fn succeed(mut self) {
-        self.is_charged = false;
-        let mut books = self.throttle.books.lock();
-        books.familiar.insert(self.pair, ());
+        self.outcome = Outcome::Right;
     }
 
     pub fn fail(mut self, guess: Fingerprint) {
-        let mut books = self.throttle.books.lock();
-        self.is_charged = books.last_wrong.get(&self.pair) != Some(&guess);
-        books.last_wrong.insert(self.pair, guess);
+        self.outcome = Outcome::Failed(Some(guess));
     }
 
     /// For an attempt from which the client learns nothing.
     pub fn withdraw(mut self) {
-        self.is_charged = false;
+        self.outcome = Outcome::Withdrawn;
     }
 }
 
-impl Drop for Attempt<'_> {
+impl Drop for Attempt {
     fn drop(&mut self) {
-        let mut books = self.throttle.books.lock();
-        for (debtor, stake) in self.stakes {
-            let held = books.held.get_mut(&debtor.0).expect("a stake is held");
-            *held -= stake;
-            if *held == 0 {
-                books.held.remove(&debtor.0);
+        let (mut at_account, mut at_origin) = self.holds.take().expect("it is dropped once");
+        // Only the account's keeper knows whether a wrong guess is a repetition.
+        at_account.settle(self.outcome, move |was_charged| {
+            if was_charged {
+                at_origin.settle(Outcome::Failed(None), |_| {});
             }
-            if self.is_charged {
-                books.charge(debtor, stake, Instant::now());
-            }
-        }
+        });
     }
 }

@@ -1,13 +1,19 @@
 use std::net::IpAddr;
 
+use candor_auth::keepers::Alone;
 use candor_process::random_bytes;
 use futures_util::future::join_all;
 
+use super::books::PAIR;
 use super::*;
 
 const HASHING: Duration = Duration::from_millis(40);
 
-async fn begin<'a>(throttle: &'a Throttle, from: &str, user: &str) -> Result<Attempt<'a>, Denial> {
+fn alone(is_enforced: bool) -> Throttle {
+    Throttle::new(is_enforced, Keepers::new(&[1; 32], Alone))
+}
+
+async fn begin(throttle: &Throttle, from: &str, user: &str) -> Result<Attempt, Denial> {
     let account = format!("{user}@example.test").parse().unwrap();
     let attempt = throttle
         .begin(from.parse::<IpAddr>().unwrap().into(), &account)
@@ -42,17 +48,17 @@ async fn guesses_at_ann(throttle: &Throttle, from: &str) -> u32 {
 
 #[tokio::test(start_paused = true)]
 async fn parallel_connections_win_no_guesses_and_time_gives_them_back() {
-    let throttle = Throttle::new(true);
+    let throttle = alone(true);
     assert_eq!(guesses_at_ann(&throttle, "192.0.2.1").await, PAIR.credit);
     assert!(!logs_in(&throttle, "::ffff:192.0.2.1", "ann").await);
     sleep(PAIR.repayment * 2).await;
     assert_eq!(guesses_at_ann(&throttle, "192.0.2.1").await, 2);
-    assert!(throttle.books.lock().held.is_empty());
+    assert!(throttle.ledger.own.lock().holds_nothing());
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_attempt_that_is_abandoned_counts() {
-    let throttle = Throttle::new(true);
+    let throttle = alone(true);
     for _ in 0..PAIR.credit {
         drop(begin(&throttle, "192.0.2.1", "ann").await.unwrap());
     }
@@ -61,7 +67,7 @@ async fn an_attempt_that_is_abandoned_counts() {
 
 #[tokio::test(start_paused = true)]
 async fn a_whole_ipv6_network_is_one_origin_but_its_regulars_still_get_in() {
-    let throttle = Throttle::new(true);
+    let throttle = alone(true);
     assert!(logs_in(&throttle, "2001:db8::1", "ann").await);
     let spray = |number| (format!("2001:db8::{number}:1"), format!("user{number}"));
     assert_eq!(guesses(&throttle, spray).await, ORIGIN.credit);
@@ -72,7 +78,7 @@ async fn a_whole_ipv6_network_is_one_origin_but_its_regulars_still_get_in() {
 
 #[tokio::test(start_paused = true)]
 async fn an_attack_from_many_origins_is_slowed_and_does_not_lock_the_owner_out() {
-    let throttle = Throttle::new(true);
+    let throttle = alone(true);
     let mut allowed = Vec::new();
     for number in 1..=5 {
         allowed.push(guesses_at_ann(&throttle, &format!("192.0.2.{number}")).await);
@@ -84,7 +90,7 @@ async fn an_attack_from_many_origins_is_slowed_and_does_not_lock_the_owner_out()
 
 #[tokio::test(start_paused = true)]
 async fn neither_a_crowd_of_right_logins_nor_one_stale_password_is_throttled() {
-    let throttle = Throttle::new(true);
+    let throttle = alone(true);
     let users = Vec::from_iter((0..200).map(|number| format!("user{}", number % 50)));
     let crowd = users
         .iter()
@@ -98,14 +104,14 @@ async fn neither_a_crowd_of_right_logins_nor_one_stale_password_is_throttled() {
 
 #[tokio::test(start_paused = true)]
 async fn switched_off_it_refuses_nobody_but_still_ranks() {
-    let throttle = Throttle::new(false);
+    let throttle = alone(false);
     assert_eq!(guesses_at_ann(&throttle, "192.0.2.1").await, 100);
     assert!(begin(&throttle, "192.0.2.1", "bob").await.unwrap().rank > Rank::FIRST);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_newcomer_goes_before_a_neighbour_who_guesses_at_a_familiar_account() {
-    let throttle = Throttle::new(false);
+    let throttle = alone(false);
     assert!(logs_in(&throttle, "192.0.2.1", "ann").await);
     guesses_at_ann(&throttle, "192.0.2.1").await;
     let guesser = begin(&throttle, "192.0.2.1", "ann").await.unwrap();
