@@ -12,6 +12,7 @@ mod copy;
 mod disk;
 mod failover;
 mod faults;
+pub mod forked_pages;
 pub mod hostile_bodies;
 mod identity;
 pub mod kept_log;

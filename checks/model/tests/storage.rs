@@ -3,6 +3,7 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
+use candor_model::forked_pages::{self, ForkedPages, NO_MISSED_PAGE, NO_WRONG_PAGE};
 use candor_model::hostile_bodies::{self, HostileBodies, NO_BODY_IS_A_RECORD};
 use candor_model::kept_log::{self, KeptLog, PAGE_HAS_A_SOURCE};
 use candor_model::lost_maps::{self, A_START_FINDS_ALL, LostMaps};
@@ -141,4 +142,22 @@ fn without_the_secret_a_body_passes_for_a_record() {
 #[test]
 fn a_tag_that_ignores_its_place_can_be_used_again() {
     assert_takes_a_forgery(hostile_bodies::Mutation::TagIgnoresPlace);
+}
+
+#[test]
+fn repair_takes_the_right_page_of_a_fork_and_no_other() {
+    assert_holds(ForkedPages { mutation: None });
+}
+
+#[test]
+fn each_rule_for_the_pages_of_a_fork_is_needed() {
+    use forked_pages::Mutation::{NeedRoot, NoFingerprintCheck, TrustLastSharedEpoch};
+    for (promise, mutation) in [
+        (NO_WRONG_PAGE, NoFingerprintCheck),
+        (NO_WRONG_PAGE, TrustLastSharedEpoch),
+        (NO_MISSED_PAGE, NeedRoot),
+    ] {
+        let mutation = Some(mutation);
+        assert_breaks(promise, ForkedPages { mutation });
+    }
 }

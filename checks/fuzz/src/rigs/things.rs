@@ -97,6 +97,20 @@ pub fn reseal(things: &mut [Thing], before: &[Thing]) {
     }
 }
 
+/// Takes those fingerprints out of the map, so that forged pages pass in their place.
+pub fn forget_fingerprints(disk: &MemoryDisk, config: &Config, fingerprints: &[[u8; 4]]) {
+    let files = [FileKind::MapA, FileKind::MapB, FileKind::Root];
+    let before = Thing::in_files(files, disk, config);
+    let mut things = before.clone();
+    for frame in things.iter_mut().filter(|it| it.file != FileKind::Root) {
+        for fingerprint in fingerprints {
+            sealed::replace(&mut frame.bytes[ENVELOPE_BYTES..], fingerprint, &[0; 4]);
+        }
+    }
+    reseal(&mut things, &before);
+    things.iter().for_each(|it| it.write(disk, config));
+}
+
 /// Gives the frames of the map in `file`, the roots, and the records after them the digests that
 /// they should have. It stops at the first that makes no sense.
 pub fn mend_digests(things: &mut [Thing], file: FileKind, config: &Config) -> Option<()> {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::edit::Edit;
 use crate::rigs::pages::Pages;
 use crate::rigs::trio::{Trio, WITH_MAIL, config};
-use crate::rigs::{files, sealed};
+use crate::rigs::{files, sealed, things};
 use crate::samples::{call, every_request};
 use crate::script::{script, steps};
 
@@ -91,8 +91,10 @@ pub fn run(input: &[u8]) {
     }
     let (disks, assignment) = WITH_MAIL.clone();
     let file = config().file(FileKind::Pages);
+    let mut fingerprints = Vec::new();
     for (page, payload) in pages.payloads {
         let mut image = files::read(&disks[0], file, page.offset(), PAGE_BYTES);
+        fingerprints.push(*image.first_chunk().unwrap());
         image[PAGE_BYTES - PAYLOAD_BYTES..].copy_from_slice(&*payload);
         match lost.contains(&page) {
             true => image.fill(0),
@@ -101,6 +103,9 @@ pub fn run(input: &[u8]) {
         for disk in &disks {
             files::write(disk, file, page.offset(), &image);
         }
+    }
+    for disk in &disks {
+        things::forget_fingerprints(disk, &config(), &fingerprints);
     }
     let mut trio = Trio::start(disks, assignment);
     for pacer in &trio.pacers {

@@ -10,7 +10,7 @@ use crate::forcing::{force, is_set_aside, lose_newest_mail, start};
 use crate::{SECOND, assert_delivers_within};
 
 /// The database was forced on without `dead`, which is still down and alone has the page.
-fn lose_a_page_unnoticed(seed: u64) -> (Cluster, [NodeId; 3], PageId) {
+pub fn lose_a_page_unnoticed(seed: u64) -> (Cluster, [NodeId; 3], PageId) {
     let (mut cluster, nodes @ [_, empty, stale]) = start(seed);
     cluster.set_repair(replicas_only());
     stop_clients(&mut cluster);

@@ -8,6 +8,7 @@ mod failing_disks;
 mod failover;
 mod folders;
 mod forcing;
+mod forked_pages;
 mod from_archive;
 mod full_coordinator;
 mod full_disks;

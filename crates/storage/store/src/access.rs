@@ -47,6 +47,11 @@ pub trait WritePages: ReadPages {
     fn growth_limit(&self) -> Option<u64> {
         Some(u64::MAX)
     }
+
+    /// Whether the page is known to be damaged or missing. It reads nothing.
+    fn is_pending(&self, _page: PageId) -> bool {
+        false
+    }
 }
 
 /// A job's own error type, through which interrupts pass.

@@ -24,6 +24,8 @@ pub enum Damage {
     Stale { found: Lsn },
     #[error("it holds version {found}, which this copy's log lacks: the log's tail was lost")]
     Ahead { found: Lsn },
+    #[error("it has the right version but other content: it comes from another history")]
+    OtherHistory,
     #[error("it is left over from before: a write was lost")]
     Leftover,
     #[error("the log's last write is not all there: the power failed during it, or the disk lied")]

@@ -8,7 +8,7 @@ use crate::checkpoint::{self, Plan};
 use crate::envelope::{self, Checksum};
 use crate::log::RecordBuilder;
 use crate::map::FlushMap;
-use crate::page::{self, Stamp};
+use crate::page::{self, Fingerprint, Stamp};
 use crate::root::Root;
 use crate::routine::{Routine, Step};
 use crate::{Config, Damage, Epoch, Identity, LogPoint, Lsn, MAX_PAGES, MapImage, PAGE_BYTES};
@@ -25,11 +25,7 @@ impl VerifiedPage {
         if image.len() != PAGE_BYTES {
             return Err(Damage::Truncated);
         }
-        let stamp = Stamp {
-            identity,
-            page,
-            version,
-        };
+        let stamp = Stamp::new(identity, page, version);
         Self::check(Buffer::padded(image), stamp).map_err(|rejected| rejected.damage)
     }
 
@@ -41,11 +37,7 @@ impl VerifiedPage {
     /// The same content and version, as a page of another database.
     pub fn reissue(&self, identity: Identity, page: PageId) -> Self {
         let version = self.version();
-        let stamp = Stamp {
-            identity,
-            page,
-            version,
-        };
+        let stamp = Stamp::new(identity, page, version);
         Self::seal(self.to_buffer(), stamp)
     }
 }
@@ -71,11 +63,7 @@ impl PageChange {
             None => Buffer::zeroed(PAGE_BYTES),
         };
         self.0.apply(page::payload_mut(&mut image));
-        let stamp = Stamp {
-            identity,
-            page: self.0.page,
-            version: self.0.version,
-        };
+        let stamp = Stamp::new(identity, self.0.page, self.0.version);
         stamp.write(&mut image, self.0.checksum);
         VerifiedPage::check(image, stamp).ok()
     }
@@ -118,7 +106,7 @@ impl MapDraft {
     /// Keeps the later of this version and the one that the page has.
     pub fn raise(&mut self, page: PageId, position: Position) {
         if page.0 < MAX_PAGES && position > self.0.position(page) {
-            self.0.set(page, position);
+            self.0.set(page, position, Fingerprint::UNKNOWN);
         }
     }
 

@@ -172,11 +172,7 @@ impl<'a> Transaction<'a> {
             if before == Some(page::payload(&draft.image)) {
                 continue;
             }
-            let stamp = Stamp {
-                identity,
-                page,
-                version: record.lsn(),
-            };
+            let stamp = Stamp::new(identity, page, record.lsn());
             let after = VerifiedPage::seal(draft.image, stamp);
             record.add(page, self.view.position(page), before, &after);
             images.push((page, after));
@@ -214,5 +210,9 @@ impl WritePages for Transaction<'_> {
 
     fn growth_limit(&self) -> Option<u64> {
         self.growth_limit
+    }
+
+    fn is_pending(&self, page: PageId) -> bool {
+        self.view.pager.pending.contains(page.0)
     }
 }

@@ -9,6 +9,7 @@
 use std::sync::{Arc, LazyLock};
 
 use candor_disk::Buffer;
+use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -46,15 +47,50 @@ impl Header {
     }
 }
 
-/// Names exactly one content (I3).
-#[derive(Clone, Copy)]
+/// Four bytes of a page's checksum. Two histories can give one version different content, for
+/// instance after a machine was reverted with its memory. This tells them apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint([u8; 4]);
+
+impl Fingerprint {
+    /// For a page that an earlier release or a restore wrote, until it is read or changed.
+    pub const UNKNOWN: Self = Self([0; 4]);
+
+    pub fn of(checksum: Checksum) -> Self {
+        let (first, _) = U32::read_from_prefix(checksum.as_bytes()).expect("it is longer");
+        Self(first.get().max(1).to_le_bytes())
+    }
+
+    pub fn is_known(self) -> bool {
+        self != Self::UNKNOWN
+    }
+
+    /// Whether both are known, and name different content.
+    pub fn contradicts(self, other: Self) -> bool {
+        self.is_known() && other.is_known() && self != other && !Sabotage::ignores_fingerprints()
+    }
+}
+
+/// What a page must be. The version names one content within a history (I3), and with the
+/// fingerprint across all of them.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Stamp {
     pub identity: Identity,
     pub page: PageId,
     pub version: Lsn,
+    pub fingerprint: Fingerprint,
 }
 
 impl Stamp {
+    pub fn new(identity: Identity, page: PageId, version: Lsn) -> Self {
+        Self {
+            identity,
+            page,
+            version,
+            fingerprint: Fingerprint::UNKNOWN,
+        }
+    }
+
     /// Writes the whole header, with a checksum that came from the log.
     pub fn write(self, image: &mut Buffer, checksum: Checksum) {
         let body = &mut image[ENVELOPE_BYTES..HEADER_BYTES];
@@ -98,16 +134,12 @@ pub(crate) fn identify(image: &[u8], identity: Identity, page: PageId) -> Result
 pub(crate) fn recognise(image: &[u8], identity: Identity) -> Option<(PageId, VerifiedPage)> {
     let version = claimed_version(image).filter(|&version| version != Lsn::NEVER)?;
     let page = PageId(header(image).page.get());
-    let stamp = Stamp {
-        identity,
-        page,
-        version,
-    };
+    let stamp = Stamp::new(identity, page, version);
     let image = VerifiedPage::check(Buffer::padded(image), stamp).ok()?;
     Some((page, image))
 }
 
-/// A page that is whole, in its own place, and of the version that was asked for.
+/// A page that is whole, in its own place, and has the version and content that were asked for.
 /// Bytes from a disk or a peer become one only through [`VerifiedPage::check`].
 #[derive(Clone, Debug)]
 pub struct VerifiedPage(Arc<Buffer>);
@@ -123,7 +155,13 @@ impl VerifiedPage {
             return Ok(Self(Arc::new(image)));
         }
         let damage = match identify(&image, expected.identity, expected.page) {
-            Ok(found) if found == expected.version => return Ok(Self(Arc::new(image))),
+            Ok(found) if found == expected.version => {
+                let fingerprint = Fingerprint::of(header(&image).envelope.checksum);
+                if !fingerprint.contradicts(expected.fingerprint) {
+                    return Ok(Self(Arc::new(image)));
+                }
+                Damage::OtherHistory
+            }
             Ok(_) if Sabotage::NoVersionCheck.is_on() => return Ok(Self::seal(image, expected)),
             Ok(Lsn::NEVER) => Damage::Blank,
             Ok(found) if found < expected.version => Damage::Stale { found },

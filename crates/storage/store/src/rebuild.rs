@@ -12,7 +12,7 @@ use candor_disk::{Buffer, FileKind};
 use crate::change::Change;
 use crate::envelope::Checksum;
 use crate::log::History;
-use crate::page::{self, Stamp};
+use crate::page::{self, Fingerprint, Stamp};
 use crate::routine::Io;
 use crate::sabotage::Sabotage;
 use crate::{
@@ -25,7 +25,7 @@ pub(crate) struct Patchwork {
     checksum: Option<Checksum>,
     bytes: Box<Payload>,
     is_known: Vec<bool>,
-    /// Images to start from: one from a peer, one that was saved, and what the page file holds.
+    /// Images to start from: those of other copies, one that was saved, and what the page file holds.
     bases: Vec<Buffer>,
     has_read_disk: bool,
     /// The newest of the bases that is whole and older than the wanted version.
@@ -34,7 +34,7 @@ pub(crate) struct Patchwork {
 }
 
 impl Patchwork {
-    pub fn new(wanted: Stamp, older: Option<Bytes>, max_changes: usize) -> Self {
+    pub fn new(wanted: Stamp, older: impl IntoIterator<Item = Bytes>, max_changes: usize) -> Self {
         let mut patchwork = Self {
             wanted,
             checksum: None,
@@ -45,7 +45,7 @@ impl Patchwork {
             newest_base: Lsn::NEVER.position,
             changes_left: max_changes,
         };
-        if let Some(image) = older.filter(|image| image.len() == PAGE_BYTES) {
+        for image in older.into_iter().filter(|image| image.len() == PAGE_BYTES) {
             patchwork.add_base(Buffer::padded(&image));
         }
         patchwork
@@ -81,8 +81,9 @@ impl Patchwork {
             *target = if is_known { byte } else { *target };
         }
         self.wanted.write(&mut base, self.checksum?);
-        let version = page::identify(&base, self.wanted.identity, self.wanted.page);
-        version.is_ok().then_some(base)
+        let is_whole = page::identify(&base, self.wanted.identity, self.wanted.page).is_ok();
+        let is_foreign = Fingerprint::of(self.checksum?).contradicts(self.wanted.fingerprint);
+        (is_whole && !is_foreign).then_some(base)
     }
 
     /// Even a torn base may do: the changes may cover all that is wrong with it.
@@ -133,11 +134,15 @@ pub(crate) async fn rebuild(
                     page.add_earlier(change);
                     page.read_disk(io, config).await;
                     page.changes_left = page.changes_left.saturating_sub(1);
-                    if change.previous > page.newest_base && page.changes_left > 0 {
+                    let is_last = page.changes_left == 0;
+                    let may_fit = is_last || change.previous <= page.newest_base;
+                    let image = may_fit.then(|| page.over_bases()).flatten();
+                    // The newest base may be from another history, and an older one still fit.
+                    if image.is_none() && !is_last {
                         waiting.entry(change.previous).or_default().push(page);
                         continue;
                     }
-                    page.over_bases()
+                    image
                 }
                 None => page.over_bases(),
             };

@@ -9,6 +9,8 @@ pub enum Sabotage {
     NoPatchCheck,
     /// A page from the archive is taken for the version that was asked for.
     NoArchiveCheck,
+    /// A page's version is taken to name its content in every history.
+    NoFingerprintCheck,
     /// A commit needs only the active's own disk.
     AckBeforePassive,
     /// Every copy counts a log write as durable, and never syncs it.
@@ -91,6 +93,16 @@ pub enum Sabotage {
     DeleteLastSource,
     /// A new timeline leaves the placement's number as it was, like the release before.
     KeepPlacementNumber,
+}
+
+impl Sabotage {
+    /// The fingerprint would catch what the switches for the other checks of a page let through.
+    pub(crate) fn ignores_fingerprints() -> bool {
+        Self::NoFingerprintCheck.is_on()
+            || Self::NoVersionCheck.is_on()
+            || Self::NoPatchCheck.is_on()
+            || Self::NoArchiveCheck.is_on()
+    }
 }
 
 #[cfg(not(feature = "sabotage"))]

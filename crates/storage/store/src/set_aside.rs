@@ -1,7 +1,14 @@
-//! A copy that was set aside, as a source of pages. Its files are only read.
+//! Files that were set aside, as a source of pages. They are only read.
 //!
-//! A fork can give one version other bytes, which the check of a page cannot see. So only versions
-//! from the part of the log that both copies are known to share are handed out.
+//! They come from another history, in which a version may name other bytes. So an image of the
+//! wanted version is handed out only with proof of its content:
+//!
+//! | the asking copy's map has | proof |
+//! |---|---|
+//! | the page's fingerprint | that fingerprint. It needs no root or map of the files |
+//! | none | an epoch id from after that version, which both logs have |
+//!
+//! An older image needs none, since the log that rolls it forward has the result's checksum.
 
 use std::sync::Arc;
 
@@ -12,7 +19,8 @@ use crate::page::{self, Stamp};
 use crate::rebuild::{self, Patchwork};
 use crate::recovery::recover;
 use crate::routine::{Io, Routine, Step};
-use crate::{Config, Lsn, OpenMode, PAGE_BYTES, PageId, Position, StoreError};
+use crate::store::Segments;
+use crate::{Config, Lsn, OpenMode, PAGE_BYTES, PageId, Position, VerifiedPage};
 
 /// Versions of pages, with the history that gives them their meaning.
 #[derive(Clone, Debug)]
@@ -20,88 +28,102 @@ pub struct WantedPages {
     pub(crate) config: Config,
     pub(crate) epochs: Epochs,
     pub(crate) end: Position,
-    pub(crate) pages: Vec<(PageId, Lsn)>,
+    pub(crate) pages: Vec<Stamp>,
 }
 
 #[derive(Clone)]
 pub struct SetAsideCopy {
     config: Config,
+    segments: Arc<Segments>,
+    /// The rest is empty if its root or map is beyond use.
     epochs: Epochs,
     end: Position,
-    segments: Vec<Segment>,
     /// The changes that its page file may lack, in order.
     tail: Arc<[(PageId, Position)]>,
 }
 
 impl SetAsideCopy {
     /// It reads the whole map, and the log since.
-    pub fn open(wanted: &WantedPages) -> Step<Result<Self, StoreError>> {
+    pub fn open(wanted: &WantedPages) -> Step<Self> {
         let mut config = wanted.config;
         Routine::start(move |io| async move {
-            let found = recover(&io, &mut config, OpenMode::Existing).await?;
+            let Ok(found) = recover(&io, &mut config, OpenMode::Existing).await else {
+                let segments = Segments::load(&io, &config).await.unwrap_or_default();
+                return Self {
+                    config,
+                    segments: segments.into(),
+                    epochs: Epochs::default(),
+                    end: Position(0),
+                    tail: Arc::default(),
+                };
+            };
             let (mut epochs, mut tail) = (found.image.map.epochs, Vec::new());
             for record in &found.scan.records {
                 epochs.observe(record);
                 tail.extend(record.changes().map(|it| (it.page, record.position())));
             }
             tail.sort_unstable();
-            Ok(Self {
+            Self {
                 config,
+                segments: found.segments.into(),
                 epochs,
                 end: found.scan.end.position,
-                segments: found.segments.of_log().collect(),
                 tail: tail.into(),
-            })
-        })
-    }
-
-    /// The wanted versions, or else older ones, for the log to roll forward.
-    pub fn find(&self, wanted: &WantedPages) -> Step<Vec<(PageId, Buffer)>> {
-        let shared = (wanted.epochs).proven_end(wanted.end, &self.epochs, self.end);
-        let (copy, pages) = (self.clone(), wanted.pages.clone());
-        Routine::start(move |io| async move {
-            let mut images = Vec::new();
-            for (page, version) in pages {
-                let image = copy.newest_before(&io, page, shared.min(version.position + 1));
-                images.extend(image.await.map(|it| (page, it)));
             }
-            images
         })
     }
 
-    async fn newest_before(&self, io: &Io, page: PageId, limit: Position) -> Option<Buffer> {
-        let (identity, file) = (self.config.identity, self.config.file(FileKind::Pages));
-        let read = io.read(file, page.offset(), PAGE_BYTES).await.ok();
-        let on_disk = read.and_then(|(image, _)| {
-            let version = page::identify(&image, identity, page).ok()?;
-            (version != Lsn::NEVER && version.position < limit).then_some((version.position, image))
-        });
-        let earlier = &self.tail[..self.tail.partition_point(|&it| it < (page, limit))];
-        let last_change = earlier.last().filter(|it| it.0 == page).map(|it| it.1);
-        // The last record before the limit is the wanted one, if that is shared.
-        for position in [Some(Position(limit.0.saturating_sub(1))), last_change] {
-            let Some(position) = position.filter(|&at| on_disk.as_ref().is_none_or(|it| it.0 < at))
-            else {
-                continue;
-            };
-            if let Some(image) = self.rebuild(io, page, position).await {
-                return Some(image);
+    /// For each page the wanted version, or else older ones, oldest first, for the log to roll forward.
+    pub fn find(&self, wanted: &WantedPages) -> Step<Vec<(PageId, Buffer)>> {
+        let (copy, wanted) = (self.clone(), wanted.clone());
+        Routine::start(move |io| async move {
+            let mut found = Vec::new();
+            for &stamp in &wanted.pages {
+                let images = copy.images(&io, &wanted, stamp).await;
+                found.extend(images.iter().map(|it| (stamp.page, it.to_buffer())));
+            }
+            found
+        })
+    }
+
+    async fn images(&self, io: &Io, wanted: &WantedPages, stamp: Stamp) -> Vec<VerifiedPage> {
+        let (page, position) = (stamp.page, stamp.version.position);
+        let mut images = Vec::from_iter(self.read(io, page).await);
+        images.extend(self.segments.image(page).cloned());
+        if stamp.fingerprint.is_known() || position < wanted.epochs.proven_end(&self.epochs) {
+            let check = |it: &VerifiedPage| VerifiedPage::check(it.to_buffer(), stamp).ok();
+            if let Some(image) = images.iter().find_map(check) {
+                return vec![image];
+            }
+            if let Some(image) = self.rebuild(io, &wanted.epochs, stamp).await {
+                return vec![image];
             }
         }
-        on_disk.map(|it| it.1)
+        let shared = (wanted.epochs).shared_end(wanted.end, &self.epochs, self.end);
+        let limit = (page, shared.min(position));
+        let earlier = &self.tail[..self.tail.partition_point(|&it| it < limit)];
+        if let Some(&(_, at)) = earlier.last().filter(|it| it.0 == page) {
+            let older = Stamp::new(stamp.identity, page, self.epochs.lsn(at));
+            images.extend(self.rebuild(io, &self.epochs, older).await);
+        }
+        images.retain(|it| it.version() != Lsn::NEVER && it.version() < stamp.version);
+        images.sort_by_key(VerifiedPage::version);
+        images
     }
 
-    async fn rebuild(&self, io: &Io, page: PageId, position: Position) -> Option<Buffer> {
-        let stamp = Stamp {
-            identity: self.config.identity,
-            page,
-            version: self.epochs.lsn(position),
-        };
+    async fn read(&self, io: &Io, page: PageId) -> Option<VerifiedPage> {
+        let file = self.config.file(FileKind::Pages);
+        let (image, _) = io.read(file, page.offset(), PAGE_BYTES).await.ok()?;
+        let (found, image) = page::recognise(&image, self.config.identity)?;
+        (found == page).then_some(image)
+    }
+
+    async fn rebuild(&self, io: &Io, epochs: &Epochs, stamp: Stamp) -> Option<VerifiedPage> {
         let start = Position(self.end.0.saturating_sub(self.config.log_bytes));
-        let (epochs, segments) = (self.epochs.clone(), self.segments.clone());
-        let history = History::new(start, epochs, segments, Vec::new());
+        let segments: Vec<Segment> = self.segments.of_log().collect();
+        let history = History::new(start, epochs.clone(), segments, Vec::new());
         let pages = vec![Patchwork::new(stamp, None, usize::MAX)];
         let (mut images, _) = rebuild::rebuild(io, &self.config, history, pages).await;
-        images.pop().map(|it| it.1)
+        VerifiedPage::check(images.pop()?.1, stamp).ok()
     }
 }

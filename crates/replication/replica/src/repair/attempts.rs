@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use candor_store::{PageId, claimed_version};
+use candor_store::PageId;
 
 use super::pacer::Supplier;
 use crate::NodeId;
@@ -19,7 +19,8 @@ const MAX_DOUBLINGS: u32 = 4;
 const ROUNDS_TO_DESPAIR: u32 = 4;
 /// The log and this disk seldom change their answer, and a bad sector can stall for seconds.
 const ROUNDS_BETWEEN_LOCAL_TRIES: u32 = 3;
-const MAX_OLDER_IMAGES: usize = 256;
+/// Each source gives a page at most three, and they go at the end of its round.
+const MAX_PAGES_WITH_OLDER_IMAGES: usize = 256;
 
 #[derive(Default)]
 struct Attempt {
@@ -41,8 +42,8 @@ struct Attempt {
 #[derive(Default)]
 pub(super) struct Attempts {
     pages: BTreeMap<PageId, Attempt>,
-    /// Peers' images that were too old, for the log to roll forward.
-    older_images: BTreeMap<PageId, Bytes>,
+    /// Other copies' images that were too old, for the log to roll forward.
+    older_images: BTreeMap<PageId, Vec<Bytes>>,
     pub unrepairable: BTreeSet<PageId>,
     /// Counts the changes to `unrepairable`.
     pub changes: u64,
@@ -131,22 +132,20 @@ impl Attempts {
         }
     }
 
-    /// Of two peers' images the newer is kept, since the log may not reach back to the other.
+    /// All are kept: the log may not reach back to the oldest, and the newest may be another history's.
     pub fn keep_older(&mut self, page: PageId, image: Bytes) {
-        let is_better = match self.older_images.get(&page) {
-            Some(kept) => claimed_version(&image) > claimed_version(kept),
-            None => self.older_images.len() < MAX_OLDER_IMAGES,
-        };
-        if is_better {
-            self.older_images.insert(page, image);
+        let has_room = self.older_images.len() < MAX_PAGES_WITH_OLDER_IMAGES
+            || self.older_images.contains_key(&page);
+        if has_room && !(self.older_images.get(&page)).is_some_and(|kept| kept.contains(&image)) {
+            self.older_images.entry(page).or_default().push(image);
             let attempt = self.pages.entry(page).or_default();
             attempt.needs_long_walk = true;
             attempt.tried.retain(|&supplier| supplier != Supplier::Log);
         }
     }
 
-    pub fn take_older(&mut self, page: PageId) -> Option<Bytes> {
-        self.older_images.remove(&page)
+    pub fn take_older(&mut self, page: PageId) -> Vec<Bytes> {
+        self.older_images.remove(&page).unwrap_or_default()
     }
 
     pub fn rest(&mut self, page: PageId, now: Duration) {

@@ -5,8 +5,8 @@ use candor_store::{PAGE_BYTES, Store};
 
 /// Sizes are rounded up to this, so that most commits change no footprint.
 const STEP_BYTES: u64 = 128 << 10;
-/// A map file holds a snapshot of at most 8 bytes a page, and deltas of half as much again.
-const MAP_BYTES_A_PAGE: u64 = 16;
+/// A map file holds a snapshot of at most 12 bytes a page, and deltas of half as much again.
+const MAP_BYTES_A_PAGE: u64 = 22;
 /// However small its snapshot, it takes 256 KiB of deltas before the next.
 const MIN_MAP_BYTES: u64 = 384 << 10;
 const ROOT_BYTES: u64 = 64 << 10;

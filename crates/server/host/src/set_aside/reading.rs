@@ -13,20 +13,20 @@ use candor_disk::{Buffer, DatabaseId, Disk, DiskError, FileId, FileKind, Operati
 use candor_replica::SetAsidePages;
 use candor_store::{SetAsideCopy, WantedPages};
 
-use super::{DIVERGED, SetAside};
+use super::SetAside;
 
 /// Opening a copy reads its whole map, so one opening serves many searches.
 const KEEP_OPEN: Duration = Duration::from_secs(60);
 
-/// By path. `None` for a copy that is beyond use.
-pub(super) type Opened = BTreeMap<String, (Instant, Option<SetAsideCopy>)>;
+/// By path.
+pub(super) type Opened = BTreeMap<String, (Instant, SetAsideCopy)>;
 
 impl SetAside {
-    /// The entries that are whole copies of the database.
+    /// The database's entries. Those of a forcing have no old pages, but their log may.
     pub fn copies(&self, database: DatabaseId) -> io::Result<Vec<String>> {
         self.refresh()?;
         let entries = self.entries().into_iter();
-        let copies = entries.filter(|(id, path)| *id == database && path.ends_with(DIVERGED));
+        let copies = entries.filter(|(id, _)| *id == database);
         Ok(copies.map(|it| it.1).collect())
     }
 
@@ -39,14 +39,9 @@ impl SetAside {
         for path in copies.unwrap_or_default() {
             let disk = Entry(Path::new(&path), AtomicBool::new(false));
             let mut opened = self.opened.lock();
-            let open = || {
-                (
-                    Instant::now(),
-                    SetAsideCopy::open(wanted).finish(&disk).ok(),
-                )
-            };
+            let open = || (Instant::now(), SetAsideCopy::open(wanted).finish(&disk));
             let (_, copy) = opened.entry(path.clone()).or_insert_with(open);
-            (found.images).extend(copy.iter().flat_map(|it| it.find(wanted).finish(&disk)));
+            (found.images).extend(copy.find(wanted).finish(&disk));
             if disk.1.into_inner() {
                 tracing::warn!(
                     "{path} gives read errors. No page is given up while it may be there"

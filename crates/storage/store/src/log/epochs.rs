@@ -160,20 +160,10 @@ impl Epochs {
         parts_at(self, end).min(parts_at(other, other_end))
     }
 
-    /// How far the versions of a log that ends at `end` name the same records in another, which has
-    /// diverged from it. An id that both have pins down all before it, and names its epoch's writer.
-    pub fn proven_end(&self, end: Position, other: &Self, other_end: Position) -> Position {
-        let Some(id) = self.ids.iter().rfind(|id| other.ids.contains(id)) else {
-            return Position(0);
-        };
-        let epoch = id.record.epoch;
-        let theirs = other.end_of(epoch, other_end).unwrap_or(other_end);
-        // If the epochs do not show why they differ, that writer's memory may have gone back too.
-        let explains = |next: &&EpochStart| {
-            next.epoch.starts_timeline(epoch) || theirs < other_end || theirs > next.position
-        };
-        let next = self.since(id.position()).first();
-        (next.filter(explains)).map_or(id.position(), |next| next.position.min(end))
+    /// Up to here two logs are surely the same: an id covers the hash of all before it.
+    pub fn proven_end(&self, other: &Self) -> Position {
+        let shared = self.ids.iter().rfind(|id| other.ids.contains(id));
+        shared.map_or(Position(0), EpochId::position)
     }
 
     /// Where `epoch` ends in a log that ends at `end`, if it is part of that log.

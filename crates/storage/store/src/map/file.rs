@@ -30,6 +30,13 @@ struct Frame {
     part: MapPart,
 }
 
+impl Frame {
+    /// An earlier release's frame ends before the fingerprints. One more zero reads as none of them.
+    fn decode(whole: &[u8]) -> Result<Self, Damage> {
+        envelope::decode(&[whole, &[0]].concat())
+    }
+}
+
 impl MapExtent {
     pub const EMPTY: Self = Self {
         file: FileKind::MapB,
@@ -152,7 +159,7 @@ pub(crate) async fn read_beyond(
             continue;
         }
         let whole = envelope::open(&window[used..], envelope::FRAME, config.identity);
-        let frame: Frame = whole.and_then(envelope::decode).map_err(found)?;
+        let frame: Frame = whole.and_then(Frame::decode).map_err(found)?;
         let previous = hash;
         hash = envelope::peek(&window[used..]).map_or(hash, |envelope| envelope.checksum);
         if frame.previous != previous || (needed == left && hash != extent.hash) {

@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::FlushMap;
 use crate::log::{EpochId, EpochStart};
+use crate::page::Fingerprint;
 use crate::{Damage, LogPoint, Lsn, MAX_JOB_PAGES, MAX_PAGES, PageId, Position};
 
 /// About 128 KiB on disk, and twice that in memory.
 const SPANS_PER_PART: usize = 1 << 14;
+/// Their fingerprints take another 128 KiB.
+const PAGES_PER_PART: usize = 1 << 15;
 
 /// Beyond reach, and yet leaves room for the log to go on.
 const MAX_POSITION: Position = Position(u64::MAX / 2);
@@ -55,6 +58,9 @@ enum Ending {
 pub struct MapPart {
     spans: Vec<Span>,
     ending: Ending,
+    /// One for each page of the spans. Earlier releases wrote none, and pass over them, so this
+    /// must stay the last field.
+    fingerprints: Vec<Fingerprint>,
 }
 
 impl MapPart {
@@ -113,10 +119,10 @@ impl Iterator for MapParts {
 
     fn next(&mut self) -> Option<MapPart> {
         let (first, map) = (self.next?, &self.image.map);
-        let spans;
-        (spans, self.next) = match &self.only {
-            Some(pages) => pack(pages.range(first..).map(|&page| (page, map.position(page)))),
-            None => pack(map.entries(first)),
+        let mut part;
+        (part, self.next) = match &self.only {
+            Some(pages) => pack(map, pages.range(first..).copied()),
+            None => pack(map, map.entries(first).map(|(page, _)| page)),
         };
         let close = self.next.is_none().then(|| Close {
             point: self.image.point,
@@ -124,32 +130,40 @@ impl Iterator for MapParts {
             pending: std::mem::take(&mut self.image.pending),
             unconfirmed: std::mem::take(&mut self.image.unconfirmed),
         });
-        let ending = match (close, map.epochs.ids_since(self.since)) {
+        part.ending = match (close, map.epochs.ids_since(self.since)) {
             (None, _) => Ending::Open,
             (Some(close), []) => Ending::Closed(close),
             (Some(close), ids) => Ending::ClosedWithIds(close, ids.to_vec()),
         };
-        Some(MapPart { spans, ending })
+        Some(part)
     }
 }
 
-/// One part's spans, and the first page that did not fit.
-fn pack(entries: impl Iterator<Item = (PageId, Position)>) -> (Vec<Span>, Option<PageId>) {
-    let (mut spans, mut end) = (Vec::<Span>::new(), 0);
-    for (page, version) in entries {
-        let full = spans.len() == SPANS_PER_PART;
-        match spans.last_mut() {
+/// One open part, and the first page that did not fit.
+fn pack(map: &FlushMap, pages: impl Iterator<Item = PageId>) -> (MapPart, Option<PageId>) {
+    let mut part = MapPart {
+        spans: Vec::new(),
+        ending: Ending::Open,
+        fingerprints: Vec::new(),
+    };
+    let mut end = 0;
+    for page in pages {
+        if part.spans.len() == SPANS_PER_PART || part.fingerprints.len() == PAGES_PER_PART {
+            return (part, Some(page));
+        }
+        let version = map.position(page);
+        match part.spans.last_mut() {
             Some(last) if page.0 == end && last.version == version => last.pages += 1,
-            _ if full => return (spans, Some(page)),
-            _ => spans.push(Span {
+            _ => part.spans.push(Span {
                 gap: page.0 - end,
                 pages: 1,
                 version,
             }),
         }
+        part.fingerprints.push(map.fingerprint(page));
         end = page.0 + 1;
     }
-    (spans, None)
+    (part, None)
 }
 
 /// Puts a snapshot and the deltas after it back together, checking each against its digest.
@@ -159,7 +173,7 @@ pub struct MapBuilder {
     /// The end of the last snapshot or delta that was whole.
     closed: Option<Close>,
     /// A delta is applied only once it is whole, so that damage leaves the checkpoint before it.
-    staged: Vec<Vec<Span>>,
+    staged: Vec<(Vec<Span>, Vec<Fingerprint>)>,
     newest_version: Position,
 }
 
@@ -170,13 +184,13 @@ impl MapBuilder {
             Ending::Closed(close) => (Some(close), Vec::new()),
             Ending::ClosedWithIds(close, ids) => (Some(close), ids),
         };
-        self.staged.push(part.spans);
+        self.staged.push((part.spans, part.fingerprints));
         if self.closed.is_some() && close.is_none() {
             return Ok(());
         }
         self.closed = None;
-        for spans in std::mem::take(&mut self.staged) {
-            self.apply(&spans).ok_or(Damage::Corrupt)?;
+        for (spans, fingerprints) in std::mem::take(&mut self.staged) {
+            self.apply(&spans, fingerprints).ok_or(Damage::Corrupt)?;
         }
         let Some(close) = close else {
             return Ok(());
@@ -202,8 +216,8 @@ impl MapBuilder {
         Ok(())
     }
 
-    fn apply(&mut self, spans: &[Span]) -> Option<()> {
-        let mut end = 0u32;
+    fn apply(&mut self, spans: &[Span], fingerprints: Vec<Fingerprint>) -> Option<()> {
+        let (mut end, mut fingerprints) = (0u32, fingerprints.into_iter());
         for span in spans {
             // A version is one record's, so a few bytes cannot make us fill a gigabyte.
             if span.pages as usize > MAX_JOB_PAGES {
@@ -215,7 +229,8 @@ impl MapBuilder {
                 .filter(|&end| end <= MAX_PAGES)?;
             self.newest_version = self.newest_version.max(span.version);
             for page in first..end {
-                self.map.set(PageId(page), span.version);
+                let fingerprint = fingerprints.next().unwrap_or(Fingerprint::UNKNOWN);
+                self.map.set(PageId(page), span.version, fingerprint);
             }
         }
         Some(())
@@ -247,7 +262,14 @@ mod tests {
             }],
             Ending::Open,
         );
-        builder.add(MapPart { spans, ending }).map(|()| builder.map)
+        let fingerprints = Vec::new();
+        builder
+            .add(MapPart {
+                spans,
+                ending,
+                fingerprints,
+            })
+            .map(|()| builder.map)
     }
 
     #[test]
@@ -261,7 +283,9 @@ mod tests {
     #[test]
     fn a_map_with_a_version_from_beyond_its_own_point_is_refused() {
         let mut image = MapImage::genesis();
-        image.map.set(PageId(1), Position::START + 64);
+        image
+            .map
+            .set(PageId(1), Position::START + 64, Fingerprint::UNKNOWN);
         image.point.digest = image.map.digest();
         let part = image.into_parts().next().unwrap();
         assert_eq!(MapBuilder::default().add(part), Err(Damage::Corrupt));

@@ -1,4 +1,4 @@
-//! The flush map: the version that each page must have (I2).
+//! The flush map: the version and fingerprint that each page must have (I2).
 //!
 //! It is a function of the log alone, and lives in memory, so checking a page costs no I/O.
 
@@ -14,10 +14,23 @@ pub(crate) use file::{MapExtent, append, has_snapshot, read, read_beyond};
 pub use image::{MapBuilder, MapImage, MapPart, MapParts};
 
 use crate::log::Epochs;
-use crate::{Lsn, PageId, Position};
+use crate::page::{Fingerprint, Stamp};
+use crate::{Identity, Lsn, PageId, Position, VerifiedPage};
 
 const CHUNK_PAGES: usize = 2048;
-type Chunk = [Position; CHUNK_PAGES];
+
+#[derive(Clone)]
+struct Chunk {
+    positions: [Position; CHUNK_PAGES],
+    fingerprints: [Fingerprint; CHUNK_PAGES],
+}
+
+impl Chunk {
+    const EMPTY: Self = Self {
+        positions: [Lsn::NEVER.position; CHUNK_PAGES],
+        fingerprints: [Fingerprint::UNKNOWN; CHUNK_PAGES],
+    };
+}
 
 /// A sum over all entries, so one change updates it without looking at the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +53,8 @@ impl Digest {
     }
 }
 
-/// Eight bytes a page: the position. Its epoch follows from where each epoch began.
+/// Twelve bytes a page: the position and the fingerprint. The epoch follows from where each began.
+/// The digest covers only the positions.
 ///
 /// Clones share their chunks until one side changes them, which is how a checkpoint or a seed
 /// freezes the map without stopping writers.
@@ -54,11 +68,25 @@ pub(crate) struct FlushMap {
 }
 
 impl FlushMap {
-    pub fn position(&self, page: PageId) -> Position {
+    /// The page's chunk, and its index there.
+    fn place(&self, page: PageId) -> Option<(&Chunk, usize)> {
         let index = page.0 as usize;
-        match self.chunks.get(index / CHUNK_PAGES) {
-            Some(Some(chunk)) => chunk[index % CHUNK_PAGES],
-            _ => Lsn::NEVER.position,
+        let chunk = self.chunks.get(index / CHUNK_PAGES)?.as_ref()?;
+        Some((chunk, index % CHUNK_PAGES))
+    }
+
+    pub fn position(&self, page: PageId) -> Position {
+        (self.place(page)).map_or(Lsn::NEVER.position, |(chunk, at)| chunk.positions[at])
+    }
+
+    pub fn fingerprint(&self, page: PageId) -> Fingerprint {
+        (self.place(page)).map_or(Fingerprint::UNKNOWN, |(chunk, at)| chunk.fingerprints[at])
+    }
+
+    pub fn stamp(&self, identity: Identity, page: PageId) -> Stamp {
+        Stamp {
+            fingerprint: self.fingerprint(page),
+            ..Stamp::new(identity, page, self.version(page))
         }
     }
 
@@ -66,17 +94,32 @@ impl FlushMap {
         self.epochs.lsn(self.position(page))
     }
 
-    pub fn set(&mut self, page: PageId, position: Position) {
+    pub fn set(&mut self, page: PageId, position: Position, fingerprint: Fingerprint) {
         let index = page.0 as usize;
         if self.chunks.len() <= index / CHUNK_PAGES {
             self.chunks.resize(index / CHUNK_PAGES + 1, None);
         }
-        let chunk = self.chunks[index / CHUNK_PAGES]
-            .get_or_insert_with(|| Arc::new([Lsn::NEVER.position; CHUNK_PAGES]));
-        let entry = &mut Arc::make_mut(chunk)[index % CHUNK_PAGES];
+        let chunk = self.chunks[index / CHUNK_PAGES].get_or_insert_with(|| Arc::new(Chunk::EMPTY));
+        let chunk = Arc::make_mut(chunk);
+        chunk.fingerprints[index % CHUNK_PAGES] = fingerprint;
+        let entry = &mut chunk.positions[index % CHUNK_PAGES];
         self.digest = self.digest.moved(page, *entry, position);
         *entry = position;
         self.page_count = self.page_count.max(page.0 + 1);
+    }
+
+    /// Fills in an unknown fingerprint from a page that has passed its check.
+    pub fn learn(&mut self, page: PageId, image: &VerifiedPage) {
+        let position = self.position(page);
+        if position != Lsn::NEVER.position && !self.fingerprint(page).is_known() {
+            self.set(page, position, Fingerprint::of(image.checksum()));
+        }
+    }
+
+    /// Whether the two maps give a page the same version, but different content.
+    pub fn contradicts(&self, other: &Self, page: PageId) -> bool {
+        self.fingerprint(page).contradicts(other.fingerprint(page))
+            && self.version(page) == other.version(page)
     }
 
     pub fn page_count(&self) -> u32 {
@@ -124,7 +167,7 @@ mod tests {
     fn the_map_of_200_gb_fits_in_the_64_mib_of_a_copy() {
         let (mut map, pages) = (FlushMap::default(), 200_000_000_000 / crate::PAGE_BYTES);
         for page in (0..pages as u32).step_by(CHUNK_PAGES) {
-            map.set(PageId(page), Position::START);
+            map.set(PageId(page), Position::START, Fingerprint::UNKNOWN);
         }
         assert!(map.memory_bytes() <= 64 << 20, "it passes the bound");
     }

@@ -196,6 +196,7 @@ impl Pager {
         if self.damaged.contains_key(&page) {
             self.heal(page, None, out);
         }
+        self.map.learn(page, &image);
         self.pending.remove(page.0);
         self.unconfirmed.confirm(page);
         match self.backlog.take(page) {

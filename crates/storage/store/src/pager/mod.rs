@@ -35,7 +35,7 @@ use crate::cache::Tenant;
 use crate::change::Change;
 use crate::map::{FlushMap, MapImage};
 use crate::outbox::Outbox;
-use crate::page::Stamp;
+use crate::page::{Fingerprint, Stamp};
 use crate::{Config, Damage, LogPoint, Lsn, PAGE_BYTES, PageFault, PageId, Position, Record};
 
 /// A page with this much redo is written without waiting for a checkpoint.
@@ -125,15 +125,15 @@ impl Pager {
     }
 
     fn stamp(&self, page: PageId, version: Lsn) -> Stamp {
-        Stamp {
-            identity: self.config.identity,
-            page,
-            version,
+        let wanted = self.wanted(page);
+        match version == wanted.version {
+            true => wanted,
+            false => Stamp::new(wanted.identity, page, version),
         }
     }
 
-    fn wanted(&self, page: PageId) -> Stamp {
-        self.stamp(page, self.map.version(page))
+    pub fn wanted(&self, page: PageId) -> Stamp {
+        self.map.stamp(self.config.identity, page)
     }
 
     fn fault(&self, page: PageId, expected: Lsn, damage: Damage) -> PageFault {
@@ -165,7 +165,11 @@ impl Pager {
             if self.map.position(change.page) != change.previous {
                 return Err(Diverged);
             }
-            self.map.set(change.page, record.position());
+            self.map.set(
+                change.page,
+                record.position(),
+                Fingerprint::of(change.checksum),
+            );
             self.changed.insert(change.page);
             let image = images.next();
             if let Some(image) = &image {
@@ -257,7 +261,9 @@ impl Pager {
     pub fn behind(&self, other: &FlushMap) -> RoaringBitmap {
         let written = self.map.entries(PageId(0)).chain(other.entries(PageId(0)));
         let mut behind: RoaringBitmap = written
-            .filter(|&(page, _)| self.map.version(page) != other.version(page))
+            .filter(|&(page, _)| {
+                self.map.version(page) != other.version(page) || self.map.contradicts(other, page)
+            })
             .map(|(page, _)| page.0)
             .collect();
         behind.extend(self.backlog.pages().map(|page| page.0));

@@ -3,6 +3,7 @@
 
 use crate::log::Segment;
 use crate::map::MapImage;
+use crate::page::Fingerprint;
 use crate::routine::Io;
 use crate::{Config, Finding, Record};
 
@@ -34,7 +35,11 @@ pub(super) async fn roll_forward(
 fn apply(record: &Record, image: &mut MapImage) {
     image.map.epochs.observe(record);
     for change in record.changes() {
-        image.map.set(change.page, record.position());
+        image.map.set(
+            change.page,
+            record.position(),
+            Fingerprint::of(change.checksum),
+        );
         image.unconfirmed.insert(change.page.0);
     }
     image.point = record.end();

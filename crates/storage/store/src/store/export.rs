@@ -1,6 +1,6 @@
 //! What an archive takes from a running copy. All of it is committed (I3).
 
-use candor_disk::FileKind;
+use candor_disk::{Buffer, FileKind};
 
 use super::Store;
 use crate::routine::{Routine, Step};
@@ -56,16 +56,16 @@ impl Store {
     /// The caller does the I/O. Where the disk lacks the applied version, [`Store::read_images`]
     /// may have it.
     pub fn export_pages(&self, pages: &[PageId]) -> Step<Vec<Option<VerifiedPage>>> {
-        let wanted = Vec::from_iter(pages.iter().map(|&page| (page, self.version(page))));
-        let (file, identity) = (self.config.file(FileKind::Pages), self.config.identity);
+        let wanted = Vec::from_iter(pages.iter().map(|&page| self.pager.wanted(page)));
+        let file = self.config.file(FileKind::Pages);
         Routine::start(move |io| async move {
             let mut images = Vec::new();
-            for run in wanted.chunk_by(|one, next| one.0.0 + 1 == next.0.0) {
-                let read = io.read(file, run[0].0.offset(), run.len() * PAGE_BYTES);
+            for run in wanted.chunk_by(|one, next| one.page.0 + 1 == next.page.0) {
+                let read = io.read(file, run[0].page.offset(), run.len() * PAGE_BYTES);
                 let read = read.await.ok();
-                images.extend(run.iter().enumerate().map(|(at, &(page, version))| {
+                images.extend(run.iter().enumerate().map(|(at, &stamp)| {
                     let image = read.as_ref()?.0.chunks(PAGE_BYTES).nth(at)?;
-                    VerifiedPage::verify(image, identity, page, version).ok()
+                    VerifiedPage::check(Buffer::padded(image), stamp).ok()
                 }));
             }
             images
@@ -75,11 +75,7 @@ impl Store {
     /// Passes any image off as the page's current version.
     pub fn forge(&self, page: PageId, image: &[u8]) -> VerifiedPage {
         assert!(crate::sabotage::Sabotage::NoArchiveCheck.is_on());
-        let stamp = crate::page::Stamp {
-            identity: self.config.identity,
-            page,
-            version: self.version(page),
-        };
-        VerifiedPage::seal(candor_disk::Buffer::padded(image), stamp)
+        let stamp = crate::page::Stamp::new(self.config.identity, page, self.version(page));
+        VerifiedPage::seal(Buffer::padded(image), stamp)
     }
 }

@@ -7,7 +7,6 @@ use roaring::RoaringBitmap;
 
 use super::{Finished, Store};
 use crate::outbox::Event;
-use crate::page::Stamp;
 use crate::pager::{Patched, Purpose};
 use crate::rebuild::{self, Patchwork};
 use crate::routine::Routine;
@@ -127,7 +126,7 @@ impl Store {
             config: self.config,
             epochs: self.log.epochs.clone(),
             end: self.end().position,
-            pages: pages.iter().map(|&it| (it, self.version(it))).collect(),
+            pages: pages.iter().map(|&it| self.pager.wanted(it)).collect(),
         }
     }
 
@@ -182,18 +181,16 @@ impl Store {
     }
 
     /// Tries to make patches for the pages from the retained log, starting from what the disk holds
-    /// or from the older image given. `Event::Rebuilt` has those that it could.
+    /// or from the older images given. `Event::Rebuilt` has those that it could.
     /// Each change costs a read, and no page is followed back through more than `max_changes`.
-    pub fn rebuild(&mut self, id: ReadId, pages: Vec<(PageId, Option<Bytes>)>, max_changes: usize) {
-        let identity = self.config.identity;
+    pub fn rebuild(
+        &mut self,
+        id: ReadId,
+        pages: Vec<(PageId, impl IntoIterator<Item = Bytes>)>,
+        max_changes: usize,
+    ) {
         let patchwork = |(page, older)| {
-            let version = self.version(page);
-            let wanted = Stamp {
-                identity,
-                page,
-                version,
-            };
-            let mut patchwork = Patchwork::new(wanted, older, max_changes);
+            let mut patchwork = Patchwork::new(self.pager.wanted(page), older, max_changes);
             if let Some(image) = self.spare_image(page) {
                 patchwork.add_base(image.to_buffer());
             }

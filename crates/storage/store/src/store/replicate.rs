@@ -232,12 +232,13 @@ impl Store {
 
     /// Whether a seed comes from another history, though the epochs hide that. Their ids show it, if
     /// they have any. And a page that the seed has not changed since the applied position must have
-    /// the same version here.
+    /// the same version here, and a page with the same version the same content.
     pub fn contradicts(&self, seed: &MapImage) -> bool {
         let (ours, theirs, applied) = (&self.pager.map, &seed.map, self.applied().position);
         let mut written = ours.entries(PageId(0)).chain(theirs.entries(PageId(0)));
         let ids = theirs.epochs.ids_since(Position(0));
         self.epoch_ids().iter().any(|id| id.contradicts(ids))
+            || (ours.entries(PageId(0))).any(|(page, _)| ours.contradicts(theirs, page))
             || (seed.point.position >= applied
                 && written.any(|(page, _)| {
                     theirs.position(page) < applied && theirs.version(page) != ours.version(page)

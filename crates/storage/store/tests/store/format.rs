@@ -4,11 +4,14 @@
 use std::fmt::Write;
 
 use candor_disk::FileKind;
-use candor_store::{Interrupt, OpenMode, PageId};
+use candor_store::{Damage, Interrupt, OpenMode, PAGE_BYTES, PageId};
 
 use crate::harness::Node;
+use crate::tampering::reseal;
 
 const GOLDEN: &str = include_str!("format-3.txt");
+/// As earlier releases wrote it.
+const WITHOUT_FINGERPRINTS: &str = include_str!("format-3-without-fingerprints.txt");
 const LINE_BYTES: usize = 32;
 
 /// Two epochs, a snapshot and a delta, a pending page, and a record beyond the checkpoint.
@@ -74,12 +77,33 @@ fn format_3_is_written_byte_for_byte() {
 
 #[test]
 fn files_of_format_3_are_read() {
+    assert_is_read(GOLDEN);
+    assert_is_read(WITHOUT_FINGERPRINTS);
+}
+
+#[test]
+fn a_missing_fingerprint_is_learnt_from_the_first_read_of_its_page() {
+    let mut node = restarted_on(WITHOUT_FINGERPRINTS);
+    assert!(node.get(1).is_ok());
+    let mut pages = node.contents(FileKind::Pages);
+    pages[PAGE_BYTES + 5_000] ^= 1;
+    reseal(&mut pages[PAGE_BYTES..]);
+    node.replace(FileKind::Pages, &pages);
+    assert!(node.get_from_disk(1).is_err());
+    assert_eq!(node.faults().pop().unwrap().damage, Damage::OtherHistory);
+}
+
+fn restarted_on(dump: &str) -> Node {
     let mut node = Node::follower();
     for kind in FileKind::ALL {
-        node.replace(kind, &golden_file(GOLDEN, kind));
+        node.replace(kind, &golden_file(dump, kind));
     }
     node.restart();
-    let expected = sample();
+    node
+}
+
+fn assert_is_read(dump: &str) {
+    let (mut node, expected) = (restarted_on(dump), sample());
     assert_eq!((node.findings(), node.end()), (vec![], expected.end()));
     assert_eq!(node.pending().iter().collect::<Vec<_>>(), [0]);
     assert_eq!(node.get(1).unwrap()[1000..1006], *b"second");
