@@ -100,4 +100,8 @@ impl<Pages: WritePages + ?Sized> WritePages for Meter<'_, Pages> {
     fn growth_limit(&self) -> Option<u64> {
         self.pages.growth_limit()
     }
+
+    fn is_pending(&self, page: PageId) -> bool {
+        self.pages.is_pending(page)
+    }
 }

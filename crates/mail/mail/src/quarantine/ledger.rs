@@ -113,4 +113,8 @@ impl WritePages for Fenced<'_> {
     fn growth_limit(&self) -> Option<u64> {
         self.pages.growth_limit()
     }
+
+    fn is_pending(&self, page: PageId) -> bool {
+        self.pages.is_pending(page)
+    }
 }

@@ -82,7 +82,8 @@ impl<'k> Value<'k> {
     }
 
     /// Turns a draft of exactly `length` bytes into a finished value. Repeating the call changes
-    /// nothing.
+    /// nothing. It waits for the repair of any page that is known to be bad, since its writer may
+    /// drop its own copy afterwards.
     pub fn finish(self, pages: &mut (impl WritePages + ?Sized), length: u64) -> Result<()> {
         match (self.stamp(pages)?, self.length(pages)?) {
             (Some(Stamp::DOOMED), _) | (_, None) => Err(TreeError::DraftGone),
@@ -90,8 +91,22 @@ impl<'k> Value<'k> {
                 expected: length,
                 stored,
             }),
-            _ => self.set_stamp(pages, None),
+            _ => {
+                self.read_pending_pages(pages)?;
+                self.set_stamp(pages, None)
+            }
         }
+    }
+
+    fn read_pending_pages(self, pages: &mut (impl WritePages + ?Sized)) -> Result<()> {
+        let mut body = Vec::new();
+        self.visit_pages(pages, |page| body.push(page))?;
+        for page in body {
+            if pages.is_pending(page) {
+                pages.read(page)?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives up a value or draft of any size in one small change. A single chunk is freed at once.

@@ -2,6 +2,7 @@ mod access;
 mod for_good;
 mod recent;
 mod renewal;
+mod uploads;
 
 use std::time::Duration;
 
