@@ -194,7 +194,7 @@ impl Host {
                 }
                 // A watch may show an old record, so only a read decides.
                 if record.dismisses(self.me(), saved) {
-                    // A copy that cannot be opened is set aside, and not deleted.
+                    // A closed copy cannot ask. `remove_copy` leaves it alone unless it is blank.
                     if copy.inspect(|it| it.replica().is_spare()).unwrap_or(true)
                         && let Some(record) = self.read_assignment(copy.id).await
                         && record.dismisses(self.me(), saved)
@@ -247,7 +247,7 @@ impl Host {
     }
 
     /// The copy must be closed. If it could not be opened there is no `log`, and nobody can tell
-    /// what it holds. If the active does not answer it stays, and is dismissed again.
+    /// what it holds. Then it stays, and is opened and dismissed again; so too if the active does not answer.
     pub(crate) async fn remove_copy(
         &self,
         copy: &HostedCopy,
@@ -261,7 +261,8 @@ impl Host {
         };
         let is_kept = match log {
             Some((end, own)) => record.has_history_of(end) && kept.includes(&own),
-            None => self.is_blank(database).await,
+            None if self.is_blank(database).await => true,
+            None => return,
         };
         if !is_kept {
             return self.set_aside(copy, &StoreError::Moved).await;
