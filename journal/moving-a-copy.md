@@ -23,7 +23,7 @@ the latest in `placements/db<N>`, and keeps that file when its copy is gone.
    since, and this active never finishes afterwards. The number rises by two, past a finish that some node may have seen.
 6. **A copy is deleted** only on a linearizable read of a published record that lacks it, and is no older than a saved
    placement that has it. That record's active must also answer, with an acker and no page pending. It is set aside instead if its log has a later epoch or version, the database was forced since,
-   the active's history lacks its last epoch or its commits, or has another id for an epoch (`replica/src/history.rs`), or it cannot be opened.
+   the active's history lacks its last epoch or its commits, or has another id for an epoch (`replica/src/history.rs`). One that cannot be opened stays until it can.
    Before either, two of the three must have read every page right since it asked them. Until then it supplies pages.
 7. **After a restore** a claim takes the latest placement that it has heard of, and is doubted. While closing, it waits for A, B
    and D, and for C only if A or B has restarted. A node runs a copy by the later of the record and its own file, so the first three stay empty.

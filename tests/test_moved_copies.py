@@ -89,6 +89,22 @@ class MovedCopies(Moves, ClusterCase):
         self.await_removal(old)
         self.assertEqual(len(list(old.data.glob("set-aside/db0-*/log"))), 1)
 
+    def test_a_copy_that_moves_while_it_cannot_be_opened_stays_and_is_deleted_once_it_can(self):
+        self.start(nodes=4, databases=1, users=1, cache_mib=4, faulty_disks=True).wait_healthy()
+        old, (new,) = self.passives()[0], self.strangers()
+        old.fault("rates", rates={"sync-error": 1.0})
+        new.lmtp().deliver(address(0), mail.message("saved"))
+        wait_until(lambda: "cannot open this copy" in old.logged(), "the copy to fail")
+        self.begin(old, new)
+        self.await_move(old, new)
+        time.sleep(SETTLE_SECONDS)
+        self.assertTrue(self.has_files(old))
+        old.fault("clear")
+        self.await_removal(old)
+        self.assertEqual(list(old.data.glob("set-aside/*")), [])
+        self.assertNotIn("diverged", self.cluster.command("incidents").stdout)
+        self.assert_has_the_mail()
+
     def test_a_copy_that_has_moved_on_is_removed_though_its_placement_was_lost(self):
         self.start_with_mail(nodes=5)
         old, (between, last) = self.passives()[0], self.strangers()

@@ -9,7 +9,7 @@ use super::words::{count, name_nodes, table};
 
 pub const KINDS: &str = "Kinds of damage:
   blank, truncated, stale, leftover   a write was lost
-  other_history                       the page is from a fork or a clone of this database
+  other-history                       the page is from a fork or a clone of this database
   misplaced, foreign                  a write landed in the wrong place
   corrupt                             a write was torn, or bits have flipped
   ahead                               the page is newer than the log, whose tail was lost

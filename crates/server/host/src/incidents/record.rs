@@ -102,7 +102,7 @@ impl Origin {
             Damage::UnknownFormat { .. } => ("unknown-format", None),
             Damage::Stale { found } => ("stale", Some(found)),
             Damage::Ahead { found } => ("ahead", Some(found)),
-            Damage::OtherHistory => ("other_history", None),
+            Damage::OtherHistory => ("other-history", None),
             Damage::Leftover => ("leftover", None),
             Damage::Interrupted => ("interrupted", None),
             Damage::Unreadable(_) => ("unreadable", None),
