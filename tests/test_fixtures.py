@@ -157,3 +157,17 @@ class Interrupted(FixtureCase):
         self.assert_every_folder_takes_mail()
         self.succeed("archive flush")
         self.assert_copies_identical()
+
+
+class GoingBack(FixtureCase):
+    def test_a_folder_gets_a_layout_that_633bdd2_takes_for_another(self):
+        """That release compares the file's text, less one ending, with its config's layout."""
+        self.unpack("633bdd2-settled", archive_key=ARCHIVE_KEY)
+
+        def layouts():
+            texts = [it.read_text() for it in sorted(HOME.glob("cluster/node*/data/layout"))]
+            return [it.splitlines()[0].removesuffix(", and only a newer release may open it") for it in texts]
+
+        [accepted] = set(layouts())
+        self.cluster.start()
+        self.assertEqual(layouts(), [f"{accepted} (format level 2, which only a newer release may open)"] * 3)

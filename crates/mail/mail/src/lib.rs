@@ -29,5 +29,6 @@ pub use invariants::{BrokenInvariant, Leaks, check_invariants};
 pub use job::Stride;
 pub use offline::{Offline, Unanswered};
 pub use quarantine::{LostPage, MAX_REPORTED, Owner, QuarantineReport, QuarantinedMailbox};
+pub use schema::level::LEVEL;
 #[cfg(any(test, feature = "testing"))]
 pub use testing::LocalMail;

@@ -1,16 +1,8 @@
 //! Suspending accounts, and their app passwords.
 
-use std::fmt;
-
-use serde::de::{self, SeqAccess, Visitor};
-use serde::{Deserializer, Serialize, Serializer};
-
-use crate::account::directory::Listing;
 use crate::job::{Result, Stop};
-use crate::{Access, AccessEdit, MAX_APP_NAME_BYTES, MAX_APP_PASSWORDS, Refusal};
-
-/// Comes before the access that is stored in a listing.
-const MARK: u8 = 1;
+use crate::schema::Listing;
+use crate::{AccessEdit, MAX_APP_NAME_BYTES, MAX_APP_PASSWORDS, Refusal};
 
 pub(crate) fn edit(listing: &mut Listing, edit: &AccessEdit) -> Result<()> {
     let access = &mut listing.access;
@@ -46,45 +38,4 @@ pub(crate) fn edit(listing: &mut Listing, edit: &AccessEdit) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Then a listing ends before it, as all did before there was such a thing.
-pub(crate) fn is_default(access: &Access) -> bool {
-    *access == Access::default()
-}
-
-pub(crate) fn serialize<S: Serializer>(
-    access: &Access,
-    to: S,
-) -> std::result::Result<S::Ok, S::Error> {
-    (MARK, access).serialize(to)
-}
-
-/// Only a record that ends before the mark has the default. One that ends after it is malformed.
-pub(crate) fn deserialize<'a, D: Deserializer<'a>>(
-    from: D,
-) -> std::result::Result<Access, D::Error> {
-    struct Trailing;
-
-    impl<'a> Visitor<'a> for Trailing {
-        type Value = Access;
-
-        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-            f.write_str("an account's access, or nothing")
-        }
-
-        fn visit_seq<A: SeqAccess<'a>>(
-            self,
-            mut fields: A,
-        ) -> std::result::Result<Access, A::Error> {
-            let access = match fields.next_element() {
-                Err(_) => Some(Access::default()),
-                Ok(Some(MARK)) => fields.next_element()?,
-                Ok(_) => None,
-            };
-            access.ok_or_else(|| de::Error::custom("unknown bytes follow the listing"))
-        }
-    }
-
-    from.deserialize_tuple(2, Trailing)
 }

@@ -3,16 +3,17 @@
 use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::Tree;
 
-use crate::account::directory::{self, Listing};
+use crate::account::directory;
 use crate::account::mailbox::Mailbox;
 use crate::account::{access, disk_space, graveyard};
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop, Time};
+use crate::schema::Listing;
 use crate::{Access, AccessEdit, Account, Address, FolderId, MAX_NEW_ACCOUNTS, Quota, UidValidity};
 
 /// With this limit a listing never spills, and a full batch of them fits in one transaction.
-const MAX_HASH_BYTES: usize = 512;
+pub(crate) const MAX_HASH_BYTES: usize = 512;
 /// A clock that is far ahead must not use up the UIDVALIDITYs.
 pub(crate) const MAX_SEED: u64 = 3 << 30;
 /// So many ids are skipped if the count of the folders that an account has ever had is lost.

@@ -2,31 +2,15 @@
 
 use std::ops::Bound;
 
-use candor_store::{Epoch, PageId, ReadPages, WritePages};
+use candor_store::{Epoch, ReadPages, WritePages};
 use candor_tree::{KeyRange, Tree};
-use serde::{Deserialize, Serialize};
 
-use crate::account::access;
 use crate::job::{Result, Stop};
-use crate::schema::records;
-use crate::{Access, Account, Address, FolderId, Incarnation, Refusal, Request};
+use crate::schema::{Listing, records};
+use crate::{Address, Incarnation, Refusal, Request};
 
 pub(crate) const TREE: Tree = Tree::fixed(0);
 const MAX_LISTED: usize = 1000;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Listing {
-    pub account: Account,
-    /// Fixed at creation, so that an account shows the same INBOX before and after it has a tree.
-    pub inbox: FolderId,
-    pub root: Option<PageId>,
-    pub password_changes: u32,
-    /// The one in which the account was created.
-    pub timeline: Epoch,
-    /// It must stay the last field.
-    #[serde(with = "access", skip_serializing_if = "access::is_default")]
-    pub access: Access,
-}
 
 impl Listing {
     pub fn end_sessions(&mut self) {

@@ -12,10 +12,9 @@ use candor_store::{PAGE_BYTES, ReadPages, WritePages};
 use candor_tree::{Key, KeyRange, Tree, join, space};
 
 use crate::account::limits;
-use crate::folder::names::Tally;
 use crate::job::{Result, Stop};
 use crate::request::receipts::{BOOKING, TREE};
-use crate::schema::records;
+use crate::schema::{Tally, records};
 use crate::{Flags, Refusal};
 
 /// Entries lie in leaves that may be half empty, and other databases draw on the same disk. So

@@ -7,11 +7,10 @@
 
 use candor_store::{Epoch, ReadPages, WritePages};
 
-use crate::account::directory::Listing;
 use crate::account::{accounts, graveyard};
 use crate::job::{Result, Stop, Time};
 use crate::request::receipts::{CONFIRMED, TREE};
-use crate::schema::records;
+use crate::schema::{Listing, records};
 use crate::{Answer, FolderId, Refusal};
 
 /// If the accounts are confirmed: those that were made since have a higher INBOX than this.

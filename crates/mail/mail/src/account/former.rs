@@ -3,59 +3,28 @@
 use std::mem::replace;
 
 use candor_store::{Epoch, ReadPages, WritePages};
-use serde::{Deserialize, Serialize};
 
-use crate::account::directory::{self, Listing};
+use crate::account::directory;
 use crate::account::{accounts, graveyard};
 use crate::job::{Result, Time};
-use crate::schema::records;
-use crate::transfer::past_transfers::Spent;
-use crate::{Access, Account, Address, FolderId, Incarnation, Revival};
+use crate::schema::{Former, Life, Listing, Spent, records};
+use crate::{Access, Account, Address, Incarnation, Revival};
 
 /// With this limit the record never spills.
-const MAX_LINE: usize = 16;
-
-#[derive(Serialize, Deserialize)]
-struct Former {
-    /// That account, and those that restores made of it. They had one owner.
-    line: Vec<Life>,
-    account: Account,
-    access: Access,
-    /// By any account of this address.
-    spent: Spent,
-}
-
-/// An account that a new timeline has undone may have had the same id as another's. But no two
-/// that were created in the same timeline have.
-#[derive(Serialize, Deserialize)]
-struct Life {
-    inbox: FolderId,
-    created_in: Epoch,
-    /// Only earlier builds read it: the last timeline in which the account lived.
-    until: Epoch,
-}
+pub(crate) const MAX_LINE: usize = 16;
 
 impl Life {
-    fn new(inbox: FolderId, created_in: Epoch) -> Self {
-        Self {
-            inbox,
-            created_in,
-            until: created_in,
-        }
-    }
-
     fn of(listing: &Listing) -> Self {
-        Self::new(listing.inbox, listing.timeline)
-    }
-
-    fn is(&self, other: &Self) -> bool {
-        (self.inbox, self.created_in) == (other.inbox, other.created_in)
+        Self {
+            inbox: listing.inbox,
+            created_in: listing.timeline,
+        }
     }
 }
 
 impl Former {
     fn has(&self, account: &Life) -> bool {
-        self.line.iter().any(|it| it.is(account))
+        self.line.contains(account)
     }
 }
 
@@ -87,7 +56,7 @@ pub(crate) fn remember(
         .map(|it| (it.line, it.spent))
         .unwrap_or_default();
     let ended = Life::of(&listing);
-    if !line.iter().any(|it| it.is(&ended)) {
+    if !line.contains(&ended) {
         line = vec![ended];
     }
     spent.inherit(pages, &listing, timeline)?;
@@ -108,10 +77,13 @@ pub(crate) fn revive(
     now: Time,
 ) -> Result<Revival> {
     let (present, former) = (directory::find(pages, address)?, find(pages, address)?);
-    let was = Life::new(was.inbox, was.timeline);
+    let was = Life {
+        inbox: was.inbox,
+        created_in: was.timeline,
+    };
     let is_in_line = |account: &Life| former.as_ref().is_some_and(|it| it.has(account));
     match present.as_ref().map(Life::of) {
-        Some(it) if it.is(&was) => return Ok(Revival::NeverDeleted),
+        Some(it) if it == was => return Ok(Revival::NeverDeleted),
         Some(it) if is_in_line(&it) && is_in_line(&was) => return Ok(Revival::MadeBefore),
         Some(_) => return Ok(Revival::Taken),
         None => {}

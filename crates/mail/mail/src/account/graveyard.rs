@@ -10,14 +10,12 @@
 use candor_store::{Epoch, Interrupt, PageId, ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{KeyRange, Progress, Tree, TreeError};
-use serde::{Deserialize, Serialize};
 
 use crate::account::accounts::{FOLDERS_OF_A_LOST_HEADER, MAX_SEED};
 use crate::job::meter::WriteMeter;
 use crate::job::{Result, Stop};
 use crate::request::receipts;
-use crate::schema::{keys, records};
-use crate::transfer::origin::trailing;
+use crate::schema::{Highest, keys, records};
 use crate::{Address, FolderId};
 
 pub(crate) const TREE: Tree = Tree::fixed(2);
@@ -30,19 +28,9 @@ const FREE_WORK: usize = 4;
 /// No clock and no transfer starts ids above `MAX_SEED`, and only new folders count on from there.
 pub(crate) const ABOVE_ANY_FOLDER: u64 = MAX_SEED + (1 << 28);
 
-#[derive(Serialize, Deserialize)]
-struct Highest {
-    folder: FolderId,
-    /// Absent if an earlier release wrote this, which remembered nothing else of an account.
-    #[serde(with = "trailing")]
-    forgotten: Option<FolderId>,
-    /// The one that buried `folder`, if that is known.
-    #[serde(with = "trailing")]
-    timeline: Option<Epoch>,
-}
-
 pub(crate) fn highest_folder(pages: &mut dyn ReadPages) -> Result<FolderId> {
-    Ok(records::get(pages, TREE, HIGHEST_FOLDER)?.unwrap_or(FolderId(0)))
+    let highest: Option<Highest> = records::get(pages, TREE, HIGHEST_FOLDER)?;
+    Ok(highest.map_or(FolderId(0), |it| it.folder))
 }
 
 /// If it is not the present one, a timeline that was given up may have counted on from that id.
@@ -68,9 +56,9 @@ pub(crate) fn back_up(pages: &mut dyn WritePages) -> Result<()> {
 
 /// After a node has been cut out.
 pub(crate) fn make_up_for_loss(pages: &mut dyn WritePages, unix_seconds: u64) -> Result<()> {
-    let known = match records::get(pages, TREE, HIGHEST_FOLDER)? {
+    let known = match records::get::<Highest>(pages, TREE, HIGHEST_FOLDER)? {
         None => records::get(pages, receipts::TREE, receipts::HIGHEST_BURIED)?,
-        kept => kept,
+        Some(kept) => Some(kept.folder),
     };
     match known {
         Some(highest) => doubt_all(pages, highest),

@@ -16,6 +16,7 @@ use candor_tree::value::INLINE_BYTES;
 
 use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Stop};
+use crate::schema::Charge;
 use crate::{Flags, Refusal};
 
 /// A message's entry, its place in the index, and its record, with the usual few keywords.
@@ -26,13 +27,6 @@ const BASE_OVERHEAD_BYTES: u64 = 4 << 20;
 /// The largest message that a node can be set to take fits twice.
 const MAX_OPEN_UPLOAD_BYTES: u64 = 2 << 30;
 pub(crate) const MAX_HINT_BYTES: u64 = 2 << 20;
-
-/// What messages add to an account.
-#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Charge {
-    pub mail_bytes: u64,
-    pub overhead_bytes: u64,
-}
 
 impl Charge {
     pub fn plus(self, other: Self) -> Self {

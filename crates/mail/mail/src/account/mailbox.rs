@@ -2,17 +2,12 @@
 
 use candor_store::{PAGE_BYTES, ReadPages, WritePages};
 use candor_tree::Tree;
-use serde::{Deserialize, Serialize};
 
-use crate::account::directory::Listing;
 use crate::account::{directory, disk_space, limits};
-use crate::folder::folders::FolderState;
-use crate::folder::names::{Named, Tally};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
-use crate::message::stored::StoredId;
-use crate::schema::{keys, records};
-use crate::{Address, Flags, FolderId, INBOX, InternalDate, ModSeq, Refusal, Uid, Uses};
+use crate::schema::{Entry, FolderState, Header, Listing, Named, StoredId, Tally, keys, records};
+use crate::{Address, FolderId, INBOX, Refusal, Uid, Uses};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Mailbox<'a> {
@@ -29,34 +24,6 @@ pub(crate) struct Mailbox<'a> {
     pub skips: u64,
     /// Then no page is read that only a transfer needs, since it may be the lost one.
     pub is_salvaged: bool,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Header {
-    pub messages: u64,
-    /// Each copy of a message counts in full, as its owner sees it.
-    pub bytes: u64,
-    /// These two are sums over the folders. See `limits`.
-    pub overhead_bytes: u64,
-    pub hint_bytes: u64,
-    pub folders: Tally,
-    pub subscriptions: Tally,
-    pub last_folder: FolderId,
-    pub last_stored: StoredId,
-    pub has_long_change: bool,
-}
-
-/// A message in a folder. It is all that a listing needs.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Entry {
-    /// If a larger one took more bytes, marking a folder as deleted would split all its leaves.
-    #[serde(with = "fixed_width")]
-    pub modseq: ModSeq,
-    pub flags: Flags,
-    pub date: InternalDate,
-    pub bytes: u64,
-    pub structure_bytes: u32,
-    pub stored: StoredId,
 }
 
 impl Header {
@@ -189,19 +156,5 @@ impl<'a> Mailbox<'a> {
     /// For a UID that a bitmap or an index has named.
     pub fn entry(&self, pages: &mut dyn ReadPages, folder: FolderId, uid: Uid) -> Result<Entry> {
         records::require(pages, self.tree()?, &keys::entry(folder, uid))
-    }
-}
-
-mod fixed_width {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    use crate::ModSeq;
-
-    pub fn serialize<S: Serializer>(modseq: &ModSeq, to: S) -> Result<S::Ok, S::Error> {
-        modseq.0.to_le_bytes().serialize(to)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ModSeq, D::Error> {
-        Deserialize::deserialize(from).map(|bytes| ModSeq(u64::from_le_bytes(bytes)))
     }
 }

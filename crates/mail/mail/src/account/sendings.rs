@@ -3,12 +3,11 @@
 
 use candor_store::WritePages;
 use candor_tree::Tree;
-use serde::{Deserialize, Serialize};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
 use crate::job::Result;
-use crate::schema::{keys, records};
+use crate::schema::{Note, keys, records};
 use crate::{Answer, Sending, SendingId, SendingStep};
 
 /// Each new note looks at so many others. Ids are hashes, so about one note in as many has expired.
@@ -18,13 +17,6 @@ const MAX_NEAR_NOTES: usize = 32;
 const NOTE_BYTES: u64 = 64;
 /// By then a sending is no longer under way: the relay has 70 s, and the note of its end 4 minutes.
 const UNDER_WAY_SECONDS: u64 = 10 * 60;
-
-#[derive(Serialize, Deserialize)]
-struct Note {
-    until_unix_seconds: u64,
-    /// Absent once it has been sent.
-    cause: Option<[u8; 16]>,
-}
 
 impl Mailbox<'_> {
     pub fn note_sending(

@@ -21,7 +21,7 @@ pub struct ListedName {
 
 /// What clients should keep in a folder (RFC 6154).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Uses(u8);
+pub struct Uses(pub(crate) u8);
 
 impl Uses {
     pub const NONE: Self = Self(0);

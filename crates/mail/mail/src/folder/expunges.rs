@@ -7,12 +7,11 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
 
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::FolderState;
 use crate::folder::marks::{self, Mark};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::schema::keys::{self, History};
-use crate::schema::records;
+use crate::schema::{FolderState, records};
 use crate::{Expunged, ModSeq, Uid, UidSet};
 
 pub(crate) const MAX_RUNS: u64 = 256;

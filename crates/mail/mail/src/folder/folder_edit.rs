@@ -6,15 +6,13 @@ use candor_store::{PAYLOAD_BYTES, WritePages};
 use candor_tree::{Key, Tree};
 
 use crate::account::limits::{self, MAX_HINT_BYTES};
-use crate::account::mailbox::{Entry, Header};
 use crate::folder::expunges;
-use crate::folder::folders::FolderState;
 use crate::folder::marks::{self, Mark};
 use crate::job::Result;
 use crate::job::stop::{increase, reduce};
 use crate::message::flags;
 use crate::schema::keys::{self, History};
-use crate::schema::records;
+use crate::schema::{Entry, FolderState, Header, records};
 use crate::{Flags, ModSeq, Uid};
 
 /// Of the keywords that a folder remembers, to announce when it is opened. They fit in one page.

@@ -6,49 +6,18 @@
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
-use serde::{Deserialize, Serialize};
 
 use crate::account::mailbox::Mailbox;
 use crate::folder::expunges;
 use crate::folder::marks::{self, Mark};
-use crate::folder::skips::Skips;
 use crate::job::stop::increase;
 use crate::job::{Result, Stop};
-use crate::schema::{keys, records};
-use crate::transfer::origin::{Origin, trailing};
-use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, UidValidity, Watch};
+use crate::schema::{FolderState, Skips, keys, records};
+use crate::{Folder, FolderId, ModSeq, Opened, Refusal, Uid, Watch};
 use crate::{MAX_DESCRIBED, canonical_name};
 
 /// It bounds the bitmaps, which one job must be able to read.
 pub(crate) const MAX_FOLDER_MESSAGES: u64 = 1_000_000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct FolderState {
-    pub id: FolderId,
-    pub uid_next: Uid,
-    pub highest_modseq: ModSeq,
-    pub messages: u64,
-    pub unseen: u64,
-    pub deleted: u64,
-    pub bytes: u64,
-    pub overhead_bytes: u64,
-    pub listed_keyword_bytes: u64,
-    pub last_expunge: ModSeq,
-    /// Expunges up to this one may be missing from the record.
-    pub forgotten_expunge: ModSeq,
-    pub expunged_runs: u64,
-    pub first_recent: Uid,
-    /// The messages from `first_recent` on.
-    pub recent: u64,
-    #[serde(with = "crate::transfer::origin::trailing")]
-    pub origin: Option<Origin>,
-    /// [`Self::save`] adds it, unless it is the default.
-    #[serde(skip_serializing, deserialize_with = "Skips::if_present")]
-    pub skips: Skips,
-    /// What a rename gave it in place of its id. [`Self::save`] adds it too.
-    #[serde(skip_serializing, deserialize_with = "trailing::deserialize")]
-    pub raised_validity: Option<UidValidity>,
-}
 
 impl FolderState {
     pub fn new(id: FolderId) -> Self {
@@ -74,20 +43,7 @@ impl FolderState {
     }
 
     pub fn save(&self, pages: &mut dyn WritePages, tree: Tree) -> Result<()> {
-        let key = keys::folder(self.id);
-        if let Some(raised) = self.raised_validity.filter(|_| self.origin.is_none()) {
-            return records::put(
-                pages,
-                tree,
-                &key,
-                &(self, trailing::ABSENT, self.skips, raised),
-            );
-        }
-        match self.origin.and_then(|origin| origin.source) {
-            _ if self.skips == Skips::default() => records::put(pages, tree, &key, self),
-            Some(_) => records::put(pages, tree, &key, &(self, self.skips)),
-            None => records::put(pages, tree, &key, &(self, trailing::ABSENT, self.skips)),
-        }
+        records::put(pages, tree, &keys::folder(self.id), self)
     }
 
     /// What its list of keywords and its record of expunges take.

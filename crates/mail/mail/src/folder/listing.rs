@@ -3,10 +3,10 @@
 use candor_store::ReadPages;
 
 use crate::account::mailbox::Mailbox;
-use crate::folder::names::{MAX_NAMES, Named};
+use crate::folder::names::MAX_NAMES;
 use crate::job::{Result, Stop};
 use crate::schema::keys::NameList;
-use crate::schema::records;
+use crate::schema::{Named, records};
 use crate::{INBOX, ListedName, Uses};
 
 /// What the common mail apps call the folders that they create without saying what they are for.

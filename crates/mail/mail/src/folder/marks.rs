@@ -10,9 +10,8 @@ use candor_store::{ReadPages, WritePages};
 use candor_tree::{KeyRange, Tree};
 
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::FolderState;
 use crate::job::{Result, Stop};
-use crate::schema::keys;
+use crate::schema::{FolderState, keys};
 use crate::{Flags, FolderId, Uid, UidSet};
 
 pub(crate) const ALL: RangeInclusive<u32> = 0..=u32::MAX;

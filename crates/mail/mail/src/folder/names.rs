@@ -5,16 +5,15 @@
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::Tree;
-use serde::{Deserialize, Serialize};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::{FolderState, id_after};
+use crate::folder::folders::id_after;
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::schema::keys::NameList;
-use crate::schema::records;
-use crate::{FolderId, INBOX, MAX_LEVELS, Refusal, SEPARATOR, Uses, canonical_name};
+use crate::schema::{FolderState, Named, Tally, records};
+use crate::{INBOX, MAX_LEVELS, Refusal, SEPARATOR, Uses, canonical_name};
 
 /// For the folders, and again for the subscriptions. With these two limits one job can read all
 /// the names and one reply can hold them, so no listing shows half of a rename.
@@ -23,21 +22,6 @@ pub(crate) const MAX_LIST_BYTES: u64 = 512 << 10;
 pub(crate) const MAX_NAME_BYTES: usize = 1000;
 /// What a folder takes in its tree, beside its name.
 const RECORD_BYTES: u64 = 128;
-
-/// What a folder's name stands for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Named {
-    pub id: FolderId,
-    /// Those that it was created with, or was given since.
-    pub uses: Uses,
-}
-
-/// The size of a list of names.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Tally {
-    names: u64,
-    bytes: u64,
-}
 
 impl Tally {
     pub const OF_INBOX: Self = Self {

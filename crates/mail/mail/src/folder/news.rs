@@ -3,10 +3,10 @@
 use candor_store::ReadPages;
 
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::FolderState;
 use crate::folder::marks::Mark;
 use crate::job::Result;
 use crate::job::meter::Meter;
+use crate::schema::FolderState;
 use crate::schema::keys::{self, History};
 use crate::{Changes, ModSeq, PIECE_BYTES, Watch};
 

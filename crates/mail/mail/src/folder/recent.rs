@@ -8,9 +8,9 @@
 use candor_store::{JobId, Position, ReadPages, WritePages};
 
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::FolderState;
 use crate::folder::marks::Mark;
 use crate::job::Result;
+use crate::schema::FolderState;
 use crate::{Address, Answer, FolderId, News, Operation, Query, Reply, Request, Uid, UidSet};
 
 /// Only a database that has stopped committing gathers so many. Then sessions go without the flag.

@@ -4,11 +4,9 @@
 //! the log. A folder remembers how much of it it has heeded, and skips for the rest: MODSEQs at its next
 //! change, UIDs at its next arrival. If that change is forgotten too, the next count skips further.
 
-use serde::{Deserialize, Deserializer, Serialize};
-
-use crate::folder::folders::FolderState;
 use crate::job::Result;
 use crate::job::stop::increase;
+use crate::schema::FolderState;
 use crate::{ModSeq, Uid};
 
 /// For each step of the count.
@@ -18,22 +16,6 @@ const SKIPPED_MODSEQS: u64 = 1 << 20;
 /// Whether a skip may lie between two MODSEQs of a folder. The earlier one may have been forgotten.
 pub fn may_have_skipped(from: ModSeq, to: ModSeq) -> bool {
     to.0.saturating_sub(from.0) >= SKIPPED_MODSEQS / 2
-}
-
-/// How much of the count a folder has heeded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Skips {
-    modseqs: u64,
-    uids: u64,
-    /// The highest MODSEQ before the last skip, or zero.
-    pub left_at: ModSeq,
-}
-
-impl Skips {
-    /// A folder that has never skipped stores none.
-    pub fn if_present<'de, D: Deserializer<'de>>(from: D) -> std::result::Result<Self, D::Error> {
-        Ok(Self::deserialize(from).unwrap_or_default())
-    }
 }
 
 impl FolderState {

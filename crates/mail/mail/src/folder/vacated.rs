@@ -6,52 +6,18 @@
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::{Key, Tree};
-use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::account::accounts::MAX_SEED;
-use crate::folder::folders::FolderState;
 use crate::folder::validity;
 use crate::job::Result;
-use crate::schema::{keys, records};
-use crate::transfer::origin::trailing;
-use crate::{FolderId, SEPARATOR, UidValidity};
+use crate::schema::{Departure, FolderState, Left, Overflow, Vacated, keys, records};
+use crate::{SEPARATOR, UidValidity};
 
 /// Their keys fill about ten pages.
 pub(crate) const MAX_KEYED: u32 = 4096;
 /// With this limit the record never spills.
 const MAX_DEPARTURES: usize = 128;
-
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Vacated {
-    keyed: u32,
-    overflow: Overflow,
-}
-
-/// What a name's key holds.
-#[derive(Serialize, Deserialize)]
-struct Left {
-    highest: u32,
-    /// The folder that left last, if a transfer filled it or it has no rank. `highest` does not say which it was.
-    #[serde(with = "trailing")]
-    last: Option<(FolderId, UidValidity)>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Overflow {
-    /// The oldest is first.
-    departures: Vec<Departure>,
-    /// The highest of those that have been dropped. It holds for every name.
-    floor: Option<u32>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Departure {
-    from: u32,
-    /// Of a rename. Then it stands for the names under `from` too.
-    to: Option<u32>,
-    highest: u32,
-}
 
 fn key(name: &str) -> Key {
     keys::vacated(XxHash3_64::oneshot(name.as_bytes()))

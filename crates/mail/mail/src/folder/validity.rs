@@ -16,10 +16,10 @@
 use candor_store::sabotage::Sabotage;
 use candor_store::{Epoch, ReadPages};
 
-use crate::account::directory::{self, Listing};
+use crate::account::directory;
 use crate::account::graveyard::ABOVE_ANY_FOLDER;
-use crate::folder::folders::FolderState;
 use crate::job::Result;
+use crate::schema::{FolderState, Listing};
 use crate::{Address, Answer, UidValidity};
 
 impl Listing {

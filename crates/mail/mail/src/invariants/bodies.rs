@@ -8,12 +8,10 @@ use candor_tree::{KeyRange, Tree};
 
 use super::{Drafts, all_keys};
 use crate::UploadId;
-use crate::account::mailbox::{Entry, Mailbox};
+use crate::account::mailbox::Mailbox;
 use crate::job::{Result, Stop};
-use crate::long_change::Task;
-use crate::message::stored::{StoredId, StoredMessage};
 use crate::schema::keys::{self, Part};
-use crate::schema::records;
+use crate::schema::{Entry, StoredId, StoredMessage, Task, records};
 
 pub(super) fn check(
     pages: &mut dyn ReadPages,

@@ -6,14 +6,11 @@ use candor_store::ReadPages;
 use candor_tree::Tree;
 
 use super::all_keys;
-use crate::account::mailbox::{Entry, Mailbox};
-use crate::folder::folders::FolderState;
+use crate::account::mailbox::Mailbox;
 use crate::folder::marks::{self, Mark};
-use crate::folder::names::{Named, Tally};
 use crate::job::{Result, Stop};
-use crate::long_change::Task;
 use crate::schema::keys::{self, History, NameList};
-use crate::schema::records;
+use crate::schema::{Entry, FolderState, Named, Tally, Task, records};
 use crate::{FolderId, INBOX, ModSeq, Uid, UidSet};
 
 /// Returns every entry, with those of a folder that is being deleted.

@@ -21,14 +21,13 @@ use candor_store::{PageId, ReadPages};
 use candor_tree::value::{self, Value};
 use candor_tree::{KeyRange, Tree, space};
 
+use crate::Address;
 use crate::account::mailbox::Mailbox;
 use crate::account::{directory, graveyard};
 use crate::job::{Result, Stop};
-use crate::long_change::Task;
 use crate::quarantine::ledger;
 use crate::request::receipts;
-use crate::schema::{keys, records};
-use crate::{Address, CallId};
+use crate::schema::{Intent, keys, records};
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -143,7 +142,7 @@ fn check_mailbox(
     let mailbox = mailbox.ok_or_else(|| Stop::broken("a listed account is not found"))?;
     let mailbox = mailbox.with_closed_folders();
     let (tree, is_closed) = (mailbox.tree()?, mailbox.header.has_long_change);
-    let task = records::get::<(CallId, Task)>(pages, tree, keys::INTENT)?.map(|(_, task)| task);
+    let task = records::get::<Intent>(pages, tree, keys::INTENT)?.map(|it| it.task);
     let saved = [task.is_some(), tree.get(pages, keys::ADVANCE)?.is_some()];
     ensure!(
         saved == [is_closed; 2],

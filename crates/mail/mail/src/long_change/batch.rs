@@ -8,35 +8,23 @@ use bytes::Bytes;
 use candor_store::{ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{Progress, Tree};
-use serde::{Deserialize, Serialize};
 
 use crate::account::disk_space;
-use crate::account::limits::{self, Charge};
+use crate::account::limits;
 use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::validity;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop, Time};
 use crate::message::{flags, stored, uploads};
-use crate::schema::keys;
+use crate::schema::{Batch, Charge, keys};
 use crate::{
-    Answer, BatchMessage, FolderId, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
-    MAX_STRUCTURE_BYTES, ModSeq, NewBatch, NewMessage, PIECE_BYTES, Uid, UploadId,
-    check_batch_size,
+    Answer, BatchMessage, MAX_BATCH_BYTES, MAX_BLOCKS, MAX_SPOOLED_MESSAGE_BYTES,
+    MAX_STRUCTURE_BYTES, NewBatch, NewMessage, PIECE_BYTES, check_batch_size,
 };
 
 /// The first message may have one however short it is.
 const MAX_UPLOADS: usize = 1 + (MAX_BATCH_BYTES / MAX_SPOOLED_MESSAGE_BYTES) as usize;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Batch {
-    folder: FolderId,
-    modseq: ModSeq,
-    /// The mailbox is closed meanwhile, so the folder's next UID tells how far the batch has got.
-    first: Uid,
-    spool: UploadId,
-    messages: Vec<BatchMessage>,
-}
 
 impl Batch {
     /// Also gives how much the batch will add to the disk.

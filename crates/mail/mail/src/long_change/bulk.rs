@@ -6,60 +6,22 @@
 use candor_store::{ReadPages, WritePages};
 use candor_tree::value::CHUNK_BYTES;
 use candor_tree::{Progress, Tree};
-use serde::{Deserialize, Serialize};
 
 use crate::account::disk_space;
-use crate::account::limits::{self, Charge};
-use crate::account::mailbox::{Entry, Mailbox};
+use crate::account::limits;
+use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
-use crate::folder::folders::FolderState;
 use crate::folder::marks::{self, Mark};
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop};
-use crate::message::flags::{self, Edit};
+use crate::message::flags;
 use crate::message::stored;
+use crate::schema::{Action, Advance, Charge, Edit, Entry, FolderState, Plan};
 use crate::{Answer, FolderId, ModSeq, Uid, UidSet};
 
 /// A plan must fit in a record, and so must its answer. That allows 100,000 scattered UIDs, or a
 /// million close ones.
 const MAX_SET_BYTES: usize = CHUNK_BYTES - flags::MAX_KEYWORDS_BYTES - 1024;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Plan {
-    folder: FolderId,
-    /// They all exist.
-    uids: UidSet,
-    /// What the folder's MODSEQ becomes, if it changes.
-    modseq: ModSeq,
-    action: Action,
-    needs_survey: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Action {
-    Store {
-        edit: Edit,
-        unchanged_since: Option<ModSeq>,
-    },
-    Copy {
-        to: FolderId,
-        modseq: ModSeq,
-        first: Uid,
-        remove: bool,
-    },
-    Expunge,
-}
-
-/// How far a plan has got.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Advance {
-    is_applying: bool,
-    next: Uid,
-    surveyed: Charge,
-    /// What the change adds to the disk at most.
-    disk_bytes: u64,
-    conflicts: UidSet,
-}
 
 impl Advance {
     /// For a change that has been admitted already, and will add so much to the disk.

@@ -11,28 +11,14 @@ pub(crate) mod renaming;
 
 use candor_store::{ReadPages, WritePages};
 use candor_tree::{Progress, Tree};
-use serde::{Deserialize, Serialize};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
 use crate::job::meter::{Meter, Stride, WriteMeter};
 use crate::job::{Result, Stop};
-use crate::request::receipts::{self, Receipt};
-use crate::schema::{keys, records};
-use crate::{Answer, CallId, FolderId, Refusal};
-use batch::Batch;
-use bulk::{Advance, Plan};
-use renaming::Renaming;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Task {
-    Messages(Plan),
-    /// What renaming INBOX comes to.
-    EmptyInbox(Plan),
-    Rename(Renaming),
-    Remove(FolderId),
-    Append(Batch),
-}
+use crate::request::receipts;
+use crate::schema::{Advance, Intent, Receipt, Task, keys, records};
+use crate::{Answer, CallId, Refusal};
 
 impl Task {
     fn step(
@@ -89,7 +75,15 @@ pub(crate) fn put_off(
     advance: Advance,
 ) -> Result<()> {
     let tree = mailbox.tree()?;
-    records::put(pages, tree, keys::INTENT, &(id, task))?;
+    records::put(
+        pages,
+        tree,
+        keys::INTENT,
+        &Intent {
+            receipt: id.into(),
+            task,
+        },
+    )?;
     save_advance(pages, tree, &advance)?;
     mailbox.header.has_long_change = true;
     mailbox.save(pages)
@@ -101,7 +95,7 @@ pub(crate) fn resume(
     stride: Stride,
 ) -> Result<Progress> {
     let tree = mailbox.tree()?;
-    let (id, task): (CallId, Task) = records::require(pages, tree, keys::INTENT)?;
+    let Intent { receipt: id, task } = records::require(pages, tree, keys::INTENT)?;
     let mut advance: Advance = records::require(pages, tree, keys::ADVANCE)?;
     let booked_bytes = advance.booked_bytes();
     disk_space::require_step(pages, booked_bytes)?;
@@ -111,13 +105,13 @@ pub(crate) fn resume(
             save_advance(pages, tree, &advance)?;
             return Ok(Progress::More);
         }
-        Ok(Progress::Done) => Receipt::Answered(task.answer(pages, &mailbox, advance)?),
+        Ok(Progress::Done) => Receipt::of_answer(task.answer(pages, &mailbox, advance)?)?,
         // A survey that finds no room ends the change too, or the mailbox could not even be read.
         Err(Stop::Refused(refusal))
             if !advance.is_applying()
                 && (!refusal.is_temporary() || refusal == Refusal::NoRoom) =>
         {
-            Receipt::Refused(refusal)
+            Receipt::of_refusal(refusal)?
         }
         Err(stop) => return Err(stop),
     };

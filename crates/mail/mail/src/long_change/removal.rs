@@ -4,15 +4,12 @@ use candor_store::WritePages;
 use candor_store::sabotage::Sabotage;
 use candor_tree::{Progress, Tree};
 
-use crate::account::mailbox::{Entry, Mailbox};
-use crate::folder::folders::FolderState;
+use crate::account::mailbox::Mailbox;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop};
-use crate::long_change::Task;
 use crate::message::stored;
 use crate::schema::keys::{self, NameList};
-use crate::schema::records;
-use crate::transfer::past_transfers::Past;
+use crate::schema::{Entry, FolderState, Past, Task, records};
 use crate::{FolderId, INBOX, Refusal, canonical_name};
 
 /// Keys of the index that go together. They fill less than a leaf.

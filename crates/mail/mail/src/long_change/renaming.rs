@@ -5,29 +5,18 @@
 
 use candor_store::WritePages;
 use candor_tree::Progress;
-use serde::{Deserialize, Serialize};
 
 use crate::account::disk_space;
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::{FolderState, id_after};
+use crate::folder::folders::id_after;
 use crate::folder::marks::{self, Mark};
-use crate::folder::names::{self, MAX_NAMES, Named};
+use crate::folder::names::{self, MAX_NAMES};
 use crate::folder::validity;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::{Result, Stop};
-use crate::long_change::Task;
-use crate::long_change::bulk::Plan;
 use crate::schema::keys::{self, NameList};
-use crate::schema::records;
-use crate::transfer::past_transfers::Past;
+use crate::schema::{FolderState, Named, Past, Plan, Renaming, Task, records};
 use crate::{FolderId, INBOX, Refusal, SEPARATOR, UidValidity, Uses, canonical_name};
-
-/// Neither name lies under the other, so what is left to do is what is left under `from`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Renaming {
-    from: String,
-    to: String,
-}
 
 impl Mailbox<'_> {
     /// Refuses, or does all but what the task is left to do, which nothing can refuse.

@@ -3,13 +3,14 @@
 use candor_store::WritePages;
 
 use crate::account::disk_space;
-use crate::account::limits::{self, Charge};
-use crate::account::mailbox::{Entry, Mailbox};
+use crate::account::limits;
+use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::folder::validity;
 use crate::job::stop::increase;
 use crate::job::{Result, Stop};
 use crate::message::{flags, stored};
+use crate::schema::{Charge, Entry};
 use crate::{
     Answer, Flags, MAX_BLOCKS, MAX_PREFIX_BYTES, MAX_STRUCTURE_BYTES, ModSeq, NewMessage,
     PIECE_BYTES,

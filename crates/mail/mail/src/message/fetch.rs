@@ -4,15 +4,14 @@ use bytes::Bytes;
 use candor_store::{Interrupt, ReadPages};
 use candor_tree::{Finder, KeyRange};
 
-use crate::account::mailbox::{Entry, Mailbox};
-use crate::folder::folders::FolderState;
+use crate::account::mailbox::Mailbox;
 use crate::folder::marks::Mark;
 use crate::job::meter::Meter;
 use crate::job::misses::{Misses, unless_missed};
 use crate::job::{Result, Stop};
 use crate::message::stored;
 use crate::schema::keys::{self, History};
-use crate::schema::records;
+use crate::schema::{Entry, FolderState, records};
 use crate::{Answer, FolderId, Message, ModSeq, PIECE_BYTES, Packed, Refusal, Uid, UidSet};
 
 /// With more changes than this, it is cheaper to look at each message than to read the index again

@@ -3,12 +3,13 @@
 use candor_store::WritePages;
 
 use crate::account::disk_space;
-use crate::account::limits::{self, Charge};
-use crate::account::mailbox::{Entry, Mailbox};
+use crate::account::limits;
+use crate::account::mailbox::Mailbox;
 use crate::folder::folder_edit::FolderEdit;
 use crate::job::{Result, Stop};
 use crate::message::append::checked_bytes;
 use crate::message::{flags, stored};
+use crate::schema::{Charge, Entry};
 use crate::{Filing, MAX_FILINGS, NewMessage, canonical_name};
 
 impl Mailbox<'_> {

@@ -3,20 +3,13 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::job::{Result, Stop};
+use crate::schema::Edit;
 use crate::{FlagEdit, Flags};
 
 /// Of one message, with a space after each. They fit on a line that any client can read.
 pub(crate) const MAX_KEYWORDS_BYTES: usize = 32 << 10;
 const SYSTEM: u8 = Flags::SEEN | Flags::ANSWERED | Flags::FLAGGED | Flags::DELETED | Flags::DRAFT;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Edit {
-    kind: FlagEdit,
-    flags: Flags,
-}
 
 impl Edit {
     pub fn new(kind: FlagEdit, flags: &Flags) -> Result<Self> {

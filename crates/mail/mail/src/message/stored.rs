@@ -8,27 +8,13 @@ use candor_pack::{Block, Packed, Span};
 use candor_store::{ReadPages, WritePages};
 use candor_tree::value::{CHUNK_BYTES, Value};
 use candor_tree::{Finder, Tree};
-use serde::{Deserialize, Serialize};
 
-use crate::account::mailbox::Entry;
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop};
 use crate::message::uploads;
 use crate::schema::keys::{self, Part};
-use crate::schema::records;
-use crate::{MAX_PREFIX_BYTES, NewMessage, UploadId};
-
-/// Never used twice within an account.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct StoredId(pub u64);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredMessage {
-    pub references: u64,
-    pub prefix: Bytes,
-    pub uploaded: Option<(UploadId, u64)>,
-    pub blocks: Vec<Block>,
-}
+use crate::schema::{Entry, StoredId, StoredMessage, records};
+use crate::{MAX_PREFIX_BYTES, NewMessage};
 
 pub(crate) fn create(
     pages: &mut dyn WritePages,

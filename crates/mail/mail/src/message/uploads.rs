@@ -9,12 +9,11 @@ use candor_tree::value::{self, CHUNK_BYTES, Value};
 use candor_tree::{Progress, Tree, TreeError};
 
 use crate::account::disk_space;
-use crate::account::limits::Charge;
 use crate::account::mailbox::Mailbox;
 use crate::job::meter::{CHANGE_WORK, WriteMeter};
 use crate::job::stop::{increase, reduce};
 use crate::job::{Result, Stop, Time};
-use crate::schema::{keys, records};
+use crate::schema::{Charge, keys, records};
 use crate::{Address, PIECE_BYTES, Refusal, UPLOAD_LEASE, UploadId};
 
 pub(crate) const KEPT_SECONDS: u64 = UPLOAD_LEASE.as_secs();

@@ -6,15 +6,14 @@ use candor_store::{PageId, ReadPages, WritePages};
 use candor_tree::value::Value;
 use candor_tree::{KeyRange, Tree};
 
-use crate::account::mailbox::{Entry, Mailbox};
+use crate::account::mailbox::Mailbox;
 use crate::account::{directory, doubt, graveyard};
 use crate::job::{Result, Stop, Time};
-use crate::message::stored::StoredMessage;
 use crate::quarantine::ledger;
 use crate::quarantine::owners::is_damaged;
 use crate::request::would_apply;
 use crate::schema::keys::{self, Part};
-use crate::schema::records;
+use crate::schema::{Entry, StoredMessage, records};
 use crate::{Call, Change, Owner, Refusal};
 
 /// Their trees stay allocated. Nobody knows their addresses, so no recipient is called unknown, and

@@ -37,7 +37,7 @@ pub struct LostPage {
     pub damage: Option<String>,
 }
 
-/// Who needs a page. It is stored, so new kinds go at the end.
+/// Who needs a page.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Owner {
     Mailbox {

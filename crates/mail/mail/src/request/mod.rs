@@ -7,17 +7,15 @@ use candor_store::{Epoch, PageId, ReadPages, WritePages};
 use candor_tree::Progress;
 
 use crate::account::mailbox::Mailbox;
-use crate::account::{accounts, directory, doubt, former, graveyard, mailbox, scripts};
+use crate::account::{accounts, directory, doubt, former, graveyard, scripts};
 use crate::folder::marks;
 use crate::folder::marks::Mark;
 use crate::job::{Result, Stop, Stride, Time, meter};
-use crate::long_change::bulk::{Advance, Plan};
-use crate::long_change::{Task, batch};
-use crate::message::{fetch, flags, uploads};
+use crate::message::{fetch, uploads};
 use crate::quarantine::{giving_up, ledger};
+use crate::schema::{Advance, Batch, Edit, Header, Plan, Receipt, Task, level};
 use crate::{Address, Answer, Call, Change, Query, Refusal, Reply, Request, UidSet};
 use crate::{long_change, transfer};
-use receipts::Receipt;
 use replies::{repeat, reply};
 
 pub(crate) fn query(
@@ -76,7 +74,7 @@ pub(crate) fn query(
         Query::Quarantined => Answer::Quarantined(is_quarantined),
         Query::Nothing => open(pages).map(|_| Answer::Done)?,
         Query::Usage => {
-            let mailbox::Header {
+            let Header {
                 messages, bytes, ..
             } = open(pages)?.header;
             Answer::Usage { messages, bytes }
@@ -151,11 +149,14 @@ pub(crate) fn change(
 ) -> Result<Option<Reply>> {
     directory::check_timeline(&call.request, now.timeline)?;
     let answer = match receipts::find(pages, call.id)? {
-        Some(Receipt::Answered(answer)) => {
+        Some(Receipt::Answered(effect)) => {
+            return repeat(pages, &call.request, now.timeline, effect.into()).map(Some);
+        }
+        Some(Receipt::FolderTaken) => {
+            let answer = transfer::taken_folder(pages, &call.request.account, change)?;
             return repeat(pages, &call.request, now.timeline, answer).map(Some);
         }
-        Some(Receipt::Refused(Refusal::NoRoom)) => return Err(Refusal::FoundNoRoom.into()),
-        Some(Receipt::Refused(refusal)) => return Err(refusal.into()),
+        Some(Receipt::Refused(reason)) => return Err(Refusal::from(reason).into()),
         Some(Receipt::Begun) => {
             Mailbox::open(pages, &call.request.account)?;
             // The account may have been deleted under the change, and made again.
@@ -170,12 +171,13 @@ pub(crate) fn change(
             return Err(Refusal::Unavailable.into());
         }
         None => {
+            level::enter(pages)?;
             let Some(answer) = apply(pages, call, change, now, stride, is_quarantined)? else {
                 receipts::leave(pages, call.id, &Receipt::Begun)?;
                 return Ok(None);
             };
             if !change.is_about_upload() {
-                receipts::leave(pages, call.id, &Receipt::Answered(answer.clone()))?;
+                receipts::leave(pages, call.id, &Receipt::of_answer(answer.clone())?)?;
             }
             answer
         }
@@ -209,7 +211,7 @@ pub(crate) fn has_begun(pages: &mut dyn ReadPages, call: &Call) -> Result<bool> 
 pub(crate) fn refuse(pages: &mut dyn WritePages, call: &Call, refusal: &Refusal) -> Result<()> {
     match receipts::find(pages, call.id)? {
         Some(_) => Ok(()),
-        None => receipts::leave(pages, call.id, &Receipt::Refused(refusal.clone())),
+        None => receipts::leave(pages, call.id, &Receipt::of_refusal(refusal.clone())?),
     }
 }
 
@@ -221,6 +223,7 @@ pub(crate) fn resume(
 ) -> Result<Progress> {
     match Mailbox::find(pages, address)? {
         Some(mailbox) if mailbox.header.has_long_change => {
+            level::enter(pages)?;
             long_change::resume(pages, mailbox, stride)
         }
         _ => Ok(Progress::Done),
@@ -315,7 +318,7 @@ fn apply(
         }
         Change::AppendBatch { folder, batch } => {
             let mut mailbox = open(pages)?;
-            let (batch, bytes) = batch::Batch::claim(pages, &mut mailbox, folder, batch, now)?;
+            let (batch, bytes) = Batch::claim(pages, &mut mailbox, folder, batch, now)?;
             long_change::put_off(
                 pages,
                 mailbox,
@@ -333,7 +336,7 @@ fn apply(
             unchanged_since,
         } => {
             let mailbox = open(pages)?;
-            let edit = flags::Edit::new(*edit, flags)?;
+            let edit = Edit::new(*edit, flags)?;
             let plan = Plan::store(pages, &mailbox, *folder, uids, edit, *unchanged_since)?;
             return begin(pages, mailbox, Task::Messages(plan));
         }

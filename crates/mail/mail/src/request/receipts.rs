@@ -9,15 +9,16 @@
 //! 4, root u32, bytes u64            (empty) a long change's booking: see `disk_space`
 //! 5                                 the timeline whose accounts were confirmed: see `doubt`
 //! 6                                 the graveyard's highest FolderId, once more
+//! 7                                 the database's level: see `schema::level`
 //! ```
 
+use candor_replica::NodeId;
 use candor_store::{ReadPages, WritePages};
 use candor_tree::{Key, KeyRange, Tree, join};
-use serde::{Deserialize, Serialize};
 
 use crate::job::Result;
-use crate::schema::records;
-use crate::{Answer, CallId, Era, Refusal};
+use crate::schema::{Receipt, ReceiptId, Run, records};
+use crate::{CallId, Era, Refusal};
 
 pub(crate) const TREE: Tree = Tree::fixed(1);
 const RUNS: u8 = 0;
@@ -33,20 +34,6 @@ pub(crate) const KEPT_RUNS: usize = 4;
 /// Each call adds one receipt, so this many removed soon catches up.
 const MAX_PRUNED: usize = 32;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Receipt {
-    /// A long change, whose last step will replace this.
-    Begun,
-    Answered(Answer),
-    Refused(Refusal),
-}
-
-#[derive(Serialize, Deserialize)]
-struct Run {
-    run: u64,
-    settled_below: u64,
-}
-
 /// `None` if the call is new. A call that its sender has given up is refused.
 pub(crate) fn find(pages: &mut dyn ReadPages, id: CallId) -> Result<Option<Receipt>> {
     let era = records::get(pages, TREE, ERA)?.unwrap_or_default();
@@ -56,7 +43,7 @@ pub(crate) fn find(pages: &mut dyn ReadPages, id: CallId) -> Result<Option<Recei
     let known = runs(pages, id)?.into_iter().find(|run| run.run == id.run);
     match id.number < floor(pages, id, known)? {
         true => Err(Refusal::Unavailable.into()),
-        false => records::get(pages, TREE, &receipt_key(id)),
+        false => records::get(pages, TREE, &receipt_key(id.into())),
     }
 }
 
@@ -69,24 +56,28 @@ pub(crate) fn leave(pages: &mut dyn WritePages, id: CallId, receipt: &Receipt) -
     let run = id.run;
     runs.insert(0, Run { run, settled_below });
 
-    let (start, mut end) = (run_prefix(id, run), run_prefix(id, run));
+    let (start, mut end) = (run_prefix(id.origin, run), run_prefix(id.origin, run));
     end.extend(settled_below.to_be_bytes());
     prune(pages, KeyRange::new(&start[..]..&end[..]), MAX_PRUNED)?;
     let mut budget = MAX_PRUNED;
     while let Some(oldest) = runs.get_mut(KEPT_RUNS..).and_then(<[Run]>::last_mut) {
         retire(pages, id, oldest)?;
-        budget -= prune(pages, KeyRange::prefix(&run_prefix(id, oldest.run)), budget)?;
+        budget -= prune(
+            pages,
+            KeyRange::prefix(&run_prefix(id.origin, oldest.run)),
+            budget,
+        )?;
         if budget == 0 {
             break;
         }
         runs.pop();
     }
-    records::put(pages, TREE, &origin_key(RUNS, id), &runs)?;
-    records::put(pages, TREE, &receipt_key(id), receipt)
+    records::put(pages, TREE, &origin_key(RUNS, id.origin), &runs)?;
+    records::put(pages, TREE, &receipt_key(id.into()), receipt)
 }
 
 /// Gives a long change its outcome, unless its sender has given up in the meantime.
-pub(crate) fn conclude(pages: &mut dyn WritePages, id: CallId, receipt: &Receipt) -> Result<()> {
+pub(crate) fn conclude(pages: &mut dyn WritePages, id: ReceiptId, receipt: &Receipt) -> Result<()> {
     let key = receipt_key(id);
     match TREE.get(pages, &key)? {
         Some(_) => records::put(pages, TREE, &key, receipt),
@@ -109,7 +100,7 @@ fn floor(pages: &mut dyn ReadPages, id: CallId, known: Option<Run>) -> Result<u6
 
 /// Raises the run's floor above all its receipts, so that they can go.
 fn retire(pages: &mut dyn WritePages, id: CallId, run: &mut Run) -> Result<()> {
-    let mut receipts = TREE.backward(KeyRange::prefix(&run_prefix(id, run.run)));
+    let mut receipts = TREE.backward(KeyRange::prefix(&run_prefix(id.origin, run.run)));
     if let Some((key, _)) = receipts.next(pages)?
         && let Some(&number) = key.last_chunk()
     {
@@ -128,21 +119,21 @@ fn prune(pages: &mut dyn WritePages, range: KeyRange, limit: usize) -> Result<us
 }
 
 fn runs(pages: &mut dyn ReadPages, id: CallId) -> Result<Vec<Run>> {
-    Ok(records::get(pages, TREE, &origin_key(RUNS, id))?.unwrap_or_default())
+    Ok(records::get(pages, TREE, &origin_key(RUNS, id.origin))?.unwrap_or_default())
 }
 
-fn origin_key(tag: u8, id: CallId) -> Key {
-    join(&[&[tag], &id.origin.0.to_be_bytes()])
+fn origin_key(tag: u8, origin: NodeId) -> Key {
+    join(&[&[tag], &origin.0.to_be_bytes()])
 }
 
-fn run_prefix(id: CallId, run: u64) -> Key {
-    join(&[&origin_key(RECEIPT, id), &run.to_be_bytes()])
+fn run_prefix(origin: NodeId, run: u64) -> Key {
+    join(&[&origin_key(RECEIPT, origin), &run.to_be_bytes()])
 }
 
 fn retired_key(id: CallId, run: u64) -> Key {
-    join(&[&origin_key(RETIRED, id), &run.to_be_bytes()])
+    join(&[&origin_key(RETIRED, id.origin), &run.to_be_bytes()])
 }
 
-fn receipt_key(id: CallId) -> Key {
-    join(&[&run_prefix(id, id.run), &id.number.to_be_bytes()])
+fn receipt_key(id: ReceiptId) -> Key {
+    join(&[&run_prefix(id.origin, id.run), &id.number.to_be_bytes()])
 }

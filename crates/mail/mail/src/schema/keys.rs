@@ -32,7 +32,7 @@ use candor_tree::{Key, KeyRange, join};
 
 use crate::folder::marks::Mark;
 use crate::job::{Result, Stop};
-use crate::message::stored::StoredId;
+use crate::schema::StoredId;
 use crate::schema::records::SPILLED;
 use crate::{FolderId, ModSeq, SEPARATOR, SendingId, Uid, UploadId};
 

@@ -1,8 +1,26 @@
-//! How mail is laid out in trees.
+//! How mail is laid out in trees: every stored type, and its bytes. None of it depends on how a
+//! type goes over the wire. docs/design/formats.md says how to add to it.
 //!
 //! Four trees serve the whole database: the `directory` of accounts, the `receipts` of changes,
 //! the `graveyard` of deleted accounts, and the `ledger` of lost pages. Each account's mail is in a
 //! tree of its own, which is laid out in `keys`.
 
 pub(crate) mod keys;
+pub(crate) mod level;
+mod mailbox;
+mod receipts;
 pub(crate) mod records;
+mod rows;
+mod shared;
+mod tagged;
+mod tasks;
+#[cfg(test)]
+mod tests;
+mod untagged;
+mod values;
+
+pub(crate) use mailbox::*;
+pub(crate) use receipts::*;
+use records::Single;
+pub(crate) use shared::*;
+pub(crate) use tasks::*;

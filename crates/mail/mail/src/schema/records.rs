@@ -1,22 +1,99 @@
-//! Typed values in a tree, encoded with postcard, of up to one chunk.
+//! Typed values in a tree, of up to one chunk.
 //!
 //! A long record *spills*: its entry is left empty, and its bytes become a large value whose key is
 //! [`SPILLED`] and then the record's own. Most changes keep a record's length, and then only the
 //! bytes that differ are logged. So no key of a record that may spill is another's with a zero after it.
 
+use bytes::Bytes;
 use candor_store::{ReadPages, WritePages};
 use candor_tree::value::{CHUNK_BYTES, Value};
 use candor_tree::{Finder, KeyRange, MAX_VALUE_BYTES, Tree};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+use super::rows::Reader;
+use super::tagged::{Decoded, Field, Fields, Unreadable, read_fields};
+use super::{Receipt, Run};
 use crate::job::{Result, Stop};
+use crate::{Era, FolderId};
 
 pub(crate) const SPILLED: u8 = u8::MAX;
-const MAX_INLINE_BYTES: usize = MAX_VALUE_BYTES / 4 * 3;
+pub(super) const MAX_INLINE_BYTES: usize = MAX_VALUE_BYTES / 4 * 3;
 const USUAL_BYTES: usize = 512;
+/// Starts a tagged record. It is a zero in two bytes, and every record of level 1 starts with a
+/// number in the fewest bytes that hold it.
+const TAGGED: &[u8] = &[0x80, 0];
 
-pub(crate) fn get<T: DeserializeOwned>(
+/// What a key can hold.
+pub(crate) trait Stored: Sized {
+    fn encode(&self, out: &mut Vec<u8>);
+    fn decode(bytes: &[u8]) -> Decoded<Self>;
+}
+
+/// Fields that have a key to themselves.
+pub(super) trait Record: Fields {
+    /// Only for the types that level 1 had.
+    fn read_untagged(_: &mut Reader) -> Decoded<Self> {
+        Err(Unreadable::Malformed)
+    }
+}
+
+impl Record for Receipt {}
+
+impl<T: Record> Stored for T {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(TAGGED);
+        self.write_fields(out);
+    }
+
+    fn decode(bytes: &[u8]) -> Decoded<Self> {
+        if let Some(fields) = bytes.strip_prefix(TAGGED) {
+            return Self::read_fields(fields);
+        }
+        let mut from = Reader(bytes);
+        let record = Self::read_untagged(&mut from)?;
+        (from.0.is_empty().then_some(record)).ok_or(Unreadable::Malformed)
+    }
+}
+
+/// A record whose only field has the tag 1.
+pub(super) struct Single<T>(pub T);
+
+impl<T: Field> Fields for Single<T> {
+    fn write_fields(&self, out: &mut Vec<u8>) {
+        self.0.write_all(1, out);
+    }
+
+    fn read_fields(bytes: &[u8]) -> Decoded<Self> {
+        read_fields!(bytes, 1 => only,);
+        Ok(Self(only))
+    }
+}
+
+macro_rules! stored_as_single {
+    ($($type:ty),*) => {$(
+        impl Stored for $type {
+            fn encode(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice(TAGGED);
+                self.write_all(1, out);
+            }
+
+            fn decode(bytes: &[u8]) -> Decoded<Self> {
+                Single::decode(bytes).map(|Single(only)| only)
+            }
+        }
+    )*};
+}
+
+stored_as_single!(
+    u64,
+    Era,
+    FolderId,
+    Bytes,
+    Vec<String>,
+    Vec<(u32, u32)>,
+    Vec<Run>
+);
+
+pub(crate) fn get<T: Stored>(
     pages: &mut dyn ReadPages,
     tree: Tree,
     key: &[u8],
@@ -33,16 +110,12 @@ pub(crate) fn get<T: DeserializeOwned>(
 }
 
 /// For a record that another one refers to.
-pub(crate) fn require<T: DeserializeOwned>(
-    pages: &mut dyn ReadPages,
-    tree: Tree,
-    key: &[u8],
-) -> Result<T> {
+pub(crate) fn require<T: Stored>(pages: &mut dyn ReadPages, tree: Tree, key: &[u8]) -> Result<T> {
     get(pages, tree, key)?.ok_or_else(|| Stop::Broken(format!("record {key:02x?} is missing")))
 }
 
 /// Like [`require`], for one of many records that lie close together.
-pub(crate) fn require_near<T: DeserializeOwned>(
+pub(crate) fn require_near<T: Stored>(
     pages: &mut dyn ReadPages,
     finder: &mut Finder,
     key: &[u8],
@@ -56,10 +129,10 @@ pub(crate) fn put(
     pages: &mut dyn WritePages,
     tree: Tree,
     key: &[u8],
-    record: &impl Serialize,
+    record: &impl Stored,
 ) -> Result<()> {
-    let bytes = postcard::to_extend(record, Vec::with_capacity(USUAL_BYTES));
-    let bytes = bytes.expect("a record can be encoded");
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
+    record.encode(&mut bytes);
     free_spilled(pages, tree, key)?;
     if bytes.len() <= MAX_INLINE_BYTES {
         return Ok(tree.put(pages, key, &bytes)?);
@@ -120,7 +193,6 @@ fn spill_key(key: &[u8]) -> Vec<u8> {
     [&[SPILLED], key].concat()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(key: &[u8], bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| Stop::Broken(format!("record {key:02x?} is malformed: {error}")))
+pub(crate) fn decode<T: Stored>(key: &[u8], bytes: &[u8]) -> Result<T> {
+    T::decode(bytes).map_err(|error| Stop::Broken(format!("record {key:02x?} {error}")))
 }

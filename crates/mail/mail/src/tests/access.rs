@@ -1,7 +1,4 @@
-use candor_store::{Epoch, PageId};
-
 use super::support::*;
-use crate::account::directory;
 use crate::*;
 
 fn edit(edit: AccessEdit) -> Change {
@@ -93,23 +90,4 @@ fn app_passwords_are_bounded_and_go_with_the_old_password_while_a_suspension_sta
     ann.change(Change::SetPassword { hash: hash() }).unwrap();
     let (access, _) = ann.read(None).unwrap();
     assert!(access.is_suspended && access.app_passwords.is_empty());
-}
-
-#[test]
-fn a_listing_without_access_has_the_bytes_that_it_always_had_and_a_cut_one_is_refused() {
-    let old = (
-        ("hash", Some(5_u64)),
-        FolderId(7),
-        None::<PageId>,
-        2_u32,
-        Epoch(1),
-    );
-    let old = postcard::to_stdvec(&old).unwrap();
-    let parse = |bytes: &[u8]| directory::parse(ANN.as_bytes(), bytes).ok();
-    let (_, mut listing) = parse(&old).unwrap();
-    assert_eq!(postcard::to_stdvec(&listing).unwrap(), old);
-    listing.access.is_suspended = true;
-    let new = postcard::to_stdvec(&listing).unwrap();
-    assert!(parse(&new).unwrap().1.access.is_suspended);
-    assert!((old.len() + 1..new.len()).all(|end| parse(&new[..end]).is_none()));
 }

@@ -89,8 +89,8 @@ fn receipts_of_settled_calls_and_of_old_runs_go() {
     assert_eq!(deliver(&mut lone, 2, 501, 501), live);
     (600..610).for_each(|number| _ = deliver(&mut lone, 2, number, number).unwrap());
     // Each of the 60 runs, with the one that made the accounts, leaves one record: a receipt, or else a floor.
-    // The other two are the list of runs, and the graveyard's highest id.
-    assert_eq!(receipt_records(&mut lone), 2 + 60);
+    // The other three are the list of runs, the graveyard's highest id, and the level.
+    assert_eq!(receipt_records(&mut lone), 3 + 60);
     for (tag, count) in [(1, KEPT_RUNS), (3, 60 - KEPT_RUNS)] {
         let range = KeyRange::prefix(&[tag]);
         let keys = lone.read(|pages| records::keys(pages, Tree::fixed(1), range.clone(), 100));

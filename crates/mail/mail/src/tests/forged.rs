@@ -2,9 +2,8 @@
 
 use super::support::*;
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::FolderState;
 use crate::job::stop::Stop;
-use crate::schema::{keys, records};
+use crate::schema::{FolderState, keys, records};
 use crate::{Change, ModSeq, Operation};
 
 #[test]

@@ -1,7 +1,7 @@
 use super::support::*;
 use crate::folder::expunges::MAX_RUNS;
-use crate::folder::folders::{FolderState, MAX_FOLDER_MESSAGES};
-use crate::schema::{keys, records};
+use crate::folder::folders::MAX_FOLDER_MESSAGES;
+use crate::schema::{FolderState, keys, records};
 use crate::*;
 
 fn tamper(lone: &mut Lone, folder: FolderId, edit: impl Fn(&mut FolderState)) {

@@ -2,9 +2,8 @@ use candor_store::{JobId, WritePages};
 use candor_tree::Tree;
 
 use super::support::*;
-use crate::folder::folders::FolderState;
-use crate::schema::{keys, records};
-use crate::transfer::origin::{Origin, SourceValidity};
+use crate::schema::{FolderState, keys, records};
+use crate::schema::{Origin, SourceValidity};
 use crate::*;
 
 fn deliver(lone: &mut Lone) -> u32 {

@@ -8,7 +8,7 @@ use candor_tree::{Progress, Tree, space};
 
 use crate::account::mailbox::Mailbox;
 use crate::request;
-pub(super) use crate::testing::lone::Lone;
+pub(crate) use crate::testing::lone::Lone;
 use crate::*;
 
 pub const ANN: &str = "ann@example.org";

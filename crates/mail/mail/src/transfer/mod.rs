@@ -9,20 +9,18 @@ pub(crate) mod past_transfers;
 use candor_store::{Epoch, ReadPages, WritePages};
 
 use crate::account::accounts::MAX_SEED;
-use crate::account::limits::{self, Charge};
-use crate::account::mailbox::{Entry, Mailbox};
+use crate::account::limits;
+use crate::account::mailbox::Mailbox;
 use crate::account::{directory, disk_space, doubt, former, graveyard};
 use crate::folder::folder_edit::FolderEdit;
-use crate::folder::folders::FolderState;
 use crate::folder::{expunges, folders, names};
 use crate::job::{Result, Stop};
-use crate::long_change::Task;
 use crate::message::{append, flags, stored};
-use crate::schema::{keys, records};
-use crate::transfer::origin::{Origin, SourceValidity};
-use crate::transfer::past_transfers::Past;
+use crate::schema::{
+    Charge, Entry, FolderState, Origin, Past, SourceValidity, Task, keys, records,
+};
 use crate::{
-    Address, Answer, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
+    Address, Answer, Change, FolderId, MAX_KEPT_MODSEQ, MAX_STEP_BYTES, MAX_STEP_MESSAGES, Update,
 };
 use crate::{ModSeq, NewMessage, Phase, Step, TransferId, Uid, UidValidity, Uses, canonical_name};
 
@@ -376,6 +374,27 @@ impl Transfer<'_, '_> {
         self.mailbox.header.recount(before, folder)?;
         folder.save(pages, self.mailbox.tree()?)?;
         self.mailbox.save(pages)
+    }
+}
+
+/// Repeats the answer to [`Step::Begin`]. The folder is closed, so only another transfer can have changed it.
+pub(crate) fn taken_folder(
+    pages: &mut dyn ReadPages,
+    address: &Address,
+    change: &Change,
+) -> Result<Answer> {
+    let Change::Transfer {
+        transfer,
+        step: Step::Begin { name, .. },
+    } = change
+    else {
+        return Err(Stop::broken("a change has the receipt of another"));
+    };
+    let mailbox = Mailbox::open(pages, address)?.with_closed_folders();
+    let origins = mailbox.origins(pages, std::slice::from_ref(name))?;
+    match origins.first().and_then(|it| it.transfer) {
+        Some(it) if it.id == *transfer => Ok(Answer::Origins(origins)),
+        _ => Err(taken_over()),
     }
 }
 

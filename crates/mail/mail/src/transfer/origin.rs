@@ -1,40 +1,13 @@
 //! What a folder remembers of the transfer that filled it.
 
 use candor_store::{Epoch, ReadPages};
-use serde::{Deserialize, Serialize};
 
-use crate::account::directory::Listing;
 use crate::account::mailbox::Mailbox;
-use crate::folder::folders::FolderState;
 use crate::folder::marks::Mark;
 use crate::job::{Result, Stop};
-use crate::transfer::past_transfers::Past;
-use crate::{FolderOrigin, MAX_DESCRIBED, ModSeq, Phase, Refusal, TransferId};
+use crate::schema::{FolderState, Listing, Origin, Past};
+use crate::{FolderOrigin, MAX_DESCRIBED, Phase, Refusal};
 use crate::{Transferred, Uid, UidValidity, canonical_name};
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Origin {
-    /// As `validity::original` gives it.
-    pub validity: UidValidity,
-    pub is_validity_shared: bool,
-    /// The only one whose steps are taken.
-    pub transfer: TransferId,
-    pub phase: Phase,
-    /// These two are what sessions last saw. A transfer adds and changes only above them.
-    pub uid_next: Uid,
-    pub modseq: ModSeq,
-    pub is_renamed: bool,
-    /// Absent in older records. It must stay the last field.
-    #[serde(with = "trailing")]
-    pub source: Option<SourceValidity>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SourceValidity {
-    pub validity: UidValidity,
-    /// Otherwise it was spent, and the folder got another.
-    pub is_kept: bool,
-}
 
 impl Origin {
     pub fn source_validity(&self) -> UidValidity {
@@ -116,31 +89,5 @@ impl Mailbox<'_> {
                 && !self.is_salvaged
                 && !self.marked(pages, folder, Mark::Present, later)?.is_empty(),
         }))
-    }
-}
-
-/// A field at the end of a record, which takes no bytes if it is absent. So a folder that no transfer
-/// has had is stored as it was before there were transfers.
-pub(crate) mod trailing {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    /// Holds the place of an origin, or of its source, if more follows. Decoding either fails at the
-    /// second byte, which is no `bool`.
-    pub const ABSENT: [u8; 2] = [0, 2];
-
-    pub fn serialize<T: Serialize, S: Serializer>(
-        field: &Option<T>,
-        to: S,
-    ) -> Result<S::Ok, S::Error> {
-        match field {
-            Some(field) => field.serialize(to),
-            None => to.serialize_unit(),
-        }
-    }
-
-    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
-        from: D,
-    ) -> Result<Option<T>, D::Error> {
-        Ok(T::deserialize(from).ok())
     }
 }

@@ -6,45 +6,17 @@
 
 use candor_store::{Epoch, Interrupt, ReadPages, WritePages};
 use candor_tree::Tree;
-use serde::{Deserialize, Serialize};
 
-use crate::account::directory::Listing;
 use crate::account::doubt;
-use crate::account::mailbox::Header;
-use crate::folder::folders::FolderState;
 use crate::folder::names::MAX_NAMES;
-use crate::folder::vacated::Vacated;
 use crate::folder::validity;
 use crate::job::stop::unless_damaged;
 use crate::job::{Result, Stop};
-use crate::schema::{keys, records};
-use crate::transfer::origin::Origin;
-use crate::{Phase, TransferId, Uid, UidValidity};
+use crate::schema::{FolderState, Header, Listing, Origin, Past, Spent, keys, records};
+use crate::{Phase, Uid, UidValidity};
 
 /// Keeps the record small. Beyond it, all count as spent.
 const MAX_SPENT: usize = 64;
-
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Past {
-    /// The source may have been cleared since.
-    pub is_cut_over: bool,
-    pub spent: Spent,
-    /// That of the first transfer.
-    pub timeline: Option<Epoch>,
-    /// A folder that a transfer filled has given up its name.
-    pub has_parted: bool,
-    /// The only restore whose messages are taken.
-    pub restorer: Option<TransferId>,
-    pub vacated: Vacated,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Spent {
-    listed: Vec<UidValidity>,
-    is_all: bool,
-    /// An account's history may have been given up, or never recorded, and its UIDs with it.
-    pub is_doubtful: bool,
-}
 
 impl Spent {
     pub fn contains(&self, validity: UidValidity) -> bool {

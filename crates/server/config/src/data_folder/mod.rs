@@ -3,22 +3,28 @@
 //! Both files lie on a disk that may lie, so only an intact one can refuse a node. If the owner file
 //! is lost, the folder gets a new id, and counts as new until its copies have caught up.
 
+mod stamp;
+#[cfg(test)]
+mod tests;
+
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use candor_cluster::{Layout, Membership};
+use candor_mail::LEVEL;
 use candor_process::files::FolderLock;
 use candor_process::random_bytes;
 use candor_replica::{FolderId, NodeId};
 
+use stamp::Stamp;
+
 const OWNER_FILE: &str = "owner";
 const NEXT_OWNER_FILE: &str = "owner.new";
-/// Written once a copy here has a commit. Until then a wrong config may still be corrected.
+/// Has the format level, and once a copy here has a commit, the layout. Until then a wrong config
+/// may still be corrected.
 const LAYOUT_FILE: &str = "layout";
-/// Ends the layout file. Builds that would drop suspensions take it for another layout, and refuse.
-const NEWER_RELEASE: &str = ", and only a newer release may open it";
 /// Absent until a node is added or removed.
 const MEMBERS_FILE: &str = "members";
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -37,7 +43,7 @@ pub struct DataFolder {
     pub is_unread: bool,
     /// It has held mail under the config's layout, which is therefore the right one.
     pub knows_layout: bool,
-    /// An older build wrote its layout file, and would still open it.
+    /// Its layout file could not be given this build's level, so older builds would still open it.
     pub admits_older_builds: bool,
 }
 
@@ -70,6 +76,11 @@ pub enum FolderError {
          --hosts the list that `candor init` got"
     )]
     RestoredForAnother(String),
+    #[error(
+        "the data folder {folder} is at format level {found}, and this build reads up to level \
+         {LEVEL}; nothing was changed. Run the newer release that wrote it"
+    )]
+    NewerLevel { folder: PathBuf, found: u64 },
     #[error("cannot use the data folder {folder}: {cause}")]
     Unusable { folder: PathBuf, cause: io::Error },
 }
@@ -99,22 +110,27 @@ impl DataFolder {
         let owner_text = read_checked(&path.join(OWNER_FILE));
         let is_readable = owner_text.is_ok();
         let owner = owner_text.ok().flatten().and_then(|it| Owner::parse(&it));
-        let stored_layout = read_checked(&path.join(LAYOUT_FILE)).ok().flatten();
-        let knows_layout = stored_layout.is_some();
-        let admits_older_builds =
-            (stored_layout.as_ref()).is_some_and(|it| !it.ends_with(NEWER_RELEASE));
-        let stored_layout = stored_layout.map(|it| it.trim_end_matches(NEWER_RELEASE).to_owned());
+        let stamp_text = read_checked(&path.join(LAYOUT_FILE));
+        let is_stamp_readable = stamp_text.is_ok();
+        let stamp = (stamp_text.ok().flatten()).map_or_else(Stamp::default, |it| Stamp::parse(&it));
+        if stamp.level > LEVEL {
+            let found = stamp.level;
+            return Err(FolderError::NewerLevel { folder, found });
+        }
         if let Some(owner) = &owner {
             owner.check(path, node, layout)?;
         }
         let configured = describe(layout);
-        if let Some(found) = stored_layout.filter(|found| *found != configured) {
+        if let Some(found) = (stamp.layout.clone()).filter(|found| *found != configured) {
             return Err(FolderError::OtherLayout {
                 folder,
                 found,
                 configured,
             });
         }
+        // Before anything else is written there.
+        let raise = || write_checked(path, LAYOUT_FILE, &Stamp::text(stamp.layout.as_deref()));
+        let admits_older_builds = stamp.level < LEVEL && !(is_stamp_readable && raise().is_ok());
         let is_new = owner.is_none();
         let owner = owner.unwrap_or_else(|| Owner {
             cluster_id: layout.cluster_id,
@@ -140,7 +156,7 @@ impl DataFolder {
             lock_key: candor_process::files::inode_key(path, ""),
             is_new,
             is_unread: !is_readable,
-            knows_layout,
+            knows_layout: stamp.layout.is_some(),
             admits_older_builds,
         };
         Ok((claimed, lock))
@@ -161,6 +177,9 @@ impl DataFolder {
     /// next start must find that id.
     pub fn restore_owner(path: &Path, node: NodeId, layout: &Layout, folder: FolderId) {
         if matches!(path.join(OWNER_FILE).try_exists(), Ok(false)) {
+            if matches!(path.join(LAYOUT_FILE).try_exists(), Ok(false)) {
+                _ = write_checked(path, LAYOUT_FILE, &Stamp::text(None));
+            }
             Self::write_owner(path, OWNER_FILE, node, layout, folder);
         }
     }
@@ -214,7 +233,11 @@ impl DataFolder {
 
     /// From now on the folder refuses any other layout, and older builds.
     pub fn remember(&self, layout: &Layout) -> io::Result<()> {
-        write_checked(&self.path, LAYOUT_FILE, &(describe(layout) + NEWER_RELEASE))
+        write_checked(
+            &self.path,
+            LAYOUT_FILE,
+            &Stamp::text(Some(&describe(layout))),
+        )
     }
 }
 
@@ -305,143 +328,4 @@ pub fn write_checked(folder: &Path, name: &str, body: &str) -> io::Result<()> {
     file.write_all(with_checksum(body).as_bytes())?;
     file.sync_all()?;
     File::open(folder)?.sync_all()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use super::*;
-
-    const ME: NodeId = NodeId(1);
-
-    fn layout() -> Layout {
-        Layout {
-            cluster_id: [7; 16],
-            secret_fingerprint: [1; 16],
-            racks: Default::default(),
-            nodes: [1, 2, 3].map(NodeId).into(),
-            databases: 3,
-            log_bytes: 32 << 20,
-        }
-    }
-
-    fn claim(path: &Path) -> Result<DataFolder, FolderError> {
-        DataFolder::claim(path, ME, &layout()).map(|(folder, _)| folder)
-    }
-
-    #[test]
-    fn a_new_folder_or_a_fresh_mount_is_taken_and_keeps_its_id() {
-        let root = tempfile::tempdir().unwrap();
-        let first = claim(&root.path().join("new/data")).unwrap();
-        fs::create_dir_all(root.path().join("mount/lost+found")).unwrap();
-        let second = claim(&root.path().join("mount")).unwrap();
-        assert!(first.is_new && second.is_new && first.id != second.id);
-        let again = claim(&first.path).unwrap();
-        assert!(!again.is_new && again.id == first.id);
-    }
-
-    #[test]
-    fn a_folder_in_use_is_refused_until_it_is_let_go() {
-        let folder = tempfile::tempdir().unwrap();
-        let held = DataFolder::claim(folder.path(), ME, &layout()).unwrap();
-        assert!(matches!(claim(folder.path()), Err(FolderError::InUse(_))));
-        drop(held);
-        claim(folder.path()).unwrap();
-    }
-
-    #[test]
-    fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
-        let folder = tempfile::tempdir().unwrap();
-        let id = claim(folder.path()).unwrap().id;
-        let refusal = DataFolder::claim(folder.path(), NodeId(2), &layout());
-        assert!(matches!(refusal, Err(FolderError::OtherNode { found, .. }) if found == ME));
-        let other = Layout {
-            cluster_id: [8; 16],
-            ..layout()
-        };
-        let refusal = DataFolder::claim(folder.path(), ME, &other);
-        assert!(matches!(refusal, Err(FolderError::OtherCluster { .. })));
-        assert_eq!(claim(folder.path()).unwrap().id, id);
-    }
-
-    #[test]
-    fn another_layout_is_refused_once_the_folder_has_held_mail() {
-        let folder = tempfile::tempdir().unwrap();
-        let [mut count, mut log, mut nodes, mut secret] = [(); 4].map(|()| layout());
-        secret.secret_fingerprint[0] += 1;
-        count.databases += 1;
-        log.log_bytes *= 2;
-        nodes.nodes.push(NodeId(4));
-        DataFolder::claim(folder.path(), ME, &count).unwrap();
-        claim(folder.path()).unwrap().remember(&layout()).unwrap();
-        for other in [count, log, nodes, secret] {
-            let refusal = DataFolder::claim(folder.path(), ME, &other);
-            assert!(matches!(refusal, Err(FolderError::OtherLayout { .. })));
-        }
-        assert!(claim(folder.path()).unwrap().knows_layout);
-    }
-
-    #[test]
-    fn an_older_builds_folder_is_taken_and_then_closed_to_it() {
-        let folder = tempfile::tempdir().unwrap();
-        let accepted_by_older = describe(&layout());
-        write_checked(folder.path(), LAYOUT_FILE, &accepted_by_older).unwrap();
-        let old = claim(folder.path()).unwrap();
-        assert!(old.knows_layout && old.admits_older_builds);
-        old.remember(&layout()).unwrap();
-        let stored = read_checked(&folder.path().join(LAYOUT_FILE)).unwrap();
-        assert_ne!(stored.unwrap(), accepted_by_older);
-        let new = claim(folder.path()).unwrap();
-        assert!(new.knows_layout && !new.admits_older_builds);
-    }
-
-    #[test]
-    fn a_restored_cluster_refuses_another_layout_even_in_an_empty_folder() {
-        let (folder, mut restored) = (tempfile::tempdir().unwrap(), layout());
-        restored.bind_id();
-        let mut other = restored.clone();
-        other.nodes.push(NodeId(4));
-        let refusal = DataFolder::claim(folder.path(), NodeId(4), &other);
-        assert!(matches!(refusal, Err(FolderError::RestoredForAnother(_))));
-        DataFolder::claim(folder.path(), ME, &restored).unwrap();
-    }
-
-    #[test]
-    fn the_scrub_mends_an_owner_file_that_is_gone_or_unreadable_unless_the_folder_is_empty() {
-        let folder = tempfile::tempdir().unwrap();
-        let (path, owner) = (folder.path(), folder.path().join(OWNER_FILE));
-        let id = claim(path).unwrap().id;
-        let scrubbed = || {
-            DataFolder::scrub_owner(path, ME, &layout(), id);
-            DataFolder::read_id(path, ME, &layout()).unwrap()
-        };
-        fs::remove_file(&owner).unwrap();
-        assert_eq!(scrubbed(), None);
-        fs::create_dir(path.join("db0")).unwrap();
-        fs::write(path.join("db0/log"), "").unwrap();
-        assert_eq!(scrubbed(), Some(id));
-        // A link to itself gives an error at every read.
-        fs::remove_file(&owner).unwrap();
-        std::os::unix::fs::symlink(&owner, &owner).unwrap();
-        assert_eq!(scrubbed(), Some(id));
-    }
-
-    #[test]
-    fn a_garbled_owner_file_is_written_again() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join(OWNER_FILE);
-        claim(folder.path()).unwrap();
-        let good = fs::read(&path).unwrap();
-        let flipped = (0..good.len()).map(|index| {
-            let mut bytes = good.clone();
-            bytes[index] ^= 2;
-            bytes
-        });
-        for garbled in flipped.chain([vec![], vec![0; 4096], vec![0xff; 100]]) {
-            fs::write(&path, garbled).unwrap();
-            assert!(claim(folder.path()).unwrap().is_new);
-            assert!(!claim(folder.path()).unwrap().is_new);
-        }
-    }
 }

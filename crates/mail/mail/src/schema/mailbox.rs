@@ -1,0 +1,181 @@
+//! The records of an account's own tree. `keys` says where each lies.
+
+use bytes::Bytes;
+use candor_store::Epoch;
+
+use super::tagged::{fields, record, variants};
+use crate::{Block, Flags, FolderId, InternalDate, ModSeq, Phase, Scripts, TransferId};
+use crate::{Uid, UidValidity, UploadId, Uses};
+
+/// Never used twice within an account.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredId(pub u64);
+
+/// A message in a folder. It is all that a listing needs. `rows` has its layout.
+#[derive(Clone)]
+pub(crate) struct Entry {
+    pub modseq: ModSeq,
+    pub flags: Flags,
+    pub date: InternalDate,
+    pub bytes: u64,
+    pub structure_bytes: u32,
+    pub stored: StoredId,
+}
+
+record! {
+    #[derive(Clone, Copy)]
+    struct Header {
+        1 => messages: u64,
+        /// Each copy of a message counts in full, as its owner sees it.
+        2 => bytes: u64,
+        /// These two are sums over the folders. See `limits`.
+        3 => overhead_bytes: u64,
+        4 => hint_bytes: u64,
+        5 => folders: Tally,
+        6 => subscriptions: Tally,
+        7 => last_folder: FolderId,
+        8 => last_stored: StoredId,
+        9 => has_long_change: bool,
+    }
+
+    /// The size of a list of names.
+    #[derive(Clone, Copy, Debug, Default, PartialEq)]
+    struct Tally {
+        1 => names: u64,
+        2 => bytes: u64,
+    }
+
+    /// What a folder's name stands for.
+    #[derive(Clone, Copy)]
+    struct Named {
+        1 => id: FolderId,
+        /// Those that it was created with, or was given since.
+        2 => uses: Uses,
+    }
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    struct FolderState {
+        1 => id: FolderId,
+        2 => uid_next: Uid,
+        3 => highest_modseq: ModSeq,
+        4 => messages: u64,
+        5 => unseen: u64,
+        6 => deleted: u64,
+        7 => bytes: u64,
+        8 => overhead_bytes: u64,
+        9 => listed_keyword_bytes: u64,
+        10 => last_expunge: ModSeq,
+        /// Expunges up to this one may be missing from the record.
+        11 => forgotten_expunge: ModSeq,
+        12 => expunged_runs: u64,
+        13 => first_recent: Uid,
+        /// The messages from `first_recent` on.
+        14 => recent: u64,
+        15 => origin: Option<Origin>,
+        16 => skips: Skips,
+        /// What a rename gave it in place of its id.
+        17 => raised_validity: Option<UidValidity>,
+    }
+
+    /// How much of the count of skips a folder has heeded.
+    #[derive(Clone, Copy, Debug, Default, PartialEq)]
+    struct Skips {
+        1 => modseqs: u64,
+        2 => uids: u64,
+        /// The highest MODSEQ before the last skip, or zero.
+        3 => left_at: ModSeq,
+    }
+
+    /// What a folder remembers of the transfer that filled it.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    struct Origin {
+        /// As `validity::original` gives it.
+        1 => validity: UidValidity,
+        2 => is_validity_shared: bool,
+        /// The only one whose steps are taken.
+        3 => transfer: TransferId,
+        4 => phase: Phase,
+        /// These two are what sessions last saw. A transfer adds and changes only above them.
+        5 => uid_next: Uid,
+        6 => modseq: ModSeq,
+        7 => is_renamed: bool,
+        /// Absent if a build wrote this that did not keep it.
+        8 => source: Option<SourceValidity>,
+    }
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    struct SourceValidity {
+        1 => validity: UidValidity,
+        /// Otherwise it was spent, and the folder got another.
+        2 => is_kept: bool,
+    }
+
+    struct StoredMessage {
+        1 => references: u64,
+        2 => prefix: Bytes,
+        3 => uploaded: Option<(UploadId, u64)>,
+        4 => blocks: Vec<Block>,
+    }
+
+    /// What has become of a redirect or a vacation response.
+    struct Note {
+        1 => until_unix_seconds: u64,
+        /// Absent once it has been sent.
+        2 => cause: Option<[u8; 16]>,
+    }
+
+    /// What an account remembers of transfers, beyond the life of any folder.
+    #[derive(Default)]
+    struct Past {
+        /// The source may have been cleared since.
+        1 => is_cut_over: bool,
+        2 => spent: Spent,
+        /// That of the first transfer.
+        3 => timeline: Option<Epoch>,
+        /// A folder that a transfer filled has given up its name.
+        4 => has_parted: bool,
+        /// The only restore whose messages are taken.
+        5 => restorer: Option<TransferId>,
+        6 => vacated: Vacated,
+    }
+
+    /// UIDVALIDITYs that no transfer may bring back.
+    #[derive(Default)]
+    struct Spent {
+        1 => listed: Vec<UidValidity>,
+        2 => is_all: bool,
+        /// An account's history may have been given up, or never recorded, and its UIDs with it.
+        3 => is_doubtful: bool,
+    }
+
+    #[derive(Default)]
+    struct Vacated {
+        1 => keyed: u32,
+        2 => overflow: Overflow,
+    }
+
+    /// What the key of a name that was given up holds.
+    struct Left {
+        1 => highest: u32,
+        /// The folder that left last, if a transfer filled it or it has no rank. `highest` does not say which it was.
+        2 => last: Option<(FolderId, UidValidity)>,
+    }
+
+    #[derive(Default)]
+    struct Overflow {
+        /// The oldest is first.
+        1 => departures: Vec<Departure>,
+        /// The highest of those that have been dropped. It holds for every name.
+        2 => floor: Option<u32>,
+    }
+
+    struct Departure {
+        1 => from: u32,
+        /// Of a rename. Then it stands for the names under `from` too.
+        2 => to: Option<u32>,
+        3 => highest: u32,
+    }
+}
+
+variants!(Phase { 1 => Discarded, 2 => Filling, 3 => Whole });
+fields!(Scripts { 1 => names, 2 => active });

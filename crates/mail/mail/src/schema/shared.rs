@@ -1,0 +1,65 @@
+//! The records of the directory, the graveyard and the ledger, which all accounts share.
+
+use candor_store::{Epoch, PageId};
+
+use super::Spent;
+use super::tagged::{fields, record, variants};
+use crate::{Access, Account, AppPassword, FolderId, Owner};
+
+record! {
+    /// An account, in the directory.
+    struct Listing {
+        1 => account: Account,
+        /// Fixed at creation, so that an account shows the same INBOX before and after it has a tree.
+        2 => inbox: FolderId,
+        3 => root: Option<PageId>,
+        4 => password_changes: u32,
+        /// The one in which the account was created.
+        5 => timeline: Epoch,
+        6 => access: Access,
+    }
+
+    /// Of all deleted accounts.
+    struct Highest {
+        1 => folder: FolderId,
+        /// Absent if an earlier release wrote this, which remembered nothing else of an account.
+        2 => forgotten: Option<FolderId>,
+        /// The one that buried `folder`, if that is known.
+        3 => timeline: Option<Epoch>,
+    }
+
+    /// What an address remembers of the account that was last deleted there.
+    struct Former {
+        /// That account, and those that restores made of it. They had one owner.
+        1 => line: Vec<Life>,
+        2 => account: Account,
+        3 => access: Access,
+        /// By any account of this address.
+        4 => spent: Spent,
+    }
+
+    /// An account that a new timeline has undone may have had the same id as another's. But no two
+    /// that were created in the same timeline have.
+    #[derive(Clone, Copy, PartialEq)]
+    struct Life {
+        1 => inbox: FolderId,
+        2 => created_in: Epoch,
+    }
+}
+
+fields!(Account { 1 => password_hash, 2 => quota_bytes });
+fields!(Access { 1 => is_suspended, 2 => app_passwords, 3 => has_active_script });
+fields!(AppPassword { 1 => name, 2 => digest, 3 => created_unix_seconds });
+
+variants!(Owner {
+    1 => Mailbox { 1 => address, 2 => root },
+    2 => Directory { 1 => from, 2 => before },
+    3 => Receipts,
+    4 => Drafts,
+    5 => Graveyard,
+    6 => QuarantineList,
+    7 => SpaceSummary,
+    8 => SpaceBitmap,
+    9 => DeletedMail,
+    10 => Hidden,
+});

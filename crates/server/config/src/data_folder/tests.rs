@@ -1,0 +1,146 @@
+use std::fs;
+
+use super::*;
+
+const ME: NodeId = NodeId(1);
+
+fn layout() -> Layout {
+    Layout {
+        cluster_id: [7; 16],
+        secret_fingerprint: [1; 16],
+        racks: Default::default(),
+        nodes: [1, 2, 3].map(NodeId).into(),
+        databases: 3,
+        log_bytes: 32 << 20,
+    }
+}
+
+fn claim(path: &Path) -> Result<DataFolder, FolderError> {
+    DataFolder::claim(path, ME, &layout()).map(|(folder, _)| folder)
+}
+
+#[test]
+fn a_new_folder_or_a_fresh_mount_is_taken_and_keeps_its_id() {
+    let root = tempfile::tempdir().unwrap();
+    let first = claim(&root.path().join("new/data")).unwrap();
+    fs::create_dir_all(root.path().join("mount/lost+found")).unwrap();
+    let second = claim(&root.path().join("mount")).unwrap();
+    assert!(first.is_new && second.is_new && first.id != second.id);
+    let again = claim(&first.path).unwrap();
+    assert!(!again.is_new && again.id == first.id);
+}
+
+#[test]
+fn a_folder_in_use_is_refused_until_it_is_let_go() {
+    let folder = tempfile::tempdir().unwrap();
+    let held = DataFolder::claim(folder.path(), ME, &layout()).unwrap();
+    assert!(matches!(claim(folder.path()), Err(FolderError::InUse(_))));
+    drop(held);
+    claim(folder.path()).unwrap();
+}
+
+#[test]
+fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let id = claim(folder.path()).unwrap().id;
+    let refusal = DataFolder::claim(folder.path(), NodeId(2), &layout());
+    assert!(matches!(refusal, Err(FolderError::OtherNode { found, .. }) if found == ME));
+    let other = Layout {
+        cluster_id: [8; 16],
+        ..layout()
+    };
+    let refusal = DataFolder::claim(folder.path(), ME, &other);
+    assert!(matches!(refusal, Err(FolderError::OtherCluster { .. })));
+    assert_eq!(claim(folder.path()).unwrap().id, id);
+}
+
+#[test]
+fn another_layout_is_refused_once_the_folder_has_held_mail() {
+    let folder = tempfile::tempdir().unwrap();
+    let [mut count, mut log, mut nodes, mut secret] = [(); 4].map(|()| layout());
+    secret.secret_fingerprint[0] += 1;
+    count.databases += 1;
+    log.log_bytes *= 2;
+    nodes.nodes.push(NodeId(4));
+    DataFolder::claim(folder.path(), ME, &count).unwrap();
+    claim(folder.path()).unwrap().remember(&layout()).unwrap();
+    for other in [count, log, nodes, secret] {
+        let refusal = DataFolder::claim(folder.path(), ME, &other);
+        assert!(matches!(refusal, Err(FolderError::OtherLayout { .. })));
+    }
+    assert!(claim(folder.path()).unwrap().knows_layout);
+}
+
+#[test]
+fn an_older_builds_folder_is_closed_to_it_as_it_is_taken() {
+    for ending in ["", ", and only a newer release may open it"] {
+        let folder = tempfile::tempdir().unwrap();
+        write_checked(folder.path(), LAYOUT_FILE, &(describe(&layout()) + ending)).unwrap();
+        let taken = claim(folder.path()).unwrap();
+        assert!(taken.knows_layout && !taken.admits_older_builds);
+        let stored = read_checked(&folder.path().join(LAYOUT_FILE)).unwrap();
+        assert_eq!(stored, Some(Stamp::text(Some(&describe(&layout())))));
+    }
+}
+
+#[test]
+fn a_newer_builds_folder_is_refused_and_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let newer = Stamp::text(None).replace(&LEVEL.to_string(), "99");
+    write_checked(folder.path(), LAYOUT_FILE, &newer).unwrap();
+    let refusal = claim(folder.path());
+    assert!(matches!(
+        refusal,
+        Err(FolderError::NewerLevel { found: 99, .. })
+    ));
+    assert!(!folder.path().join(OWNER_FILE).exists());
+}
+
+#[test]
+fn a_restored_cluster_refuses_another_layout_even_in_an_empty_folder() {
+    let (folder, mut restored) = (tempfile::tempdir().unwrap(), layout());
+    restored.bind_id();
+    let mut other = restored.clone();
+    other.nodes.push(NodeId(4));
+    let refusal = DataFolder::claim(folder.path(), NodeId(4), &other);
+    assert!(matches!(refusal, Err(FolderError::RestoredForAnother(_))));
+    DataFolder::claim(folder.path(), ME, &restored).unwrap();
+}
+
+#[test]
+fn the_scrub_mends_an_owner_file_that_is_gone_or_unreadable_unless_the_folder_is_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, owner) = (folder.path(), folder.path().join(OWNER_FILE));
+    let id = claim(path).unwrap().id;
+    let scrubbed = || {
+        DataFolder::scrub_owner(path, ME, &layout(), id);
+        DataFolder::read_id(path, ME, &layout()).unwrap()
+    };
+    fs::remove_file(&owner).unwrap();
+    assert_eq!(scrubbed(), None);
+    fs::create_dir(path.join("db0")).unwrap();
+    fs::write(path.join("db0/log"), "").unwrap();
+    assert_eq!(scrubbed(), Some(id));
+    // A link to itself gives an error at every read.
+    fs::remove_file(&owner).unwrap();
+    std::os::unix::fs::symlink(&owner, &owner).unwrap();
+    assert_eq!(scrubbed(), Some(id));
+}
+
+#[test]
+fn a_garbled_owner_file_is_written_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(OWNER_FILE);
+    claim(folder.path()).unwrap();
+    let good = fs::read(&path).unwrap();
+    let flipped = (0..good.len()).map(|index| {
+        let mut bytes = good.clone();
+        bytes[index] ^= 2;
+        bytes
+    });
+    for garbled in flipped.chain([vec![], vec![0; 4096], vec![0xff; 100]]) {
+        fs::write(&path, garbled).unwrap();
+        assert!(claim(folder.path()).unwrap().is_new);
+        assert!(!claim(folder.path()).unwrap().is_new);
+    }
+}
